@@ -66,8 +66,9 @@ sanitized-test: test-packages
 # A data race ends the process, which fails its test.
 thread-test: export TSAN_OPTIONS = halt_on_error=1
 thread-test: test-packages
-	$(call compile,threads,io_test lockstep)
+	$(call compile,threads,io_test cache_test lockstep)
 	build/threads/io_test --gtest_brief=1
+	build/threads/cache_test --gtest_brief=1 --gtest_filter='*Threads*'
 	LOCKSTEP=$(CURDIR)/build/threads/lockstep $(PYTHON) -m pytest -n 4 tests/test_threads.py
 
 # FUZZ_PRESET=fuzz steers by comparisons too, which suits long runs and costs a build of its own.

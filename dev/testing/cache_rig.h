@@ -12,9 +12,9 @@ struct CacheRig {
   static constexpr cache::Space kSpace = 7;
   using Model = std::map<Bytes, Bytes>;
 
-  CacheRig(uint64_t seed, size_t budget_bytes)
+  CacheRig(uint64_t seed, size_t budget_bytes, View planted_bug = {})
       : world(seed),
-        env(world.add_machine("node").env()),
+        env((world.chaos().plant(planted_bug), world.add_machine("node").env())),
         store(env.loop, {.read_delay = 300us, .write_delay = 2ms}),
         cache(env, store, {}, [](const Status& cause) { DIE(message_of(cause)); }),
         txn(cache) {

@@ -474,15 +474,16 @@ std::optional<Runner::End> Applier::execute_a_slice(Queued& queued, bool suspend
 
 // Reads may run in between. What a pass removes is hidden from them already.
 void Applier::begin_next_pass(Queued& sweep) {
-  deliver_events(sweep.origin);
+  deliver_events(sweep);
   ++sweep.sweep_pass;
   sweep.hold.reset();
   pump_->next_turn();
 }
 
-void Applier::deliver_events(feed::Incarnation origin) {
+void Applier::deliver_events(const Queued& queued) {
+  if (queued.own != nullptr || !operation_.request.note.empty() || !events_.empty()) listener_.on_changed();
   if (Observer* observer = operation_.request.note.empty() && events_.empty() ? nullptr : listener_.observer()) {
-    if (!operation_.request.note.empty()) observer->on_note(origin, operation_.request.note, outcome_);
+    if (!operation_.request.note.empty()) observer->on_note(queued.origin, operation_.request.note, outcome_);
     events_.visit_in_parts([&](std::span<const keyspace::Event> part) { observer->on_events(part); });
   }
   events_.clear();
@@ -492,7 +493,7 @@ void Applier::deliver(Queued& queued) {
   if (operation_.kind != Kind::kRequest && operation_.kind != Kind::kPlace) {
     listener_.on_signal(operation_.kind, queued.origin, operation_.detail);
   }
-  deliver_events(queued.origin);
+  deliver_events(queued);
   if (queued.own == nullptr) return;
   late_replies_ += state_.version < late_until_ ? 1 : 0;
   if (const auto ticket = std::exchange(queued.own->ticket, std::nullopt)) listener_.on_own(*ticket, reply_, outcome_);

@@ -23,6 +23,7 @@ class Applier {
     virtual ~Listener() = default;
     virtual Observer* observer() { return nullptr; }
     virtual bool takes_entry() { return true; }  // if not, it calls `resume` when it does
+    virtual void on_changed() {}  // after an operation, before its reply or its events are passed on
     virtual void on_own(uint64_t /*ticket*/, View /*reply*/, const Outcome& /*outcome*/) {}
     virtual void on_signal(Kind /*kind*/, feed::Incarnation /*origin*/, View /*detail*/) {}
     virtual void on_entry_applied() {}
@@ -127,7 +128,7 @@ class Applier {
   std::optional<Runner::End> execute_a_slice(Queued& queued, bool suspends);
   Runner::Run how_to_run(const Queued& queued, keyspace::Version version, Runner::Purpose purpose) const;
   void begin_next_pass(Queued& sweep);
-  void deliver_events(feed::Incarnation origin);
+  void deliver_events(const Queued& queued);
   void deliver(Queued& queued);
   bool decode(const Queued& queued);
   cache::Hold& hold_of(Queued& queued, keyspace::Version version);

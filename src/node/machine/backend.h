@@ -117,7 +117,7 @@ class Backend {
   // Starts the disk reads for a read further down a pipeline. It waits for nothing and holds nothing.
   virtual void prefetch(const Request& request) = 0;
   // Keys with these hashes are about to be looked up: lets the processor fetch them side by side. Any thread.
-  virtual void expect_keys(int /*database*/, std::span<const uint64_t> /*hashes*/) {}
+  virtual void expect_keys(int /*database*/, std::span<const uint64_t> /*hashes*/, size_t /*thread*/) {}
 
   // Why a new write must be refused now, if it must.
   virtual std::optional<Refusal> refusal() = 0;

@@ -1,6 +1,7 @@
 #include "node/machine/machine.h"
 
 #include "common/base/check.h"
+#include "common/base/planted.h"
 
 namespace lockstep::machine {
 namespace {
@@ -9,7 +10,7 @@ namespace {
 constexpr keyspace::Version kOperationsPerCheckpointMax = 1'500'000;
 constexpr Duration kWorkPerCheckpointMax = 5s;
 constexpr int kReadWaitsMax = 16;
-constexpr cache::WorkLimit kPatienceAside{.units = 512, .bytes = 64 * kKiB};  // since the loop waits meanwhile
+constexpr cache::WorkLimit kPatienceAside{.units = 512, .bytes = 64 * kKiB};  // it holds up other clients
 constexpr cache::WorkLimit kPatienceOnTrial{.units = 2048, .bytes = kMiB};    // about what a round of the log takes
 constexpr size_t kCacheBytesMin = 32 * kKiB;
 
@@ -66,13 +67,14 @@ void Machine::leave_long_reads() {
   lender_.revoke_all();
 }
 
-void Machine::set_memory(size_t bytes) {
+void Machine::set_memory(size_t bytes, size_t leeway_bytes) {
   const size_t taken = store_->usage().memory_bytes + applier_->backlog_bytes();
-  cache_.set_budget(std::max(bytes, taken + kCacheBytesMin) - taken);
+  cache_.set_budget(std::max(bytes, taken + kCacheBytesMin) - taken, leeway_bytes);
 }
 
 Backend::Read Machine::read(const Request& request, UnixMs clock, resp::Reply& reply, Backend::Waiter& waiter,
                             Outcome& outcome) {
+  publisher_.refresh();  // no later read on a thread may see less
   if (waiter.is_long()) return collect(reply, waiter, outcome);
   Snapshot* snapshot = waiter.snapshot.get();
   if (snapshot != nullptr && snapshot->records.revoked()) {
@@ -84,16 +86,12 @@ Backend::Read Machine::read(const Request& request, UnixMs clock, resp::Reply& r
   if (!waiter.seed) waiter.seed = rng_();
   // The log draws anew for a read that passes its trial, so the draw of one that fails it must not stand either.
   const uint64_t seed = request.trial ? ~*waiter.seed : *waiter.seed;
-  const UnixMs now = snapshot != nullptr ? snapshot->time : state_.time;
-  const bool timely = request.timely || snapshot != nullptr;
-  const Runner::Run how{.now = now,
-                        .clock = timely ? now : std::max(clock, now),
-                        .clock_doubt_ms = timely ? 0 : clock_doubt_ms_,
-                        .version = snapshot != nullptr ? snapshot->version : state_.version,
-                        .seed = seed,
-                        .hold = hold,
-                        .traced = request.traced,
-                        .patience = request.trial ? kPatienceOnTrial : kUnslicedWork};
+  Runner::Run how = how_to_read(snapshot);
+  if (snapshot == nullptr && !request.timely) how.set_clock(clock, clock_doubt_ms_);
+  how.seed = seed;
+  how.hold = hold;
+  how.traced = request.traced;
+  how.patience = request.trial ? kPatienceOnTrial : kUnslicedWork;
   const bool is_long = (hold != nullptr && hold->waits() > kReadWaitsMax) || env_.chaos.sometimes("a read seems long");
   Runner& runner = runner_for(snapshot);
   const Runner::End end =
@@ -112,6 +110,11 @@ Backend::Read Machine::read(const Request& request, UnixMs clock, resp::Reply& r
   if (waiter.footing == Backend::Footing::kRehearsed && !could_keep_checkpoint()) return Backend::Read::kCrowded;
   long_reads_->begin(request, how, waiter);
   return Backend::Read::kCold;
+}
+
+Runner::Run Machine::how_to_read(const Snapshot* snapshot) const {
+  const UnixMs now = snapshot != nullptr ? snapshot->time : state_.time;
+  return {.now = now, .clock = now, .version = snapshot != nullptr ? snapshot->version : state_.version};
 }
 
 Runner& Machine::runner_for(Snapshot* snapshot) {
@@ -168,28 +171,45 @@ Backend::Read Machine::await_sweep(Backend::Waiter& waiter) {
   return Backend::Read::kCold;
 }
 
-bool Machine::read_aside(const Request& request, UnixMs clock, int64_t clock_doubt_ms, resp::Reply& reply,
-                         size_t thread) {
-  std::unique_ptr<ClientThread>& own = client_threads_[thread];
-  if (!own) own = std::make_unique<ClientThread>(cache_, state_.catalog);
-  const Runner::Run how{.now = state_.time,
-                        .clock = std::max(clock, state_.time),
-                        .clock_doubt_ms = clock_doubt_ms,
-                        .version = state_.version,
-                        .patience = kPatienceAside};
-  Outcome outcome;
-  return own->runner.run(&request, how, reply, outcome, []() -> cache::Hold& { DIE("a client thread cannot wait"); }) ==
-         Runner::End::kDone;
+bool Machine::read_aside(const Request& request, const Aside& aside, resp::Reply& reply, Outcome& outcome) {
+  if (aside.thread == 0) return run_aside(request, aside, aside.snapshot, reply, outcome);
+  const cache::Epochs::Guard guard(cache_.epochs(), aside.thread);
+  Snapshot* latest = publisher_.latest(guard);
+  return latest != nullptr && request.watches.empty() &&
+         run_aside(request, aside, aside.snapshot != nullptr ? aside.snapshot : latest, reply, outcome);
+}
+
+bool Machine::run_aside(const Request& request, const Aside& aside, Snapshot* snapshot, resp::Reply& reply,
+                        Outcome& outcome) {
+  if (snapshot != nullptr && snapshot->records.revoked()) return false;
+  std::unique_ptr<ClientThread>& own = client_threads_[aside.thread];
+  if (!own) own = std::make_unique<ClientThread>(cache_);
+  own->records.read_from(snapshot != nullptr ? &snapshot->records : nullptr, aside.cold_records);
+  own->runner.read_from(own->records, snapshot != nullptr ? snapshot->catalog : state_.catalog);
+  Runner::Run how = how_to_read(snapshot);
+  if (aside.snapshot == nullptr && !request.timely) how.set_clock(aside.clock, aside.clock_doubt_ms);
+  how.patience = kPatienceAside;
+  const auto no_hold = []() -> cache::Hold& { DIE("a client thread cannot wait"); };
+  if (own->runner.run(&request, how, reply, outcome, no_hold) != Runner::End::kDone) return false;
+  shared_counts_[aside.thread].hits.store(own->runner.counts().hits, std::memory_order_relaxed);
+  shared_counts_[aside.thread].misses.store(own->runner.counts().misses, std::memory_order_relaxed);
+  return true;
+}
+
+void Machine::expect_keys(int database, std::span<const uint64_t> hashes, size_t thread) {
+  if (thread == 0) return cache::SharedSnapshot(cache_).expect(state_.catalog.databases[database].keys, hashes);
+  const cache::Epochs::Guard guard(cache_.epochs(), thread);
+  const Snapshot* latest = publisher_.latest(guard);
+  if (latest == nullptr || latest->records.revoked()) return;
+  cache::SharedSnapshot records(cache_);
+  records.read_from(&latest->records);
+  records.expect(latest->catalog.databases[database].keys, hashes);
 }
 
 keyspace::KeyCounts Machine::key_counts() const {
   keyspace::KeyCounts counts = runner_.counts();
   if (snapshot_runner_) counts.add(snapshot_runner_->counts());
-  for (const std::unique_ptr<ClientThread>& thread : client_threads_) {
-    if (!thread) continue;
-    counts.hits += thread->runner.counts().hits;
-    counts.misses += thread->runner.counts().misses;
-  }
+  for (const SharedCounts& thread : shared_counts_) counts.add({thread.hits, thread.misses});
   return counts;
 }
 
@@ -223,8 +243,13 @@ void Machine::checkpoint(Callback<void(SnapshotPtr)> done) {
 }
 
 void Machine::on_signal(Kind kind, feed::Incarnation origin, View detail) {
+  if (kind == Kind::kUpgrade) cache_.recent_changes().note_all(state_.version + 1);
   swept_ = swept_ || kind == Kind::kSweep;
   listener_.on_signal(kind, origin, detail);
+}
+
+void Machine::on_changed() {
+  if (!strikes(replies_first_)) publisher_.publish();
 }
 
 void Machine::on_entry_applied() {
@@ -234,6 +259,7 @@ void Machine::on_entry_applied() {
 }
 
 void Machine::on_rest() {
+  publisher_.refresh();
   if (env_.chaos.sometimes("everything goes cold")) cache_.evict_all();
   write_if_due();
   if (std::exchange(swept_, false)) release(awaiting_sweep_);

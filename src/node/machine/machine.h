@@ -7,6 +7,8 @@
 #include "node/machine/backend.h"
 #include "node/machine/long_reads.h"
 #include "node/machine/prefetcher.h"
+#include "node/machine/publisher.h"
+#include "node/storage/cache/shared_snapshot.h"
 
 namespace lockstep::machine {
 
@@ -28,7 +30,7 @@ class Machine final : private Applier::Listener {
   void receive(feed::Entry entry, Outbox* outbox) { applier_->receive(std::move(entry), outbox); }
   void set_cluster(ClusterId cluster) { state_.cluster = cluster; }
   void set_audited_to(uint64_t hash) { state_.audited_to = hash; }
-  void set_memory(size_t bytes);  // for the cache and the store together
+  void set_memory(size_t bytes, size_t leeway_bytes = 0);  // for the cache and the store; see Cache::set_budget
   void watch_allocations(bool (*allocated_much)()) { cache_.watch_allocations(allocated_much_ = allocated_much); }
   void write_if_due();
 
@@ -37,7 +39,16 @@ class Machine final : private Applier::Listener {
                      Outcome& outcome);
   std::shared_ptr<Snapshot> snapshot() { return lender_.take(); }
   bool is_unchanged(int database, std::span<const uint64_t> hashes, keyspace::Version since);
-  bool read_aside(const Request& request, UnixMs clock, int64_t clock_doubt_ms, resp::Reply& reply, size_t thread);
+  // These two are for any thread. Thread 0 is the loop, which reads the latest state and needs no snapshot.
+  struct Aside {
+    size_t thread = 0;
+    UnixMs clock = 0;
+    int64_t clock_doubt_ms = 0;
+    Snapshot* snapshot = nullptr;  // as Backend::Waiter::snapshot. Null: the latest that is published
+    cache::ColdRecords* cold_records = nullptr;
+  };
+  bool read_aside(const Request& request, const Aside& aside, resp::Reply& reply, Outcome& outcome);
+  void expect_keys(int database, std::span<const uint64_t> hashes, size_t thread);
   void set_clock_doubt(int64_t ms) { clock_doubt_ms_ = ms; }  // see keyspace::Context
   void prefetch(const Request& request) { prefetcher_.add(request); }
 
@@ -77,9 +88,14 @@ class Machine final : private Applier::Listener {
   };
 
   struct alignas(64) ClientThread {
-    ClientThread(cache::Cache& cache, keyspace::Catalog& catalog) : runner(cache, catalog, cache::Txn::Kind::kShared) {}
+    explicit ClientThread(cache::Cache& cache) : records(cache), runner(cache, cache::Txn::Kind::kShared) {}
 
+    cache::SharedSnapshot records;
     Runner runner;
+  };
+  struct alignas(64) SharedCounts {  // a thread's keyspace::KeyCounts, for the loop to read
+    std::atomic<uint64_t> hits = 0;
+    std::atomic<uint64_t> misses = 0;
   };
 
   using ColdReads = boost::intrusive::list<ColdRead, boost::intrusive::constant_time_size<false>>;
@@ -93,10 +109,15 @@ class Machine final : private Applier::Listener {
     listener_.on_own(ticket, reply, outcome);
   }
   void on_signal(Kind kind, feed::Incarnation origin, View detail) override;
+  void on_changed() override;
   void on_entry_applied() override;
   void on_rest() override;
 
-  Runner& runner_for(Snapshot* snapshot);  // null: the latest state
+  // Null: the latest state.
+  Runner::Run how_to_read(const Snapshot* snapshot) const;
+  Runner& runner_for(Snapshot* snapshot);
+  bool run_aside(const Request& request, const Aside& aside, Snapshot* snapshot, resp::Reply& reply, Outcome& outcome);
+
   Backend::Read collect(resp::Reply& reply, Backend::Waiter& waiter, Outcome& outcome);
   ColdRead& cold_read(Backend::Waiter& waiter);
   Backend::Read await_sweep(Backend::Waiter& waiter);
@@ -113,6 +134,9 @@ class Machine final : private Applier::Listener {
   SnapshotLender lender_{cache_, state_, [this] { long_reads_->on_revoked(); }};
   std::optional<Runner> snapshot_runner_;                                            // for short reads of those
   std::array<std::unique_ptr<ClientThread>, io::kClientThreadsMax> client_threads_;  // each makes its own
+  std::array<SharedCounts, io::kClientThreadsMax> shared_counts_;
+  Publisher publisher_{cache_, state_};
+  const bool replies_first_ = env_.chaos.planted("reply-before-publication");
   std::optional<Admission> admission_;
   std::shared_ptr<LongReads> long_reads_;
   std::optional<Applier> applier_;

@@ -64,8 +64,9 @@ TEST(Machine, AClientThreadKeepsNoDraw) {
   rig.play(log);
   Bytes out;
   resp::Reply reply(out, resp::Protocol::kResp2);
-  EXPECT_TRUE(rig.machine->read_aside(testing::Parsed({split("SCARD set")}).request, 0, 0, reply, 0));
-  EXPECT_FALSE(rig.machine->read_aside(testing::Parsed({split("SRANDMEMBER set")}).request, 0, 0, reply, 0));
+  Outcome outcome;
+  EXPECT_TRUE(rig.machine->read_aside(testing::Parsed({split("SCARD set")}).request, {}, reply, outcome));
+  EXPECT_FALSE(rig.machine->read_aside(testing::Parsed({split("SRANDMEMBER set")}).request, {}, reply, outcome));
   EXPECT_EQ(out, ":3\r\n");
 }
 

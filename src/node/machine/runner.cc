@@ -210,6 +210,7 @@ Runner::End Runner::try_run(const Request* request, const Run& how, resp::Reply&
   cache::WorkLimit limit = how.purpose == Purpose::kScout ? kScoutingLimit : work_limit_of(context);
   limit = {std::min(limit.units, how.allowance.units), std::min(limit.bytes, how.allowance.bytes),
            how.allowance.records, how.allowance.disk_units};
+  const cache::WorkLimit setting = catalog_->settings.work;
   txn_.begin(limit, how.hold);
   txn_.set_prices({.passes = catalog_->behaviour >= 2, .huge_records = catalog_->behaviour >= 3});
   txn_.give_up_past(how.patience);
@@ -277,6 +278,7 @@ Runner::End Runner::try_run(const Request* request, const Run& how, resp::Reply&
       txn_.gave_up() || ((txn_.cold() || outcome.drawn_with) && txn_.kind() == cache::Txn::Kind::kShared);
   if (!txn_.cold() && !gave_up && !too_early && !context.dry && !outcome.bounced) {
     if (how.purpose == Purpose::kApply) txn_.note_changes(how.version);
+    if (catalog_->settings.work != setting) cache_.recent_changes().note_all(how.version);  // any read may now fail
     txn_.commit();
     fingerprint_ = fingerprint;
     counts_.add(context.counts);

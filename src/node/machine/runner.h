@@ -55,6 +55,11 @@ class Runner {
     cache::WorkLimit patience{UINT64_MAX, UINT64_MAX};  // see cache::WorkMeter::give_up_past
     cache::Footprint* footprint = nullptr;              // is told what it meets
     bool lists_named_keys = false;                      // there
+
+    void set_clock(UnixMs estimate, int64_t doubt_ms) {  // of log time, for a local read
+      clock = std::max(estimate, now);
+      clock_doubt_ms = doubt_ms;
+    }
   };
   enum class End : uint8_t {
     kDone,

@@ -5,6 +5,7 @@ namespace lockstep::machine {
 std::shared_ptr<Snapshot> SnapshotLender::take() {
   end_returned();
   lent_.push_back(*new Lent(cache_, state_, [this] { on_revoked_(); }));
+  lent_.back().records.hold_back_removals();  // its reads cannot begin again on a later one
   return {&lent_.back(), [returned = returned_](Lent* lent) { returned->add(lent); }};
 }
 

@@ -31,6 +31,13 @@ class Snapshots : public ::testing::Test {
       CHECK(world_.run_until([&] { return !waiter.hold->waiting(); }, 10s));
     }
   }
+  Bytes read_on_thread(const Bytes& command) {
+    Bytes out;
+    resp::Reply reply(out, resp::Protocol::kResp2);
+    Outcome outcome;
+    rig_.machine->read_aside(testing::Parsed({split(command)}).request, {.thread = 1}, reply, outcome);
+    return out;
+  }
   bool is_unchanged_by(View key, const Bytes& command) {
     const keyspace::Version before = rig_.machine->state().version;
     write(command);
@@ -56,6 +63,48 @@ TEST_F(Snapshots, ServeHotColdAndLongReadsAtTheirOwnTime) {
   EXPECT_EQ(read(snapshot, "MGET hot cold expiring"), "*3\r\n$1\r\n1\r\n$1\r\n2\r\n$1\r\n3\r\n");
   EXPECT_EQ(read(snapshot, "SINTERCARD 2 large large"), ":20000\r\n");
   EXPECT_EQ(rig_.machine->long_reads_begun(), 1);
+}
+
+TEST_F(Snapshots, SurviveTheRemovalOfWhatIsCold) {
+  const Bytes large(500 * kKiB, 'v');
+  write("SET large " + large);
+  write("SET small v");
+  rig_.go_cold();
+  const SnapshotPtr snapshot = rig_.machine->snapshot();
+  write("DEL large");
+  write("FLUSHALL");
+  rig_.machine->checkpoint(nullptr);
+  world_.run_for(100ms);
+  EXPECT_EQ(read(snapshot, "KEYS s*"), "*1\r\n$5\r\nsmall\r\n");
+  EXPECT_TRUE(read(snapshot, "GET large") == fmt::format("${}\r\n{}\r\n", large.size(), large));
+}
+
+TEST_F(Snapshots, ArePublishedOnlyWhileSomeThreadReads) {
+  write("SET k 1");
+  EXPECT_EQ(read_on_thread("GET k"), "");
+  write("SET k 2");
+  EXPECT_EQ(read_on_thread("GET k"), "$1\r\n2\r\n");
+  for (int entry = 0; entry < 10; ++entry) {
+    log_.write(std::vector(1000, split("INCR n")));
+    rig_.play(log_);
+  }
+  EXPECT_EQ(read_on_thread("GET k"), "");
+}
+
+TEST_F(Snapshots, ArePublishedBeforeTheReplyToAWrite) {
+  for (const bool planted : {false, true}) {
+    if (planted) world_.chaos().plant("reply-before-publication");
+    write("SET k old");
+    rig_.checkpoint();
+    rig_.restart_as_sender();
+    read_on_thread("GET k");
+    rig_.read("GET k");
+    Bytes seen;
+    rig_.on_reply = [&](uint64_t /*ticket*/, View /*reply*/) { seen = read_on_thread("GET k"); };
+    write("SET k new");
+    rig_.on_reply = nullptr;
+    EXPECT_EQ(seen, planted ? "$3\r\nold\r\n" : "$3\r\nnew\r\n");
+  }
 }
 
 TEST_F(Snapshots, MayOutlastTheirMachineAndEndOnAnyThread) {

@@ -59,20 +59,25 @@ Node::Read Node::read(const machine::Request& request, resp::Reply& reply, Waite
 }
 
 bool Node::read_aside(const machine::Request& request, Instant now, resp::Reply& reply, size_t thread) {
-  return !damaged_ && lease_.state(now) == feed::NodeState::kServing &&
-         copy_->machine().read_aside(request, lease_.log_time(now), lease_.log_time_doubt_ms(now), reply, thread);
+  const SharedCopy::Reader copy(shared_copy_, thread);
+  const UnixMs wall = env_.loop.wall_ms();
+  if (!copy || !copy->lease.is_current(now, wall)) return false;
+  machine::Outcome outcome;
+  return copy->machine->read_aside(
+      request, {thread, copy->lease.log_time(now), copy->lease.log_time_doubt_ms(now, wall)}, reply, outcome);
+}
+
+void Node::share_copy() {
+  const bool may_serve = usable() && !disputed() && !lease_.is_withheld();
+  may_serve ? shared_copy_.offer({&copy_->machine(), lease_.terms()}) : shared_copy_.withdraw();
 }
 
 void Node::prefetch(const machine::Request& request) {
   if (usable()) copy_->machine().prefetch(request);
 }
 
-void Node::expect_keys(int database, std::span<const uint64_t> hashes) {
-  if (!copy_) return;
-  const store::Space space = copy_->machine().state().catalog.databases[database].keys;
-  absl::InlinedVector<cache::Expected, 16> records;
-  for (const uint64_t hash : hashes) records.push_back({hash, space});
-  copy_->machine().cache().warm(records);
+void Node::expect_keys(int database, std::span<const uint64_t> hashes, size_t thread) {
+  if (const SharedCopy::Reader copy(shared_copy_, thread); copy) copy->machine->expect_keys(database, hashes, thread);
 }
 
 std::optional<machine::Refusal> Node::refusal() {

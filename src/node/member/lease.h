@@ -19,6 +19,33 @@ class Lease {
  public:
   static constexpr Duration kLength = 1850ms;  // the promise is 2 s; the rest covers clocks that run at different rates
 
+  // All that a read needs to know of the lease, as a value that other threads can be given.
+  struct Terms {
+    bool is_current(Instant now, UnixMs wall) const {
+      return now < until && wall < wall_until && log_time(now) < log_until;
+    }
+    // An estimate, a little behind the truth.
+    UnixMs log_time(Instant now) const {
+      if (!clock_origin) return 0;
+      return std::chrono::duration_cast<std::chrono::milliseconds>(*clock_origin + now.time_since_epoch()).count();
+    }
+    // By at most this. Another node may show a key as expired that much sooner, and it must not come back here.
+    int64_t log_time_doubt_ms(Instant now, UnixMs wall) const {
+      const Duration passed = now - last_contact;
+      const Duration missed = std::chrono::milliseconds(wall - contact_wall) - passed;
+      return (doubt + std::max(passed / kDriftDivisor, missed)) / 1ms + kRoundingMs;
+    }
+    bool operator==(const Terms&) const = default;
+
+    Instant until;
+    UnixMs wall_until = 0;
+    UnixMs log_until = 0;
+    std::optional<Duration> clock_origin;
+    Duration doubt{0};
+    Instant last_contact;
+    UnixMs contact_wall = 0;
+  };
+
   explicit Lease(
       Instant now, std::function<UnixMs()> wall = [] { return 0; })
       : wall_(std::move(wall)), valid_from_(now), last_contact_(now) {}
@@ -73,7 +100,19 @@ class Lease {
     valid_from_ = now;
   }
 
-  bool is_current(Instant now) const { return begun_ && left(now) > 0us && !outlived(now); }
+  bool is_withheld() const { return withheld_; }
+
+  Terms terms() const {
+    const UnixMs log_until = std::max(basis_.time, basis_.present) + (kLength / 1ms);
+    return {.until = begun_ && entry_time_ < log_until ? std::max(until_, vouched_until_) : Instant::min(),
+            .wall_until = basis_.asked_wall + (kLength / 1ms),
+            .log_until = log_until,
+            .clock_origin = clock_origin_,
+            .doubt = doubt_,
+            .last_contact = last_contact_,
+            .contact_wall = contact_wall_};
+  }
+  bool is_current(Instant now) const { return terms().is_current(now, wall_()); }
   feed::NodeState state(Instant now) const {
     if (is_current(now) && !withheld_) return feed::NodeState::kServing;
     return hears_log(now) ? feed::NodeState::kCatchingUp : feed::NodeState::kCutOff;
@@ -85,17 +124,8 @@ class Lease {
   Duration left(Instant now) const { return std::max(until_, vouched_until_) - now; }
   bool is_vouched() const { return vouched_until_ > until_; }
 
-  // An estimate, a little behind the truth.
-  UnixMs log_time(Instant now) const {
-    if (!clock_origin_) return 0;
-    return std::chrono::duration_cast<std::chrono::milliseconds>(*clock_origin_ + now.time_since_epoch()).count();
-  }
-  // By at most this. Another node may show a key as expired that much sooner, and it must not come back here.
-  int64_t log_time_doubt_ms(Instant now) const {
-    const Duration passed = now - last_contact_;
-    const Duration missed = std::chrono::milliseconds(wall_() - contact_wall_) - passed;
-    return (doubt_ + std::max(passed / kDriftDivisor, missed)) / 1ms + kRoundingMs;
-  }
+  UnixMs log_time(Instant now) const { return terms().log_time(now); }
+  int64_t log_time_doubt_ms(Instant now) const { return terms().log_time_doubt_ms(now, wall_()); }
 
  private:
   // A copy that is catching up could serve while still most of a lease behind, but its clients' writes would then wait
@@ -108,10 +138,6 @@ class Lease {
 
   void rest_on(const feed::Barrier& barrier) {
     if (barrier.asked >= basis_.asked) basis_ = barrier;
-  }
-  bool outlived(Instant now) const {
-    const UnixMs by_log = std::max(log_time(now), entry_time_) - std::max(basis_.time, basis_.present);
-    return std::max(wall_() - basis_.asked_wall, by_log) >= kLength / 1ms;
   }
 
   std::function<UnixMs()> wall_;

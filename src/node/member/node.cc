@@ -146,6 +146,7 @@ void Node::close_copy() {
   abandon_dump("the node is replacing its copy of the data");
   if (copy_) observed_ = std::max(observed_, copy_->machine().state().version);
   lease_.revoke(env_.loop.now());
+  shared_copy_.withdraw();
   caretaker_.forget_outcomes();
   if (damaged_ || outgrown_) long_reads_->give_up_checkpoints();
   if (std::shared_ptr<Copy> copy = std::move(copy_)) caretaker_.retire(copy->close(), copy);
@@ -202,6 +203,7 @@ void Node::pace_entries() {
 void Node::on_expelled() {
   log_warning("the log no longer counts this node as a member; joining again");
   lease_.revoke(env_.loop.now());
+  share_copy();
   rejoiner_->this_turn();
 }
 
@@ -225,6 +227,7 @@ void Node::rejoin() {
 
 void Node::on_entry(feed::Entry entry) {
   lease_.on_entry(entry.time);
+  share_copy();
   if (replacing_ == Replacing::kTryingLog && entry.position == 1) return rebuild_from_log();
   // On a small disk, far less than a tick's writes can fill what room there is.
   if (bytes_since_disk_fit_ += entry.bytes; bytes_since_disk_fit_ > options_.self.disk_bytes / 256) fit_disk();
@@ -255,6 +258,7 @@ void Node::on_barrier(const feed::Barrier& barrier) {
     counted.asked_wall = env_.loop.wall_ms();
   }
   lease_.on_barrier(counted, env_.loop.now());
+  share_copy();
   if (replacing_ == Replacing::kAwaitingBarrier) begin_replacement(barrier.commit);
   if (usable()) copy_->machine().applier().resume();
 }
@@ -315,6 +319,7 @@ void Node::announce() {
   const Position checkpointed = usable() ? copy_->machine().checkpointed() : 0;
   lease_.set_withheld(!log_ || !log_->may_serve_with(checkpointed) || !usable() || !copy_->is_introduced() ||
                       disputed() || chosen_ || awaits_chosen_copy_);
+  share_copy();
   const feed::NodeState current = state();
   if (log_) {
     log_->report({.state = current,
@@ -384,10 +389,12 @@ void Node::fit_memory(size_t coming_bytes) {
   coming_bytes += std::max(unseen_bytes_, kCopiesOfLargeEntry * large_entry_bytes_);
   const size_t wanted = options_.memory_bytes - headroom - std::min(coming_bytes, options_.memory_bytes / 2);
   const size_t least = counted() - machine.cache().memory_bytes() + options_.memory_bytes / kCacheShareMin;
+  // Evicting megabytes at once would hold up every client, so it may take a few turns unless something large is coming.
+  const size_t leeway = headroom / 4 - std::min(coming_bytes, headroom / 4);
   // Evicting gives back only whole pages, so when much is at stake it is measured again.
   for (int round = 0; round < kFitRoundsMax; ++round) {
     memory_in_use_ = options_.memory_in_use(wanted);
-    machine.set_memory(std::max(counted() + wanted, memory_in_use_ + least) - memory_in_use_);
+    machine.set_memory(std::max(counted() + wanted, memory_in_use_ + least) - memory_in_use_, leeway);
     if (memory_in_use_ < wanted + headroom / 4) break;
   }
 }

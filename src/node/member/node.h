@@ -9,6 +9,7 @@
 #include "node/member/last_resort.h"
 #include "node/member/resignation.h"
 #include "node/member/seeker.h"
+#include "node/member/shared_copy.h"
 #include "node/member/slow_replay.h"
 #include "node/storage/catchup/tail.h"
 
@@ -33,11 +34,11 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   Read read(const machine::Request& request, resp::Reply& reply, Waiter& waiter, machine::Outcome& outcome) override;
   machine::SnapshotPtr snapshot() override { return copy_ ? copy_->machine().snapshot() : nullptr; }
   bool is_unchanged(int database, std::span<const uint64_t> hashes, keyspace::Version since) override {
-    return copy_ && copy_->machine().is_unchanged(database, hashes, since);
+    return usable() && !disputed() && copy_->machine().is_unchanged(database, hashes, since);
   }
   bool read_aside(const machine::Request& request, Instant now, resp::Reply& reply, size_t thread) override;
   void prefetch(const machine::Request& request) override;
-  void expect_keys(int database, std::span<const uint64_t> hashes) override;
+  void expect_keys(int database, std::span<const uint64_t> hashes, size_t thread) override;
   std::optional<machine::Refusal> refusal() override;
   View hindrance() const override;
   bool gives_way(size_t write_bytes) override { return copy_ && copy_->gives_way(env_.loop.now(), write_bytes); }
@@ -174,6 +175,7 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
 
   void settle();
   void announce();
+  void share_copy();  // with client threads. Call it at once whenever the node may have stopped serving
   void tick();
   void ask_for_way();
   void fit_memory(size_t coming_bytes = 0);
@@ -202,6 +204,7 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   std::unique_ptr<Copy> copy_;
   std::weak_ptr<machine::Dump> dump_;
   Lease lease_;
+  SharedCopy shared_copy_;
   Instant now_;                   // as `state` last read it
   uint64_t barriers_before_ = 0;  // numbers used by earlier log clients
   uint64_t last_barrier_ = 0;     // the highest number given out or answered

@@ -17,6 +17,7 @@ void Node::soon(void (Node::*step)()) {
 void Node::remember(Identity::Health health) {
   identity_.health = health;
   chosen_ = false;
+  if (damaged_ || disputed()) shared_copy_.withdraw();
   auto written = std::make_shared<Status>();
   caretaker_.run_at_once([&disk = env_.disk, written, identity = identity_,
                           directory = options_.directory] { *written = identity.write(disk, directory); },

@@ -19,7 +19,7 @@ size_t HotReads::answer(Session& session, View input, Bytes& replies, size_t thr
   if (count == 0) return 0;
   if (count > 1) {
     for (size_t index = 0; index < count; ++index) hashes[index] = hash64(own.parsed[index].arguments.views[1]);
-    clients_.backend.expect_keys(session.database, std::span(hashes).first(count));
+    clients_.backend.expect_keys(session.database, std::span(hashes).first(count), thread);
   }
 
   const Instant now = clients_.loop.now();  // after the requests arrived, as the lease requires

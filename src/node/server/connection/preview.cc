@@ -61,7 +61,7 @@ void Preview::warm(const Session& session) {
     hashes[count++] = hash64(args[1]);
     return count < hashes.size();
   });
-  if (count > 1) clients_.backend.expect_keys(session.database, std::span(hashes).first(count));
+  if (count > 1) clients_.backend.expect_keys(session.database, std::span(hashes).first(count), 0);
 }
 
 void Preview::prefetch(const Session& session) {

@@ -16,16 +16,30 @@ constexpr int kFoundPerAbsent = 16;
 constexpr int kFoundToGuess = 64;
 constexpr size_t kLargeBytes = 64 * kKiB;  // smaller records take the memory of those that they evict
 constexpr size_t kBytesPerLoad = 256;      // besides its placeholder: the cache's, the store's and a hold's notes of it
+constexpr Duration kHeldBackMax = 3s;
+constexpr Duration kHeldBackPollPeriod = 1ms;
+
+uint64_t next_store_writes() {
+  static std::atomic<uint64_t> last = 0;
+  return ++last;
+}
 
 size_t bytes_of(const Load& load) { return kBytesPerLoad + load.item->allocation(); }
 
 }  // namespace
 
 Cache::Cache(io::Env& env, store::Store& store, const SpaceSizes& sizes, Callback<void(const Status&)> on_damage)
-    : store_(store),
+    : epochs_(env.chaos.planted("freed-an-epoch-early")),
+      store_writes_(next_store_writes()),
+      planted_{.late_reads_win = env.chaos.planted("late-prefetch-wins"),
+               .probes_once = env.chaos.planted("no-second-probe"),
+               .evicts_chains = env.chaos.planted("chain-is-evicted")},
+      loop_(env.loop),
+      store_(store),
       chaos_(env.chaos),
       on_damage_(std::move(on_damage)),
-      late_reads_win_(env.chaos.planted("late-prefetch-wins")),
+      held_back_poll_(env.loop.alarm([this] { write_first_batch(); })),
+      shrinker_(env.loop.alarm([this] { shrink_at_leisure(); })),
       discarder_(env.loop.alarm([this] { discard_some(); })),
       load_queue_(env.loop, store, [this](Load& load) { return forget(load); }),
       waker_(env.loop.alarm([this] { wake_holds(); })) {
@@ -35,31 +49,41 @@ Cache::Cache(io::Env& env, store::Store& store, const SpaceSizes& sizes, Callbac
 }
 
 Cache::~Cache() {
+  epochs_.close();
+  versions_.settle(SIZE_MAX);
   for (const auto& batch : batches_) std::ranges::for_each(batch->superseded, Item::destroy);
   std::ranges::for_each(discarded_, Item::destroy);
   for (auto& [key, load] : loads_) Item::destroy(load.item);
 }
 
 SpaceState* Cache::find_space(Space id) const {
-  const auto found = spaces_.find(id);
-  return found == spaces_.end() ? nullptr : found->second.get();
+  if (const auto found = spaces_.find(id); found != spaces_.end()) return found->second.get();
+  const auto found = dropped_spaces_.find(id);
+  return found == dropped_spaces_.end() ? nullptr : found->second.get();
 }
 
 SpaceState& Cache::find_or_make_space(Space id) {
   if (SpaceState* found = find_space(id)) return *found;
-  SpaceState& made = *(spaces_[id] = std::make_unique<SpaceState>());
-  table_bytes_ += made.table.memory_bytes();
-  return made;
+  return *(spaces_[id] = std::make_unique<SpaceState>(epochs_, table_bytes_));
 }
 
 // Its items stay in their queues, and are the first to go when their turns come.
 void Cache::drop(Space id) {
-  table_bytes_ -= space(id).table.memory_bytes();
   total_.subtract(space(id).size);
-  spaces_.erase(id);
-  recent_spaces_ = {};
+  if (auto node = spaces_.extract(id)) dropped_spaces_.insert(std::move(node));
   if (spaces_.capacity() > kSpacesKept + (8 * spaces_.size())) spaces_.rehash(0);
   dropped_.push_back(id);
+  removals_until_ = versions_.next_number();
+  const auto sees_it = [&](const RetainedSnapshot* snapshot) { return snapshot->size(id).records > 0; };
+  if (std::ranges::none_of(versions_.snapshots(), sees_it)) forget_dropped(id);
+}
+
+void Cache::forget_dropped(Space id) {
+  auto node = dropped_spaces_.extract(id);
+  if (!node) return;
+  for (RetainedSnapshot* snapshot : versions_.snapshots()) snapshot->lose_space(id);
+  recent_spaces_ = {};
+  epochs_.retire(node.mapped().release());
 }
 
 SpaceSizes Cache::sizes() const {
@@ -112,22 +136,37 @@ void Cache::note_found(bool found) {
 
 Item* Cache::admit(SpaceState& space, const store::Key& key, bool known_absent) {
   Item* item = heap_.make(key, 0);
-  table_bytes_ -= space.table.memory_bytes();
+  item->loading = !known_absent && may_be_stored(key);
+  item->loading != 0 ? begin_load(item) : enqueue(item);
   space.table.insert(item);
-  table_bytes_ += space.table.memory_bytes();
-  if (known_absent || !may_be_stored(key)) {
-    enqueue(item);
-    return item;
-  }
+  return item;
+}
+
+void Cache::begin_load(Item* placeholder) {
   ++counters_.misses;
-  ghosts_.prefetch(key.hash);
-  item->loading = 1;
-  Load& load = loads_[item->key()];
-  load.item = item;
+  ghosts_.prefetch(placeholder->hash);
+  Load& load = loads_[placeholder->key()];
+  load.item = placeholder;
   load_bytes_ += bytes_of(load);
   load_queue_.add(load);
-  pin(key.hash);  // so that whatever takes its place outlasts the read, and no second read of the record begins
-  return item;
+  pin(placeholder->hash);  // so that whatever takes its place outlasts the read, and no second read of it begins
+}
+
+OldVersion* Cache::loadable_version(const Item& named) const {
+  const SpaceState* state = find_space(named.space);
+  OldVersion* version = state != nullptr ? state->table.newest_old_version(named) : nullptr;
+  const bool is_loadable =
+      version != nullptr && version->item.load()->unread != 0 && version->until > stored_removals_until_;
+  return is_loadable ? version : nullptr;
+}
+
+bool Cache::load_erased(const Item& named) {
+  if (loadable_version(named) == nullptr) return false;
+  if (loads_.contains(named.key())) return true;
+  Item* placeholder = heap_.make(named.key(), 0);
+  placeholder->loading = 1;
+  begin_load(placeholder);
+  return true;
 }
 
 bool Cache::forget(Load& load) {
@@ -135,50 +174,53 @@ bool Cache::forget(Load& load) {
   if (is_open(*item) || find(item->key()) != item) return false;
   end_load(load);
   loads_.erase(item->key());
-  HashIndex& table = space(item->space).table;
-  table_bytes_ -= table.memory_bytes();
-  table.erase(item);
-  table_bytes_ += table.memory_bytes();
-  Item::destroy(item);
+  space(item->space).table.erase(item);
+  Item::retire(item, epochs_);
+  return true;
+}
+
+bool Cache::take_place(SpaceState& space, Item* old, Item* item) {
+  if (old->loading != 0) {
+    enqueue(item);
+    space.table.replace(old, item);
+    return false;
+  }
+  item->uses = old->take_uses();
+  item->credit = old->credit;
+  queues_[old->queue].replace(old, item);
+  space.table.replace(old, item);
+  if (ChangeBatch* batch = frozen_in(old)) {
+    batch->superseded.push_back(old);
+    batch_bytes_ += old->allocation();
+    return false;
+  }
+  changed_.replace(old, item);
   return true;
 }
 
 void Cache::replace(SpaceState& space, Item* old, Item* item) {
-  space.table.replace(old, item);
-  if (old->loading != 0) {
-    enqueue(item);
-    return;
-  }
-  item->uses = old->uses;
-  item->credit = old->credit;
-  queues_[old->queue].replace(old, item);
-  if (ChangeBatch* batch = frozen_in(old)) {
-    batch->superseded.push_back(old);
-    batch_bytes_ += old->allocation();
-    return;
-  }
-  changed_.replace(old, item);
-  Item::destroy(old);
+  if (take_place(space, old, item)) Item::retire(old, epochs_);
 }
 
-void Cache::keep_for_snapshots(Item* old, bool known_absent) {
-  if (!history_.is_seen(*old)) return;
-  if (old->loading == 0) {
-    old->shared = 1;
-  } else {
-    old = heap_.make(old->key(), 0);
-    old->loading = known_absent ? 0 : 1;
-  }
-  history_.keep(old);
-  history_.limit_to(history_bytes_max());
+void Cache::change(SpaceState& space, Item* old, Item* item) {
+  if (!versions_.is_seen(space.table, *old)) return replace(space, old, item);
+  // Only a record that is known to be absent is written while it is loading.
+  Item* before = old->loading != 0 ? heap_.make(old->key(), 0) : old;
+  versions_.keep(space.table, before);
+  if (!take_place(space, old, item) && before == old) old->shared = 1;
+}
+
+Item* Cache::make_item(const store::Key& key, std::optional<View> value) {
+  const View contents = value.value_or(View());
+  Item* item = heap_.make(key, contents.size());
+  contents.copy(item->value_data(), contents.size());
+  item->value_bytes = static_cast<uint32_t>(contents.size());
+  item->present = value.has_value();
+  return item;
 }
 
 size_t Cache::install(const store::Key& key, std::optional<View> value) {
-  const View contents = value.value_or(View());
-  Item* item = heap_.make(key, contents.size());
-  std::ranges::copy(contents, item->value_data());
-  item->value_bytes = static_cast<uint32_t>(contents.size());
-  item->present = value.has_value();
+  Item* item = make_item(key, value);
   Item* old = find(key);
   SpaceState& state = space(key.space);
   state.cached_records = state.cached_records + item->present - old->present;
@@ -186,24 +228,44 @@ size_t Cache::install(const store::Key& key, std::optional<View> value) {
   return item->allocation();
 }
 
-void Cache::adopt(const store::Key& key, View value) {
+Item* Cache::insert(const store::Key& key, std::optional<View> value) {
   SpaceState* state = find_space(key.space);
-  if (state == nullptr || state->is_all_cached() || find(key) != nullptr) return;
-  admit(*state, key, true);
-  install(key, value);
+  if (state == nullptr || (value && state->is_all_cached()) || state->table.find(key.hash, key.name) != nullptr)
+    return nullptr;
+  Item* item = make_item(key, value);
+  state->cached_records += item->present;
+  enqueue(item);
+  state->table.insert(item);
+  return item;
+}
+
+void Cache::adopt(const store::Key& key, View value) { insert(key, value); }
+
+void Cache::adopt(const store::Key& key, std::optional<View> value, uint64_t store_writes) {
+  if (store_writes != this->store_writes()) return;
+  if (Item* item = insert(key, value)) item->note_use();
+  shrink();
 }
 
 void Cache::erase(const store::Key& key) {
-  if (Item* old = find(key)) {
-    keep_for_snapshots(old, false);
-  } else if (history_.in_use()) {
-    Item* unknown = heap_.make(key, 0);
-    unknown->loading = 1;
-    keep_for_snapshots(unknown, false);
-    Item::destroy(unknown);
+  SpaceState& state = space(key.space);
+  Item* old = find(key);
+  Item* absence = heap_.make(key, 0);
+  const bool is_unread = old == nullptr || old->loading != 0;
+  if (is_unread && versions_.is_seen(state.table, *absence)) {
+    Item* unread = heap_.make(key, 0);
+    unread->loading = unread->unread = 1;
+    versions_.keep(state.table, unread);
+    removals_until_ = versions_.next_number();
   }
-  find(key) == nullptr ? void(admit(space(key.space), key, true)) : void(install(key, std::nullopt));
-  if (Item* item = find(key); !changed_.holds(item)) changed_.staying.add(item);
+  if (old != nullptr) {
+    state.cached_records -= old->present;
+    change(state, old, absence);
+  } else {
+    enqueue(absence);
+    state.table.insert(absence);
+  }
+  if (!changed_.holds(absence)) changed_.staying.add(absence);
 }
 
 void Cache::on_read(const store::Key& key, std::optional<View> value) {
@@ -215,7 +277,9 @@ void Cache::on_read(const store::Key& key, std::optional<View> value) {
   note_found(value.has_value());
   // A record that was written while the read was under way is newer than what the read found.
   const size_t bytes = find(key) == load.item ? install(key, value) : 0;
-  if (strikes(late_reads_win_)) {
+  OldVersion* erased = bytes == 0 ? loadable_version(*load.item) : nullptr;
+  if (erased != nullptr) versions_.fill(*erased, make_item(key, value));
+  if (strikes(planted_.late_reads_win)) {
     if (late_read_) late_read_();
     late_read_ = [this, space = key.space, name = Bytes(key.name),
                   old = value ? std::optional(Bytes(*value)) : std::nullopt] {
@@ -225,7 +289,7 @@ void Cache::on_read(const store::Key& key, std::optional<View> value) {
   }
   for (const Load::Waiter& waiter : load.waiters) waiter.hold->arrived(load, bytes);
   end_load(load);
-  Item::destroy(load.item);
+  Item::retire(load.item, epochs_);
   check_growth();
   shrink();
 }
@@ -261,15 +325,17 @@ bool Cache::wants_write() const {
 }
 
 void Cache::write(std::optional<Bytes> checkpoint, Task done) {
+  auto batch = std::make_unique<ChangeBatch>();
   std::ranges::sort(dropped_);
   for (ChangeList* list : {&changed_.staying, &changed_.leaving}) {
     for (size_t index = dropped_.empty() ? 0 : list->items().size(); index-- > 0;) {
-      const Item* item = list->items()[index];
-      if (std::ranges::binary_search(dropped_, item->space)) list->remove(item);
+      Item* item = list->items()[index];
+      if (!std::ranges::binary_search(dropped_, item->space)) continue;
+      list->remove(item);
+      if (dropped_spaces_.contains(item->space)) batch->of_dropped_spaces.add(item);
     }
   }
   // Nothing here or in `done` touches an item: thousands of cache misses in a row would show in every client's latency.
-  auto batch = std::make_unique<ChangeBatch>();
   batch->leaving = queues_[kLeaving].size() - written_;
   batch->leaving_bytes = unwritten_bytes_;
   for (const auto& earlier : batches_) {
@@ -284,6 +350,7 @@ void Cache::write(std::optional<Bytes> checkpoint, Task done) {
     batch->changes.staying = changed_.staying.split(size / 2);
   }
   batch->dropped = std::exchange(dropped_, {});
+  versions_.skip_number();  // so that later removals can be told from those of this batch
   const bool idle = batches_.empty();
   const auto first = batches_.insert(batches_.end(), std::move(batch)) - batches_.begin();
   // A frozen record that changes is held twice until its batch is done. Those that were first to change after the last
@@ -301,14 +368,31 @@ void Cache::write(std::optional<Bytes> checkpoint, Task done) {
   batches_.back()->checkpoint = std::move(checkpoint);
   batches_.back()->done = std::move(done);
   for (const auto& part : std::span(batches_).subspan(first)) {
+    part->removals_until = removals_until_;
     batch_bytes_ += part->changes.memory_bytes();
     frozen_bytes_ += part->changes.total_bytes();
   }
   if (idle) write_first_batch();
 }
 
+bool Cache::is_held_back(const ChangeBatch& batch) {
+  const auto& snapshots = versions_.snapshots();
+  const auto oldest = std::ranges::find_if(snapshots, [](const auto* each) { return each->holds_back_removals(); });
+  if (oldest == snapshots.end() || (*oldest)->number() >= batch.removals_until) return false;
+  if (!held_back_since_) held_back_since_ = loop_.now();
+  return batch.removals_until > stored_removals_until_ && !write_is_late() &&
+         loop_.now() < *held_back_since_ + kHeldBackMax;
+}
+
 void Cache::write_first_batch() {
-  store_.write(*batches_.front(), [this] {
+  ChangeBatch& first = *batches_.front();
+  if (is_held_back(first)) return held_back_poll_->after(kHeldBackPollPeriod);
+  held_back_since_.reset();
+  stored_removals_until_ = first.removals_until;
+  for (const Space id : first.dropped) forget_dropped(id);
+  first.of_dropped_spaces = {};
+  store_.write(first, [this] {
+    store_writes_ = next_store_writes();
     ChangeBatch& batch = *batches_.front();
     written_ += batch.leaving;
     unwritten_bytes_ -= batch.leaving_bytes;
@@ -330,7 +414,7 @@ void Cache::write_first_batch() {
 void Cache::discard_some() {
   for (size_t left = std::min(discarded_.size(), kDiscardsPerTurn); left > 0; --left, discarded_.pop_back()) {
     batch_bytes_ -= discarded_.back()->allocation();
-    Item::destroy(discarded_.back());
+    Item::retire(discarded_.back(), epochs_);
   }
   if (!discarded_.empty()) discarder_->next_turn();
 }

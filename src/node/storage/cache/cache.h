@@ -17,16 +17,17 @@
 #include "node/storage/cache/ghosts.h"
 #include "node/storage/cache/hash_index.h"
 #include "node/storage/cache/heap.h"
-#include "node/storage/cache/history.h"
 #include "node/storage/cache/hold.h"
 #include "node/storage/cache/load_queue.h"
 #include "node/storage/cache/queue.h"
 #include "node/storage/cache/recent_changes.h"
 #include "node/storage/cache/streaks.h"
+#include "node/storage/cache/versions.h"
 
 namespace lockstep::cache {
 
-// The store must end first, since it may be reading the cache's items.
+// The store must end first, since it may be reading the cache's items. It is for one thread, the *writer*, except where
+// it says otherwise. Other threads read through a SharedSnapshot.
 class Cache final : private store::Store::Reader {
  public:
   struct Counters {
@@ -41,12 +42,13 @@ class Cache final : private store::Store::Reader {
   Cache& operator=(const Cache&) = delete;
   ~Cache() override;
 
-  void set_budget(size_t bytes);
+  // An excess of up to `leeway_bytes` is worked off over the next turns of the loop, and only the rest at once.
+  void set_budget(size_t bytes, size_t leeway_bytes = 0);
   void cap_budget(size_t bytes) { budget_bytes_max_ = bytes; }  // from the next `set_budget` on
   // The most that one operation may be charged for. The room that is kept for one, and for its reads, follows it.
   void set_work_bytes(size_t bytes) { load_queue_.set_work_bytes(work_bytes_ = std::min(bytes, kWorkBytesMax)); }
   size_t budget_bytes() const { return budget_bytes_; }
-  size_t memory_bytes() const { return used_bytes() + heap_.loose_bytes(); }
+  size_t memory_bytes() const { return used_bytes() + heap_.loose_bytes() + epochs_.retired_bytes(); }
   // Whether it is well over its budget, and only the end of a write can help that.
   bool awaits_write() const;
 
@@ -61,6 +63,18 @@ class Cache final : private store::Store::Reader {
 
   // Takes a record as the store has it now, unless it knows of that one already. Not inside a live transaction.
   void adopt(const store::Key& key, View value);
+  // Likewise for one that a client thread has read and used, unless the store has been written to since it asked.
+  void adopt(const store::Key& key, std::optional<View> value, uint64_t store_writes);
+
+  // These two are for any thread. The count changes with each write to the store, before what that wrote can be
+  // evicted. No two caches ever have the same.
+  uint64_t store_writes() const { return store_writes_.load(std::memory_order_acquire); }
+  Epochs& epochs() { return epochs_; }
+
+  // Frees what only snapshots and readers have kept, if that is much. The end of each transaction does so too.
+  void reclaim_if_due() {
+    if (!versions_.is_settled() || outdated_bytes() > outdated_bytes_left_ + kBytesBetweenCollections) reclaim();
+  }
 
   // A spill writes the changed records that are due to leave, and a checkpoint all of them, as they are at the call.
   // Not inside a transaction. Writes queue up, each holding its records' memory, so keep them few.
@@ -74,7 +88,7 @@ class Cache final : private store::Store::Reader {
   bool write_is_late() const { return is_crowded(5) || batch_bytes_ > budget_bytes_ / 3 || awaits_write(); }
   void write(std::optional<Bytes> checkpoint, Task done);
 
-  bool has_space(Space id) const { return find_space(id) != nullptr; }  // else it is empty, or has been dropped
+  bool has_space(Space id) const { return spaces_.contains(id); }  // else it is empty, or has been dropped
   // Whether holds keep so much that what is read ahead now might be gone before its turn.
   bool much_is_held() const { return held_bytes_ > held_bytes_max() / 2 || load_bytes_ > load_bytes_max() / 2; }
 
@@ -112,10 +126,17 @@ class Cache final : private store::Store::Reader {
   static constexpr size_t kLooseShare = 128;
   static constexpr size_t kWorkBytesMax = 48 * kMiB;  // the default limit
 
+  static constexpr size_t kBytesBetweenCollections = 64 * kKiB;  // so they are used again while the processor has them
+
   enum QueueId : uint8_t { kProbation, kMain, kLeaving, kSpare };
   struct RecentSpace {
     Space id = 0;
     SpaceState* state = nullptr;
+  };
+  struct PlantedBugs {
+    bool late_reads_win;  // each read lands a second time, after the next one
+    bool probes_once;
+    bool evicts_chains;
   };
   struct KeyHash {
     size_t operator()(const store::Key& key) const { return key.hash; }
@@ -127,8 +148,9 @@ class Cache final : private store::Store::Reader {
     return *recent.state;
   }
   SpaceState& find_or_make_space(Space id);
-  SpaceState* find_space(Space id) const;
+  SpaceState* find_space(Space id) const;  // also a dropped one that snapshots can still read
   void drop(Space id);
+  void forget_dropped(Space id);
   Item* find(const store::Key& key) const;
 
   // For a record that is not in memory: a known absence, or a placeholder for a load. That joins the load queue,
@@ -138,23 +160,30 @@ class Cache final : private store::Store::Reader {
     Item* item = space.table.find(key.hash, key.name, lookup.bytes);
     return item != nullptr ? item : admit(space, key, lookup.expect == Lookup::Expect::kAbsent);
   }
+  void begin_load(Item* placeholder);
+  OldVersion* loadable_version(const Item& named) const;  // an `unread` one that the store still has
+  bool load_erased(const Item& named);                    // returns whether there is one
   bool is_open(const Item& item) const { return live_read_set_ != nullptr && live_read_set_->has_original(item); }
   bool may_be_stored(const store::Key& key);
   void note_found(bool found);
   bool forget(Load& load);
+  Item* make_item(const store::Key& key, std::optional<View> value);
+  Item* insert(const store::Key& key, std::optional<View> value);  // null if it is not wanted
   size_t install(const store::Key& key, std::optional<View> value);
   void erase(const store::Key& key);  // whether it is in memory or not. The caller counts it
   void enqueue(Item* item);
-  void replace(SpaceState& space, Item* old, Item* item);
-  void keep_for_snapshots(Item* old, bool known_absent);  // before a write replaces it
+  void change(SpaceState& space, Item* old, Item* item);      // which a write has made of it
+  void replace(SpaceState& space, Item* old, Item* item);     // with no regard for snapshots
+  bool take_place(SpaceState& space, Item* old, Item* item);  // likewise. Returns whether `old` has no owner left
   ChangeBatch* frozen_in(const Item* item) const {
     for (const auto& batch : batches_) {
-      if (batch->changes.holds(item)) return batch.get();
+      if (batch->changes.holds(item) || batch->of_dropped_spaces.holds(item)) return batch.get();
     }
     return nullptr;
   }
   bool frozen(const Item* item) const { return frozen_in(item) != nullptr; }
   void end_load(const Load& load);
+  bool is_held_back(const ChangeBatch& batch);
   void write_first_batch();
   void discard_some();
   void on_read(const store::Key& key, std::optional<View> value) override;
@@ -170,7 +199,7 @@ class Cache final : private store::Store::Reader {
   }
   bool has_room_to_hold(size_t bytes) const;
   size_t operation_bytes() const { return work_bytes_ / 3 * 4; }  // beyond the headroom that the node leaves for it
-  size_t history_bytes_max() const { return std::max(budget_bytes_ / 4, std::min(16 * kMiB, work_bytes_ / 3 * 2)); }
+  size_t version_bytes_max() const { return std::max(budget_bytes_ / 4, std::min(16 * kMiB, work_bytes_ / 3 * 2)); }
   size_t load_bytes_max() const { return std::max(budget_bytes_ / 8, work_bytes_ / 6); }
   size_t held_bytes_max() const { return std::max(budget_bytes_ / 6, 2 * kMiB); }
   void pin(uint64_t hash) { ++pins_[hash]; }
@@ -178,43 +207,58 @@ class Cache final : private store::Store::Reader {
   void wake_later(Hold* hold);
   void wake_holds();
 
-  void shrink_to(size_t bytes, size_t slack_bytes);
   size_t used_bytes() const;
-  void shrink() {
-    shrink_to(budget_bytes_, budget_bytes_ / kSlackShare);
-    if (heap_.loose_bytes() > budget_bytes_ / kLooseShare) compact();
-  }
-  void compact();
+  size_t slack_bytes() const { return (budget_bytes_ / kSlackShare) + leeway_bytes_; }
+  size_t outdated_bytes() const { return versions_.memory_bytes() + epochs_.retired_bytes(); }
+  void shrink();
+  void shrink_at_leisure();
+  void reclaim();
+  size_t steps_max() const;
+  bool shrink_to(size_t bytes, size_t slack_bytes, size_t steps_at_leisure);
+  bool compact(int slabs_at_leisure);
   size_t spare_bytes() const;
   bool earns_a_pass(Item& item);
   void prepare_step(const Queue& from);
   void step(Queue& from);
   void evict(Item* item);
 
+  Epochs epochs_;
+  std::atomic<uint64_t> store_writes_;
+  const PlantedBugs planted_;
+  io::Loop& loop_;
   Heap heap_;
   store::Store& store_;
   const uint64_t batch_bytes_max_ = store_.batch_bytes_max();
   io::Chaos& chaos_;
   Callback<void(const Status&)> on_damage_;
-  const bool late_reads_win_;  // a planted bug: each read lands a second time, after the next one
   Task late_read_;
   size_t budget_bytes_ = 0;
+  size_t leeway_bytes_ = 0;
+  size_t leisurely_steps_left_ = 0;
   size_t budget_bytes_max_ = SIZE_MAX;
   size_t work_bytes_ = kWorkBytesMax;
   Callback<void(size_t)> on_growth_;
   bool (*allocated_much_)() = nullptr;
   size_t grown_bytes_ = 0;
 
+  size_t table_bytes_ = 0;
   absl::flat_hash_map<Space, std::unique_ptr<SpaceState>> spaces_;
+  absl::flat_hash_map<Space, std::unique_ptr<SpaceState>> dropped_spaces_;  // until the store is told
   std::array<RecentSpace, 16> recent_spaces_;  // each record that is opened or written looks up its space
   SpaceSize total_;
-  size_t table_bytes_ = 0;
   std::array<Queue, 4> queues_{Queue(kProbation), Queue(kMain), Queue(kLeaving), Queue(kSpare)};
   Ghosts ghosts_;
   Rng rounding_{0};
 
   const ReadSet* live_read_set_ = nullptr;  // of the live transaction, which pins nothing since it never waits
-  History history_;
+  Versions versions_{epochs_, [this](Space id) { return find_space(id); }};
+  size_t outdated_bytes_left_ = 0;  // by the last collection
+  // The first snapshots that need nothing of what has been dropped or erased unread, and of what the store is told so.
+  SnapshotNumber removals_until_ = 0;
+  SnapshotNumber stored_removals_until_ = 0;
+  std::optional<Instant> held_back_since_;  // the first batch
+  std::unique_ptr<io::Alarm> held_back_poll_;
+  std::unique_ptr<io::Alarm> shrinker_;
   RecentChanges recent_changes_;
   Changes changed_;
   std::vector<std::unique_ptr<ChangeBatch>> batches_;  // the store is writing the first

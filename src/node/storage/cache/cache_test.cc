@@ -305,5 +305,24 @@ TEST(DroppedSpace, ThatIsMadeAgainKeepsNoneOfItsOldRecords) {
   EXPECT_EQ(rig.get("1"), "");
 }
 
+TEST(Cache, WorksOffALowerBudgetOverManyTurnsIfItHasLeeway) {
+  testing::CacheRig rig(1, 16 * kMiB);
+  for (int name = 0; name < 30'000; ++name) rig.put(std::to_string(name), Bytes(200, 'v'));
+  rig.cache.write("", [] {});
+  rig.world.run_for(1s);
+  for (int name = 0; name < 30'000; name += 4) rig.get(std::to_string(name));  // so every slab keeps some
+  size_t bytes = rig.cache.memory_bytes();
+  ASSERT_GT(bytes, 7 * kMiB);
+  rig.cache.set_budget(3 * kMiB, 8 * kMiB);
+  size_t largest_step = 0;
+  const auto fits = [&] {
+    const size_t before = std::exchange(bytes, rig.cache.memory_bytes());
+    largest_step = std::max(largest_step, before - std::min(before, bytes));
+    return bytes < 3100 * kKiB;
+  };
+  EXPECT_TRUE(rig.world.run_until(fits, 1s));
+  EXPECT_LT(largest_step, 256 * kKiB);
+}
+
 }  // namespace
 }  // namespace lockstep::cache

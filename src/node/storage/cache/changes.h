@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "common/base/prefetch.h"
-#include "node/storage/cache/item.h"
+#include "node/storage/cache/old_version.h"
 
 namespace lockstep::cache {
 
@@ -93,8 +93,10 @@ class ChangeBatch final : public store::Batch {
   }
 
   Changes changes;
-  std::vector<Item*> superseded;  // among the changes, and no longer in the cache, which still owns them
-  size_t leaving = 0;             // how many more items of the leaving queue it covers
+  ChangeList of_dropped_spaces;       // that snapshots may still read. They are not written
+  SnapshotNumber removals_until = 0;  // the first snapshot that needs nothing of what it drops or erases unread
+  std::vector<Item*> superseded;      // among the changes, and no longer in the cache, which still owns them
+  size_t leaving = 0;                 // how many more items of the leaving queue it covers
   size_t leaving_bytes = 0;
   Task done;  // null for a part of a checkpoint that is not its last
 };

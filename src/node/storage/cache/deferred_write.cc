@@ -22,22 +22,22 @@ SpaceSize DeferredWrite::size(Space space) const {
 
 SpaceState& DeferredWrite::counted_space(Space space) {
   std::unique_ptr<SpaceState>& own = own_spaces_[space];
-  if (!own) own = std::make_unique<SpaceState>(SpaceState{.size = snapshot_->size(space)});
+  if (!own) (own = std::make_unique<SpaceState>())->size = snapshot_->size(space);
   return *own;
 }
 
 void DeferredWrite::settle_changes(bool committed) {
-  const bool publishes = committed && has_effect();
+  const bool installs = committed && has_effect();
   visit_changes([&](Change& change) {
-    if (change.slot->item != change.slot->original && (!publishes || change.writes == 0)) drop_copy(*change.slot);
+    if (change.slot->item != change.slot->original && (!installs || change.writes == 0)) drop_copy(*change.slot);
   });
-  if (publishes) publish();
+  if (installs) install_all();
   own_spaces_.clear();
 }
 
-void DeferredWrite::publish() {
+void DeferredWrite::install_all() {
   snapshot_->supersede();
-  for (const Slot& slot : opened().slots()) cache().history_.wake_for(slot.hash);
+  for (const Slot& slot : opened().slots()) cache().versions_.wake_for(slot.hash);
   visit_changes([&](Change& change) {
     const Slot& slot = *change.slot;
     if (slot.item == slot.original) return;

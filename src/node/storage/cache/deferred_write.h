@@ -16,9 +16,9 @@ class DeferredWrite final : public Write {
 
  private:
   SpaceState& counted_space(Space space) override;
-  bool may_edit(const Item& /*original*/) const override { return false; }
+  bool may_edit(const Change& /*change*/) const override { return false; }
   void settle_changes(bool committed) override;
-  void publish();
+  void install_all();
 
   Snapshot* snapshot_ = nullptr;
   absl::flat_hash_map<Space, std::unique_ptr<SpaceState>> own_spaces_;  // for their sizes

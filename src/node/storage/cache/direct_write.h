@@ -14,7 +14,7 @@ class DirectWrite final : public Write {
 
  private:
   SpaceState& counted_space(Space space) override { return cache().space(space); }
-  bool may_edit(const Item& original) const override;
+  bool may_edit(const Change& change) const override;
   void settle_changes(bool committed) override;
 };
 

@@ -1,4 +1,5 @@
 // Which records leave the cache.
+#include "common/base/planted.h"
 #include "node/storage/cache/cache.h"
 
 namespace lockstep::cache {
@@ -6,7 +7,13 @@ namespace {
 
 constexpr size_t kProbationShare = 16;  // one part in this many
 constexpr size_t kSpareShare = 8;
-constexpr size_t kStepsAtLeisure = 12;
+constexpr size_t kStepsPerTransaction = 12;
+// Each of these takes some tens of microseconds.
+constexpr size_t kStepsPerTurn = 256;
+constexpr size_t kVersionsPerTurn = 1024;
+constexpr int kSlabsPerTurn = 1;
+constexpr size_t kRetiredShare = 16;
+constexpr size_t kRetiredBytesAlwaysAllowed = 2 * kMiB;
 constexpr size_t kStepsPrepared = 3;
 constexpr int kImmovableSlabsMax = 16;
 constexpr size_t kFewPins = 256;
@@ -24,20 +31,56 @@ size_t spare_bytes_max(size_t budget_bytes) { return std::min(budget_bytes / kSp
 
 }  // namespace
 
-void Cache::set_budget(size_t bytes) {
+void Cache::set_budget(size_t bytes, size_t leeway_bytes) {
   budget_bytes_ = std::min(bytes, budget_bytes_max_);
   ghosts_.fit(budget_bytes_ / kBudgetBytesPerGhost);
+  reclaim();
+  leeway_bytes_ = used_bytes() > budget_bytes_ + (budget_bytes_ / kSlackShare) ? leeway_bytes : 0;
+  if (leeway_bytes_ > 0) {
+    leisurely_steps_left_ = steps_max();
+    shrinker_->next_turn();
+  }
   shrink();
+  epochs_.collect();
+}
+
+void Cache::shrink() {
+  reclaim_if_due();
+  shrink_to(budget_bytes_, slack_bytes(), kStepsPerTransaction);
+  if (heap_.loose_bytes() > budget_bytes_ / kLooseShare && compact(shrinker_->pending() ? 0 : kSlabsPerTurn))
+    shrinker_->next_turn();
+}
+
+void Cache::shrink_at_leisure() {
+  reclaim();
+  const size_t steps = std::min(kStepsPerTurn, leisurely_steps_left_);
+  const bool evicts_on = steps > 0 && shrink_to(budget_bytes_, slack_bytes(), steps);
+  leisurely_steps_left_ = evicts_on ? leisurely_steps_left_ - steps : 0;
+  if (compact(kSlabsPerTurn) || evicts_on) return shrinker_->next_turn();
+  leeway_bytes_ = 0;
+}
+
+// Collecting may end a snapshot, whose versions are then retired.
+void Cache::reclaim() {
+  epochs_.collect();
+  versions_.settle(kVersionsPerTurn);
+  while (!versions_.is_settled() && used_bytes() > budget_bytes_ + slack_bytes()) versions_.settle(kVersionsPerTurn);
+  versions_.limit_to(version_bytes_max());
+  if (!versions_.is_settled()) shrinker_->next_turn();
+  // Short of a huge value, it takes a reader that has lost its core for milliseconds to get here.
+  if (epochs_.retired_bytes() > std::max(budget_bytes_ / kRetiredShare, kRetiredBytesAlwaysAllowed))
+    epochs_.await_readers();
+  outdated_bytes_left_ = outdated_bytes();
 }
 
 size_t Cache::used_bytes() const {
   return queues_[kProbation].bytes() + queues_[kMain].bytes() + queues_[kLeaving].bytes() + queues_[kSpare].bytes() +
          batch_bytes_ + table_bytes_ + ghosts_.memory_bytes() + changed_.memory_bytes() + load_bytes_ +
-         history_.memory_bytes();
+         versions_.memory_bytes();
 }
 
 size_t Cache::unsaved_bytes_max() const {
-  const size_t kept = operation_bytes() + held_bytes_ + held_apart_bytes_ + load_bytes_ + history_.memory_bytes();
+  const size_t kept = operation_bytes() + held_bytes_ + held_apart_bytes_ + load_bytes_ + versions_.memory_bytes();
   const size_t room = std::max(budget_bytes_ - std::min(kept, budget_bytes_), budget_bytes_ / 4);
   return std::max(std::min<uint64_t>(room, batch_bytes_max_), kMiB);
 }
@@ -60,23 +103,32 @@ void Cache::enqueue(Item* item) {
 // What waits for a write takes the room of spare records, so that it pushes nothing else out.
 size_t Cache::spare_bytes() const { return queues_[kSpare].bytes() + queues_[kLeaving].bytes() + batch_bytes_; }
 
-void Cache::evict_all() { shrink_to(0, 0); }
+void Cache::evict_all() {
+  shrink_to(0, 0, 0);
+  reclaim();
+}
 
-void Cache::shrink_to(size_t bytes, size_t slack_bytes) {
-  if (used_bytes() <= bytes) return;
+// Enough to wear down every item's uses; what is left after that is pinned or waits for a write.
+size_t Cache::steps_max() const {
+  return (kCreditMax + 4) * (queues_[kProbation].size() + queues_[kMain].size() + written_ + queues_[kSpare].size());
+}
+
+// Within the slack it takes only so many steps. Returns whether it has left some for that reason.
+bool Cache::shrink_to(size_t bytes, size_t slack_bytes, size_t steps_at_leisure) {
+  if (used_bytes() <= bytes) return false;
   // While a large transaction pins more than the budget, looking through all of it after each read would be quadratic.
-  if (pins_.size() > std::max(stuck_pins_ / 2, kFewPins) && used_bytes() < stuck_bytes_ + stuck_bytes_ / 8) return;
+  if (pins_.size() > std::max(stuck_pins_ / 2, kFewPins) && used_bytes() < stuck_bytes_ + stuck_bytes_ / 8)
+    return false;
   stuck_bytes_ = 0;
   Queue& probation = queues_[kProbation];
   Queue& main = queues_[kMain];
   Queue& spare = queues_[kSpare];
-  // Enough steps to wear down every item's uses; what is left after that is pinned or waits for a write.
-  const size_t steps_max = (kCreditMax + 4) * (probation.size() + main.size() + written_ + spare.size());
-  for (size_t steps = 0; used_bytes() > bytes + (steps < kStepsAtLeisure ? 0 : slack_bytes); ++steps) {
-    if (steps == steps_max) {
+  const size_t last_step = steps_max();
+  for (size_t steps = 0; used_bytes() > bytes + (steps < steps_at_leisure ? 0 : slack_bytes); ++steps) {
+    if (steps == last_step) {
       stuck_bytes_ = used_bytes();
       stuck_pins_ = pins_.size();
-      return;
+      return false;
     }
     if (written_ > 0) {
       --written_;
@@ -88,17 +140,20 @@ void Cache::shrink_to(size_t bytes, size_t slack_bytes) {
     } else if (written_ > 0 && spare_is_full) {
       continue;
     } else if (congested() && used_bytes() < bytes + bytes / kOverdraftShare) {
-      return;  // going on would send every changed record to the leaving queue, and make the wait for it far longer
+      return false;  // going on would send every changed record to the leaving queue, and make the wait for it far
+                     // longer
     } else if (probation.size() > 0 && (probation.bytes() > bytes / kProbationShare || main.size() == 0)) {
       step(probation);
     } else if (main.size() > 0) {
       step(main);
     }
   }
+  return used_bytes() > bytes;
 }
 
-void Cache::compact() {
-  if (heap_.loose_bytes() < immovable_bytes_ + (immovable_bytes_ / 4)) return;
+// Likewise, with slabs for steps.
+bool Cache::compact(int slabs_at_leisure) {
+  if (heap_.loose_bytes() < immovable_bytes_ + (immovable_bytes_ / 4)) return false;
   immovable_bytes_ = 0;
   const auto can_move = [&](const Item& item) {
     return !is_open(item) && item.loading == 0 && !frozen(&item) && !pins_.contains(item.hash) &&
@@ -106,17 +161,21 @@ void Cache::compact() {
   };
   const auto move = [&](Item* item) { replace(space(item->space), item, heap_.copy(*item)); };
   for (int failures = 0; heap_.loose_bytes() > budget_bytes_ / kLooseShare;) {
+    const bool is_urgent =
+        used_bytes() + heap_.loose_bytes() > budget_bytes_ + (budget_bytes_ / kLooseShare) + slack_bytes();
+    if (failures == 0 && slabs_at_leisure-- <= 0 && !is_urgent) return true;
     failures = heap_.empty_a_slab(can_move, move) ? 0 : failures + 1;
     if (failures < kImmovableSlabsMax) continue;
     immovable_bytes_ = heap_.loose_bytes();
-    return;
+    break;
   }
+  return false;
 }
 
 // Each use since its last turn earns a record of the mean size one pass through the main queue.
 bool Cache::earns_a_pass(Item& item) {
   uint64_t credit = item.credit;
-  if (const uint8_t uses = std::exchange(item.uses, 0); uses > 0) {
+  if (const uint8_t uses = item.take_uses(); uses > 0) {
     const auto bytes = static_cast<double>(item.allocation());
     const double mean_bytes = (static_cast<double>(queues_[kMain].bytes() + queues_[kProbation].bytes()) + bytes) /
                               static_cast<double>(queues_[kMain].size() + queues_[kProbation].size() + 1);
@@ -144,7 +203,7 @@ void Cache::step(Queue& from) {
   Item* item = from.pop();
   const bool on_probation = item->queue == kProbation;
   const bool used = earns_a_pass(*item);
-  if (is_open(*item) || pins_.contains(item->hash) || (used && find_space(item->space) != nullptr)) {
+  if (is_open(*item) || pins_.contains(item->hash) || (used && has_space(item->space))) {
     queues_[kMain].push(item);
     return;
   }
@@ -176,12 +235,12 @@ void Cache::evict(Item* item) {
   if (state != nullptr && state->table.find(item->hash, item->name(), 0) == item) {
     windows_.keep(*item);
     state->cached_records -= item->present;
-    table_bytes_ -= state->table.memory_bytes();
     state->table.erase(item);
-    table_bytes_ += state->table.memory_bytes();
+    while (strikes(planted_.evicts_chains) && state->table.newest_old_version(*item) != nullptr)
+      state->table.unlink(state->table.newest_old_version(*item));
   }
   ++counters_.evictions;
-  Item::destroy(item);
+  Item::retire(item, epochs_);
 }
 
 }  // namespace lockstep::cache

@@ -10,75 +10,164 @@ constexpr uint32_t kUnsplitItemsMax = 512;
 
 }  // namespace
 
-uint64_t HashIndex::cell_of(const Item* item) {
-  const uint64_t pointer = reinterpret_cast<uintptr_t>(item) >> 3;
-  CHECK(pointer >> kPointerBits == 0);
-  return tag_of(item->hash) << kPointerBits | pointer;
-}
-
-void HashIndex::Part::put(uint64_t cell) {
-  uint32_t at = home(cell >> kPointerBits);
-  while (cells[at] != 0) at = after(at);  // NOLINT(clang-analyzer-core.UndefinedBinaryOperatorResult): they are zeroed
-  cells[at] = cell;
-}
-
-uint32_t HashIndex::Part::place_of(uint64_t cell) const {
-  uint32_t at = home(cell >> kPointerBits);
-  for (; cells[at] != cell; at = after(at)) CHECK(cells[at] != 0);
-  return at;
-}
-
-void HashIndex::resize(Part& part, uint32_t size) {
-  Part resized{std::make_unique<uint64_t[]>(size), size, part.count};
-  for (uint32_t at = 0; at < part.size; ++at) {
-    if (part.cells[at] != 0) resized.put(part.cells[at]);
+HashIndex::~HashIndex() {
+  const std::unique_ptr<Part[]> parts(parts_.load());
+  if (parts) *total_bytes_ -= kParts * sizeof(Part);
+  for (const Part& part : parts ? std::span(parts.get(), kParts) : std::span(&whole_, 1)) {
+    const Cells cells = part.cells();
+    if (cells.size > 0) *total_bytes_ -= cells.size * sizeof(Cell);
+    delete[] cells.first;
   }
-  cells_ = cells_ + size - part.size;
-  part = std::move(resized);
+}
+
+uint64_t HashIndex::pack(const void* pointer) {
+  const uint64_t word = reinterpret_cast<uintptr_t>(pointer) >> 3;
+  CHECK(word >> kPointerBits == 0);
+  return word;
+}
+
+HashIndex::Cell HashIndex::Cell::of(const Item* item) { return {tag_of(item->hash) << (64 - kTagBits) | pack(item)}; }
+
+HashIndex::Cell HashIndex::Cell::of(const OldVersion* version) {
+  return {tag_of(version->item.load()->hash) << (64 - kTagBits) | uint64_t{1} << kPointerBits | pack(version)};
+}
+
+void HashIndex::Cells::put(Cell cell) const {
+  uint32_t at = home(cell.tag());
+  while (get(at).word != 0) at = after(at);
+  set(at, cell);
+}
+
+HashIndex::Place HashIndex::place_of(const Item& named) const {
+  return part_of(named.hash).cells().probe(named.hash, [&](Cell cell) {
+    return cell.named() == &named || cell.named()->name() == named.name();
+  });
+}
+
+// A reader that is still in the old cells finds what was true at this moment, which is during its lookup.
+void HashIndex::resize(Part& part, uint32_t size) {
+  CHECK(size >> (64 - kPointerBits) == 0);
+  const Cells old = part.cells();
+  const Cells resized{new std::atomic<uint64_t>[size](), size};
+  for (uint32_t at = 0; at < old.size; ++at) {
+    if (old.get(at).word != 0) resized.put(old.get(at));
+  }
+  part.size_and_cells.store(uint64_t{size} << kPointerBits | pack(resized.first), std::memory_order_release);
+  *total_bytes_ += size * sizeof(Cell);
+  retire(old);
+}
+
+void HashIndex::retire(Cells cells) {
+  if (cells.size == 0) return;
+  const size_t bytes = cells.size * sizeof(Cell);
+  *total_bytes_ -= bytes;
+  epochs_->retire(cells.first, bytes, [](void* first) { delete[] static_cast<std::atomic<uint64_t>*>(first); });
 }
 
 void HashIndex::split() {
-  const Part whole = std::move(parts_.front());
-  parts_ = std::vector<Part>(size_t{1} << kPartBits);
-  cells_ = 0;
-  for (const uint64_t cell : std::span(whole.cells.get(), whole.size)) {
-    if (cell != 0) insert(item_of(cell));
+  const Cells whole = whole_.cells();
+  auto parts = std::make_unique<Part[]>(kParts);
+  for (uint32_t at = 0; at < whole.size; ++at) {
+    const Cell cell = whole.get(at);
+    if (cell.word != 0) add_to(parts[cell.named()->hash >> (64 - kPartBits)], cell);
   }
+  parts_.store(parts.release(), std::memory_order_release);
+  *total_bytes_ += kParts * sizeof(Part);
+  retire(whole);
+}
+
+void HashIndex::add(uint64_t hash, Cell cell) {
+  if (!is_split() && whole_.count == kUnsplitItemsMax) split();
+  add_to(part_of(hash), cell);
+}
+
+void HashIndex::add_to(Part& part, Cell cell) {
+  const uint32_t size = part.cells().size;
+  if (uint64_t{++part.count} * 4 > uint64_t{size} * 3) resize(part, std::max(kCellsMin, size * 3 / 2));
+  part.cells().put(cell);
+}
+
+void HashIndex::remove_from(Part& part, uint32_t gap) {
+  const Cells cells = part.cells();
+  const auto distance = [&](uint32_t from, uint32_t to) { return to >= from ? to - from : to + cells.size - from; };
+  const uint32_t sequence = part.sequence.load(std::memory_order_relaxed);
+  part.sequence.store(sequence + 1, std::memory_order_relaxed);  // whoever sees a cell that is set below sees this too
+  for (uint32_t at = cells.after(gap); cells.get(at).word != 0; at = cells.after(at)) {
+    if (distance(cells.home(cells.get(at).tag()), at) < distance(gap, at)) continue;
+    cells.set(std::exchange(gap, at), cells.get(at));
+    io::interleave();
+  }
+  cells.set(gap, {});
+  part.sequence.store(sequence + 2, std::memory_order_release);
+  if (--part.count < cells.size / 4 && cells.size >= 2 * kCellsMin) resize(part, cells.size / 2);
 }
 
 void HashIndex::insert(Item* item) {
-  if (parts_.size() == 1 && parts_.front().count == kUnsplitItemsMax) split();
-  Part& part = part_of(item);
-  if (uint64_t{++part.count} * 4 > uint64_t{part.size} * 3) resize(part, std::max(kCellsMin, part.size * 3 / 2));
-  part.put(cell_of(item));
+  OldVersion* chain = chains_without_latest_ > 0 ? newest_old_version(*item) : nullptr;
+  if (chain == nullptr) return add(item->hash, Cell::of(item));
+  chain->latest.store(item, std::memory_order_release);
+  --chains_without_latest_;
 }
 
 void HashIndex::replace(const Item* old, Item* item) {
-  Part& part = part_of(old);
-  part.cells[part.place_of(cell_of(old))] = cell_of(item);
+  const auto [cell, at] = place_of(*old);
+  CHECK(cell.seen_by(kLatest) == old);
+  if (cell.has_chain()) return cell.chain()->latest.store(item, std::memory_order_release);
+  part_of(old->hash).cells().set(at, Cell::of(item));
 }
 
 void HashIndex::erase(const Item* item) {
-  Part& part = part_of(item);
-  uint32_t gap = part.place_of(cell_of(item));
-  const auto distance = [&](uint32_t from, uint32_t to) { return to >= from ? to - from : to + part.size - from; };
-  for (uint32_t at = part.after(gap); part.cells[at] != 0; at = part.after(at)) {
-    if (distance(part.home(part.cells[at] >> kPointerBits), at) < distance(gap, at)) continue;
-    part.cells[gap] = part.cells[at];
-    gap = at;
-  }
-  part.cells[gap] = 0;
-  if (--part.count < part.size / 4 && part.size >= 2 * kCellsMin) resize(part, part.size / 2);
+  const auto [cell, at] = place_of(*item);
+  CHECK(cell.seen_by(kLatest) == item);
+  if (!cell.has_chain()) return remove_from(part_of(item->hash), at);
+  cell.chain()->latest.store(nullptr, std::memory_order_release);
+  ++chains_without_latest_;
 }
 
-void HashIndex::visit(uint64_t from, uint64_t last, Visitor<void(const Item&)> visit) const {
-  const Part& part = parts_[place_of_part(from)];
-  for (uint32_t at = 0; at < part.size; ++at) {
-    const uint64_t cell = part.cells[at];
-    const uint64_t tag = cell >> kPointerBits;
-    if (cell == 0 || (parts_.size() > 1 && (tag < tag_of(from) || tag > tag_of(last)))) continue;
-    const Item& item = *item_of(cell);
-    if (item.hash >= from && item.hash <= last) visit(item);
+OldVersion* HashIndex::newest_old_version(const Item& named) const {
+  const Cell cell = place_of(named).cell;
+  return cell.has_chain() ? cell.chain() : nullptr;
+}
+
+void HashIndex::link(OldVersion* version) {
+  const Item& named = *version->item.load();
+  const auto [cell, at] = place_of(named);
+  version->latest.store(cell.seen_by(kLatest), std::memory_order_relaxed);
+  if (cell.has_chain()) {
+    version->older.store(cell.chain(), std::memory_order_relaxed);
+    cell.chain()->newer = version;
+  }
+  if (cell.word == 0) ++chains_without_latest_;
+  cell.word == 0 ? add(named.hash, Cell::of(version)) : part_of(named.hash).cells().set(at, Cell::of(version));
+  io::interleave();
+}
+
+void HashIndex::unlink(OldVersion* newest) {
+  const Item& named = *newest->item.load();
+  const auto [cell, at] = place_of(named);
+  if (cell.word != Cell::of(newest).word) return;  // its space has been dropped and made again
+  Part& part = part_of(named.hash);
+  Item* latest = newest->latest.load();
+  if (OldVersion* older = newest->older.load()) {
+    older->latest.store(latest, std::memory_order_release);
+    io::interleave();
+    part.cells().set(at, Cell::of(older));
+  } else if (latest != nullptr) {
+    part.cells().set(at, Cell::of(latest));
+  } else {
+    --chains_without_latest_;
+    remove_from(part, at);
+  }
+}
+
+void HashIndex::visit(uint64_t from, uint64_t last, Visitor<void(const Item&)> visit, SnapshotNumber snapshot) const {
+  const Cells cells = part_of(from).cells();
+  const bool tags_are_ordered = is_split();
+  for (uint32_t at = 0; at < cells.size; ++at) {
+    const Cell cell = cells.get(at);
+    if (tags_are_ordered && (cell.tag() < tag_of(from) || cell.tag() > tag_of(last))) continue;
+    const Item* item = cell.seen_by(snapshot);
+    if (item != nullptr && item->hash >= from && item->hash <= last) visit(*item);
   }
 }
 

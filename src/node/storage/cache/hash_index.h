@@ -3,11 +3,12 @@
 // The top bits of a hash pick one of many small open-addressing parts, so growing never moves more than one part. A
 // cell packs the next bits with the pointer, so probing, growing and closing gaps touch no other item. A table
 // starts as one part, since a script can make spaces by the hundred thousand.
+//
+// One thread changes it. Others may find and fetch meanwhile, from inside an epoch.
 #pragma once
 
-#include <vector>
-
-#include "node/storage/cache/item.h"
+#include "node/storage/cache/epochs.h"
+#include "node/storage/cache/old_version.h"
 
 namespace lockstep::cache {
 
@@ -16,76 +17,149 @@ class HashIndex {
   static constexpr int kPartBits = 10;
   static constexpr size_t kUsualBytes = 192;
 
-  // The first `expected_bytes` of the item come from memory side by side with its header, not after it.
-  Item* find(uint64_t hash, View name, size_t expected_bytes = kUsualBytes) const {
-    const Part& part = parts_[place_of_part(hash)];
-    if (part.count == 0) return nullptr;
-    const uint64_t tag = tag_of(hash);
-    for (uint32_t at = part.home(tag); part.cells[at] != 0; at = part.after(at)) {
-      if (part.cells[at] >> kPointerBits != tag) continue;
-      Item* item = item_of(part.cells[at]);
-      item->fetch(expected_bytes);
-      if (item->name() == name) return item;
-    }
-    return nullptr;
+  HashIndex() = default;  // one that stays empty
+  // It keeps its own memory counted in `total_bytes`.
+  HashIndex(Epochs& epochs, size_t& total_bytes) : epochs_(&epochs), total_bytes_(&total_bytes) {}
+  HashIndex(const HashIndex&) = delete;
+  HashIndex& operator=(const HashIndex&) = delete;
+  ~HashIndex();
+
+  // The first `expected_bytes` of the item come from memory side by side with its header, not after it. Another thread
+  // may miss a record that is there, if an erasure moves its cell meanwhile.
+  Item* find(uint64_t hash, View name, size_t expected_bytes = kUsualBytes, SnapshotNumber snapshot = kLatest) const {
+    return part_of(hash).cells().find(hash, name, expected_bytes, snapshot);
+  }
+  // The same, but it gives nothing at all where a miss might be false.
+  std::optional<Item*> find_surely(uint64_t hash, View name, size_t expected_bytes, SnapshotNumber snapshot) const {
+    const Part& part = part_of(hash);
+    const uint32_t sequence = part.sequence.load(std::memory_order_acquire);
+    Item* item = part.cells().find(hash, name, expected_bytes, snapshot);
+    if (item != nullptr || (sequence % 2 == 0 && part.sequence.load(std::memory_order_acquire) == sequence))
+      return item;
+    return std::nullopt;
   }
 
   // A lookup is three cache misses, each waiting for the one before. Taking many lookups through these steps in turn
   // lets their misses overlap.
-  void fetch_part(uint64_t hash) const { __builtin_prefetch(&parts_[place_of_part(hash)]); }
+  void fetch_part(uint64_t hash) const { __builtin_prefetch(&part_of(hash)); }
   void fetch_cell(uint64_t hash) const {
-    const Part& part = parts_[place_of_part(hash)];
-    if (part.count > 0) __builtin_prefetch(&part.cells[part.home(tag_of(hash))]);
+    const Cells cells = part_of(hash).cells();
+    if (cells.size > 0) __builtin_prefetch(&cells.first[cells.home(tag_of(hash))]);
   }
   const Item* fetch_item(uint64_t hash, size_t bytes = kUsualBytes) const {  // gives the likeliest one, if any
-    const Part& part = parts_[place_of_part(hash)];
-    if (part.count == 0) return nullptr;
-    for (uint32_t at = part.home(tag_of(hash)); part.cells[at] != 0; at = part.after(at)) {
-      if (part.cells[at] >> kPointerBits != tag_of(hash)) continue;
-      item_of(part.cells[at])->fetch(bytes);
-      return item_of(part.cells[at]);
-    }
-    return nullptr;
+    const Item* item = part_of(hash).cells().probe(hash, [](Cell /*cell*/) { return true; }).cell.seen_by(kLatest);
+    if (item != nullptr) item->fetch(bytes);
+    return item;
   }
 
+  // These three are about a record's latest version, and leave its old ones.
   void insert(Item* item);
   void replace(const Item* old, Item* item);
   void erase(const Item* item);
 
-  // The last hash of the part that holds this one.
-  uint64_t part_end(uint64_t hash) const { return hash | (~uint64_t{0} >> (parts_.size() > 1 ? kPartBits : 0)); }
-  // In no order. Both ends are included, and lie in one part.
-  void visit(uint64_t from, uint64_t last, Visitor<void(const Item&)> visit) const;
+  OldVersion* newest_old_version(const Item& named) const;
+  void link(OldVersion* version);   // as the newest of its record, before the latest is replaced
+  void unlink(OldVersion* newest);  // from its cell, which then leads to the next older one or to the latest
 
-  size_t memory_bytes() const { return (parts_.size() * sizeof(Part)) + cells_ * sizeof(uint64_t); }
+  // The last hash of the part that holds this one.
+  uint64_t part_end(uint64_t hash) const { return hash | (~uint64_t{0} >> (is_split() ? kPartBits : 0)); }
+  // In no order. Both ends are included, and lie in one part.
+  void visit(uint64_t from, uint64_t last, Visitor<void(const Item&)> visit, SnapshotNumber snapshot = kLatest) const;
 
  private:
-  static constexpr int kPointerBits = 44;  // user addresses are below 2^47, and items are 8-byte aligned
-  static constexpr int kTagBits = 64 - kPointerBits;
+  static constexpr int kPointerBits = 44;  // user addresses are below 2^47, and these are 8-byte aligned
+  static constexpr int kTagBits = 63 - kPointerBits;
+  static constexpr size_t kParts = size_t{1} << kPartBits;
 
-  struct Part {
-    std::unique_ptr<uint64_t[]> cells;
-    uint32_t size = 0;
-    uint32_t count = 0;
+  static uint64_t tag_of(uint64_t hash) { return (hash << kPartBits) >> (64 - kTagBits); }
+  static uint64_t pack(const void* pointer);
+  template <typename T>
+  static T* unpack(uint64_t word) {
+    return reinterpret_cast<T*>((word << (64 - kPointerBits)) >> (61 - kPointerBits));  // NOLINT(*-no-int-to-ptr)
+  }
 
-    uint32_t home(uint64_t tag) const { return static_cast<uint32_t>((tag * size) >> kTagBits); }
-    uint32_t after(uint32_t at) const { return at + 1 == size ? 0 : at + 1; }
-    void put(uint64_t cell);
-    uint32_t place_of(uint64_t cell) const;
+  // From the top: the tag, whether it points to an old version, and the pointer. It is 0 if empty.
+  struct Cell {
+    static Cell of(const Item* item);
+    static Cell of(const OldVersion* version);
+
+    uint64_t tag() const { return word >> (64 - kTagBits); }
+    bool has_chain() const { return (word >> kPointerBits & 1) != 0; }
+    OldVersion* chain() const { return unpack<OldVersion>(word); }
+    // The writer may be editing the latest version of a record that has old ones, so its name is taken from those.
+    const Item* named() const {
+      return has_chain() ? chain()->item.load(std::memory_order_acquire) : unpack<Item>(word);
+    }
+    Item* seen_by(SnapshotNumber snapshot) const {
+      return has_chain() ? chain()->seen_by(snapshot) : unpack<Item>(word);
+    }
+
+    uint64_t word = 0;
+  };
+  struct Place {
+    Cell cell;
+    uint32_t at = 0;
   };
 
-  static uint64_t tag_of(uint64_t hash) { return (hash << kPartBits) >> kPointerBits; }
-  static uint64_t cell_of(const Item* item);
-  static Item* item_of(uint64_t cell) {
-    return reinterpret_cast<Item*>((cell << kTagBits) >> (kTagBits - 3));  // NOLINT(performance-no-int-to-ptr)
+  struct Cells {
+    uint32_t home(uint64_t tag) const { return static_cast<uint32_t>((tag * size) >> kTagBits); }
+    uint32_t after(uint32_t at) const { return at + 1 == size ? 0 : at + 1; }
+    Cell get(uint32_t at) const { return {first[at].load(std::memory_order_acquire)}; }
+    void set(uint32_t at, Cell cell) const { first[at].store(cell.word, std::memory_order_release); }
+    void put(Cell cell) const;
+
+    // The first cell with the hash's tag that `matches`, or else an empty one.
+    Place probe(uint64_t hash, auto matches) const {
+      if (size == 0) return {};
+      const uint64_t tag = tag_of(hash);
+      for (uint32_t at = home(tag);; at = after(at)) {
+        const Cell cell = get(at);
+        if (cell.word == 0 || (cell.tag() == tag && matches(cell))) return {cell, at};
+        io::interleave();
+      }
+    }
+    Item* find(uint64_t hash, View name, size_t expected_bytes, SnapshotNumber snapshot) const {
+      const auto has_the_name = [&](Cell cell) {
+        const Item* item = cell.named();
+        item->fetch(expected_bytes);
+        return item->name() == name;
+      };
+      return probe(hash, has_the_name).cell.seen_by(snapshot);
+    }
+
+    std::atomic<uint64_t>* first = nullptr;
+    uint32_t size = 0;
+  };
+
+  struct Part {
+    Cells cells() const {
+      const uint64_t word = size_and_cells.load(std::memory_order_acquire);
+      return {unpack<std::atomic<uint64_t>>(word), static_cast<uint32_t>(word >> kPointerBits)};
+    }
+
+    std::atomic<uint64_t> size_and_cells = 0;  // in one word, so that a reader gets a pair that belongs together
+    std::atomic<uint32_t> sequence = 0;        // counts up before and after an erasure moves cells
+    uint32_t count = 0;
+  };
+
+  bool is_split() const { return parts_.load(std::memory_order_relaxed) != nullptr; }
+  Part& part_of(uint64_t hash) const {
+    Part* parts = parts_.load(std::memory_order_acquire);
+    return parts != nullptr ? parts[hash >> (64 - kPartBits)] : whole_;
   }
-  size_t place_of_part(uint64_t hash) const { return (hash >> (64 - kPartBits)) & (parts_.size() - 1); }
-  Part& part_of(const Item* item) { return parts_[place_of_part(item->hash)]; }
+  Place place_of(const Item& named) const;
+  void add(uint64_t hash, Cell cell);
+  void add_to(Part& part, Cell cell);
+  void remove_from(Part& part, uint32_t gap);
   void resize(Part& part, uint32_t size);
+  void retire(Cells cells);
   void split();
 
-  std::vector<Part> parts_{1};
-  size_t cells_ = 0;
+  mutable Part whole_;  // until it is split
+  std::atomic<Part*> parts_ = nullptr;
+  Epochs* epochs_ = nullptr;
+  size_t* total_bytes_ = nullptr;
+  size_t chains_without_latest_ = 0;
 };
 
 }  // namespace lockstep::cache

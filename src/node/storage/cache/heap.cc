@@ -92,13 +92,14 @@ void Heap::free(Item* item) {
   item->in_slab = 0;  // which marks a hole
   item->hash = std::bit_cast<uint64_t>(std::exchange(slab.first_hole, item));
   ASAN_POISON_MEMORY_REGION(item + 1, size.cell_bytes - sizeof(Item));
+  if (slab.is_emptied) return --slab.items == 0 ? release(slab) : void();
   if (slab.items-- == size.cells_per_slab) size.open.push_front(slab);
   size.count_holes(1);
   if (slab.items == 0 && size.holes > size.cells_per_slab) release(slab);
 }
 
 void Heap::release(Slab& slab) {
-  slab.owner->count_holes(-static_cast<ptrdiff_t>(slab.owner->cells_per_slab));
+  if (!slab.is_emptied) slab.owner->count_holes(-static_cast<ptrdiff_t>(slab.owner->cells_per_slab));
   slab.~Slab();
   ASAN_UNPOISON_MEMORY_REGION(&slab, kSlabBytes);
   ::operator delete(&slab, std::align_val_t(kSlabBytes));
@@ -122,6 +123,8 @@ bool Heap::empty_a_slab(Visitor<bool(const Item&)> can_move, Visitor<void(Item*)
     if (item->in_slab != 0) items.push_back(item);
   }
   slab->unlink();  // so that the copies go elsewhere
+  slab->is_emptied = true;
+  size.count_holes(std::ssize(items) - size.cells_per_slab);
   if (items.empty()) release(*slab);
   std::ranges::for_each(items, move);
   return true;

@@ -26,7 +26,7 @@ class Heap {
 
   size_t loose_bytes() const { return loose_slabs_ * kSlabBytes; }  // that moving items could give back
   // Tries one slab of the class with the most holes. If all its items `can_move`, each is passed to `move`, which
-  // replaces it with a copy and frees it.
+  // replaces it with a copy and frees it, now or later. The slab counts as gone at once.
   bool empty_a_slab(Visitor<bool(const Item&)> can_move, Visitor<void(Item*)> move);
 
  private:
@@ -38,6 +38,7 @@ class Heap {
     Item* first_hole = nullptr;
     uint32_t items = 0;
     uint32_t cells_begun = 0;
+    bool is_emptied = false;  // its class no longer counts or fills its holes, and it ends with its last item
 
     Item* cell(size_t index);
   };

@@ -25,6 +25,8 @@ constexpr size_t size_class(size_t bytes) {
   return (bytes + step - 1) & ~(step - 1);
 }
 
+class Epochs;
+
 struct Item {
   static constexpr uint8_t kUsesMax = 63;
 
@@ -33,8 +35,9 @@ struct Item {
   uint32_t value_bytes : 31;
   uint32_t present : 1;  // else it stands for the record's absence
   uint32_t name_bytes : 24;
-  uint8_t uses;          // the store's threads read the fields above while others change this and those below
-  uint32_t loading : 1;  // the store has been asked, and nothing is known yet
+  uint32_t loading : 1;  // it is a placeholder: nothing is known yet, and the store has been asked
+  uint32_t unread : 1;   // a placeholder for what was erased without being read. The store may not have been asked
+  uint8_t uses;          // other threads read the fields above while this and those below change
   uint32_t queue : 2;
   uint32_t shared : 1;  // it has a second owner, so the first `destroy` only clears this
   uint32_t in_slab : 1;
@@ -43,12 +46,20 @@ struct Item {
   uint32_t change_place;  // where a list of changes holds it, if one does
 
   static void destroy(Item* item);
+  static void retire(Item* item, Epochs& epochs);  // in its place, for one that an index has pointed to
 
   // Readers on several threads may call this at once, and then lose a count.
   void note_use() {
     const std::atomic_ref count(uses);
     const uint8_t before = count.load(std::memory_order_relaxed);
     if (before < kUsesMax) count.store(before + 1, std::memory_order_relaxed);
+  }
+
+  uint8_t take_uses() {
+    const std::atomic_ref count(uses);
+    const uint8_t before = count.load(std::memory_order_relaxed);
+    count.store(0, std::memory_order_relaxed);
+    return before;
   }
 
   void fetch(size_t bytes) const { prefetch_bytes(this, bytes); }  // its start. It does not look at the item

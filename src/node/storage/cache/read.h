@@ -34,6 +34,7 @@ class Read : public WorkMeter {
   std::optional<View> peek(const store::Key& key);  // likewise, but it is nothing unless the record is in memory
   bool read_ahead(Space space, View name, bool may_be_huge = false);  // see Fetcher
   const HashIndex& table_of(Space space) const { return snapshot_->table_of(space); }
+  SnapshotNumber snapshot_number() const { return snapshot_->number(); }  // to find with in that
 
   // Visits the records with hashes from `from` on, in order, about `count` of them: which ones depends on the data
   // alone. `head` is the start of the value, store::Listing::kHeadBytes at most. Returns where to go on, 0 at the end.

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "node/storage/cache/shared_snapshot.h"
 #include "testing/cache_rig.h"
 
 namespace lockstep::cache {

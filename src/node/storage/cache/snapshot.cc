@@ -19,8 +19,7 @@ void Snapshot::end(ReadSet& /*opened*/, uint64_t lookups) {
 }
 
 const Item* Snapshot::peek(const store::Key& key) {
-  if (const Item* item = older(key)) return item;
-  Item* cached = cache_.find(key);
+  Item* cached = table_of(key.space).find(key.hash, key.name, HashIndex::kUsualBytes, number_);
   if (cached != nullptr) cached->note_use();
   return cached;
 }
@@ -44,24 +43,22 @@ std::optional<Snapshot::Reach> Snapshot::list(const Wanted& wanted, const ReadSe
 
   const auto seen = [&](const store::Key& key, const Item* cached) {
     const Slot* slot = opened.find(key);
-    const Item* item = slot != nullptr ? slot->item : older(key);
-    return item != nullptr ? item : cached;
+    return slot != nullptr ? slot->item : cached;
   };
-  const auto add = [&](const Item* item) {
-    if (item != nullptr && item->present != 0) records.push_back({item->hash, item->name(), Window::head_of(*item)});
+  const auto add = [&](const Item& cached) {
+    const Item* item = seen(cached.key(), &cached);
+    if (item->present != 0) records.push_back({item->hash, item->name(), Window::head_of(*item)});
   };
   records.clear();
-  state->table.visit(from, last, [&](const Item& cached) { add(seen(cached.key(), &cached)); });
-  visit_older(space, from, last, [&](const Item& old) { add(seen(old.key(), nullptr)); });
+  state->table.visit(from, last, add, number_);
   for (auto at = window->heads.lower_bound({from, {}}); at != window->heads.end() && at->first.first <= last; ++at) {
     const auto& [hash, name] = at->first;
-    const Item* item = seen({space, hash, name}, state->table.find(hash, name));
+    const Item* item = seen({space, hash, name}, state->table.find(hash, name, 0, number_));
     const std::optional<Bytes>& head = at->second;
     if (head && (item == nullptr || item->loading != 0)) records.push_back({hash, name, *head});
   }
   const auto order = [](const Listed& record) { return std::pair(record.hash, record.name); };
   std::ranges::sort(records, {}, order);
-  records.resize(records.size() - std::ranges::unique(records, {}, order).size());  // the older ones repeat some
   return Reach{last, window->last};
 }
 
@@ -71,7 +68,9 @@ SpaceSize Snapshot::total() const { return cache_.total(); }
 
 bool Snapshot::is_cached(Space space) const { return cache_.has_space(space); }
 
-const HashIndex& Snapshot::table_of(Space space) const { return or_empty(cache_.find_space(space)).table; }
+const HashIndex& Snapshot::table_of(Space space) const { return or_empty(state_of(space)).table; }
+
+const SpaceState* Snapshot::state_of(Space space) const { return cache_.find_space(space); }
 
 bool Snapshot::make_room(size_t bytes) {
   cache_.expect_growth(bytes);
@@ -94,17 +93,8 @@ Snapshot::Found LiveSnapshot::open(const store::Key& key, Lookup lookup, Fetcher
   do {
     item = cache().find_or_admit(state, key, lookup);
   } while (item->loading != 0 && fetcher.wait_for(key, lookup.expect));
-  cache().history_.wake_for(key.hash);
+  cache().versions_.wake_for(key.hash);
   return {.item = item, .known_absent = lookup.expect == Lookup::Expect::kAbsent};
-}
-
-Snapshot::Found SharedSnapshot::open(const store::Key& key, Lookup lookup, Fetcher& fetcher) {
-  const SpaceState* state = cache().find_space(key.space);
-  if (state == nullptr) return {};
-  Item* item = state->table.find(key.hash, key.name, lookup.bytes);
-  if (item != nullptr && item->loading == 0) return {.item = item};
-  if (state->size.records > 0) fetcher.make_cold();
-  return {};
 }
 
 }  // namespace lockstep::cache

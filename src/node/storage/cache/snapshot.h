@@ -1,5 +1,5 @@
 // The state that a transaction reads. A Read gets every record from here, and so knows nothing of how the cache keeps
-// them, or of who else is using it. There are three kinds: the two below, and the RetainedSnapshot of history.h.
+// them, or of who else is using it. There are three kinds: LiveSnapshot below, RetainedSnapshot and SharedSnapshot.
 #pragma once
 
 #include <optional>
@@ -44,7 +44,7 @@ class Snapshot {
   // For a record that the transaction does not have open.
   virtual Found open(const store::Key& key, Lookup lookup, Fetcher& fetcher) = 0;
   // The record, if the snapshot has it in memory or is loading it. The item lasts until the next charge or lookup.
-  const Item* peek(const store::Key& key);
+  virtual const Item* peek(const store::Key& key);
   virtual bool releases_records() const { return false; }  // whether a transaction may give some back before its end
   virtual void release(Slot& /*slot*/) {}
 
@@ -68,6 +68,7 @@ class Snapshot {
   std::optional<Reach> list(const Wanted& wanted, const ReadSet& opened, Fetcher& fetcher,
                             std::vector<Listed>& records);
 
+  SnapshotNumber number() const { return number_; }
   virtual SpaceSize size(Space space) const;
   virtual SpaceSize total() const;  // of all spaces
   bool is_cached(Space space) const;
@@ -79,16 +80,15 @@ class Snapshot {
 
  protected:
   Cache& cache() const { return cache_; }
+  void set_number(SnapshotNumber number) { number_ = number; }
 
  private:
-  // The records that the snapshot sees in place of the cache's. `visit_older` may visit others too.
-  virtual const Item* older(const store::Key& /*key*/) const { return nullptr; }
-  virtual void visit_older(Space /*space*/, uint64_t /*from*/, uint64_t /*last*/,
-                           Visitor<void(const Item&)> /*visit*/) {}
+  virtual const SpaceState* state_of(Space space) const;  // if the cache has it
   // The cache's part of the space, or null if that is empty and must not be made.
   virtual SpaceState* cached_space(Space space, Fetcher& fetcher);
 
   Cache& cache_;
+  SnapshotNumber number_ = kLatest;
 };
 
 // The cache as it is, for the one transaction that runs to its end with nothing in between.
@@ -99,18 +99,6 @@ class LiveSnapshot final : public Snapshot {
   void begin(const ReadSet& opened) override;
   void end(ReadSet& opened, uint64_t lookups) override;
   Found open(const store::Key& key, Lookup lookup, Fetcher& fetcher) override;
-};
-
-// What is in memory, for several threads at once while nothing else uses the cache. It changes nothing there but the
-// items' counts of uses, so a transaction that is cold has nothing to wait for.
-class SharedSnapshot final : public Snapshot {
- public:
-  using Snapshot::Snapshot;
-
-  void end(ReadSet& /*opened*/, uint64_t /*lookups*/) override {}
-  Found open(const store::Key& key, Lookup lookup, Fetcher& fetcher) override;
-  bool may_load() const override { return false; }
-  bool make_room(size_t bytes) override { return bytes == 0; }
 };
 
 }  // namespace lockstep::cache

@@ -21,10 +21,13 @@ struct SpaceSize {
 using SpaceSizes = std::map<Space, SpaceSize>;
 
 struct SpaceState {
+  SpaceState() = default;
+  SpaceState(Epochs& epochs, size_t& table_bytes) : table(epochs, table_bytes) {}
+
   bool is_all_cached() const { return cached_records == size.records; }  // so a scan needs no disk
 
-  SpaceSize size;
   HashIndex table;
+  alignas(64) SpaceSize size;   // most writes change it, so it is kept out of the cache line that all readers need
   uint64_t cached_records = 0;  // present ones in the table
 };
 

@@ -2,6 +2,7 @@
 
 #include "node/storage/cache/deferred_write.h"
 #include "node/storage/cache/direct_write.h"
+#include "node/storage/cache/shared_snapshot.h"
 
 namespace lockstep::cache {
 namespace {

@@ -14,6 +14,8 @@ struct WorkLimit {
   uint64_t bytes = 32 * kMiB;        // of the distinct records touched, plus those written
   uint64_t records = UINT64_MAX;     // see WorkMeter::records_met
   uint64_t disk_units = UINT64_MAX;  // see WorkMeter::disk_units
+
+  bool operator==(const WorkLimit&) const = default;
 };
 struct OverWorkLimit {};  // thrown; only the outermost runner catches it
 

@@ -99,7 +99,7 @@ bool Write::must_move(const Change& change, size_t size) const {
   const size_t allocation = slot.item->allocation_for(size);
   // A copy of the transaction's own never shrinks, so that a value which hovers at a class's edge is not copied again.
   if (slot.item != slot.original) return allocation > change.allocation;
-  return allocation != change.allocation || !may_edit(*slot.item);
+  return allocation != change.allocation || !may_edit(change);
 }
 
 void Write::apply(Change& change, const Edit& edit, bool moves) {
@@ -202,8 +202,7 @@ void Write::rollback(Savepoint savepoint) {
 void Write::install(Change& change, SpaceState& space, Item* cached) {
   const Slot& slot = *change.slot;
   if (change.allocation != slot.item->allocation()) move_to(change, slot.item->value_bytes, slot.item->value_bytes);
-  cache_.keep_for_snapshots(cached, true);
-  cache_.replace(space, cached, slot.item);
+  cache_.change(space, cached, slot.item);
 }
 
 void Write::mark_dirty(Item* item) {

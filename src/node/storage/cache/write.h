@@ -128,7 +128,7 @@ class Write {
   };
 
   virtual SpaceState& counted_space(Space space) = 0;     // where its changes to the space's size go
-  virtual bool may_edit(const Item& original) const = 0;  // in place
+  virtual bool may_edit(const Change& change) const = 0;  // its original, in place
   virtual void settle_changes(bool committed) = 0;        // installs or frees each copy
 
   Change& change_of(Slot& slot);

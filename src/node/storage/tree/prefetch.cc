@@ -34,7 +34,8 @@ void Tree::prefetch(std::span<const View> keys, Purpose purpose) const {
       if (!search.name.empty()) table.fetch_item(search.hash, bytes);
     }
     for (Search& search : searches) {
-      const cache::Item* item = search.name.empty() ? nullptr : table.find(search.hash, search.name, 0);
+      const cache::Item* item =
+          search.name.empty() ? nullptr : table.find(search.hash, search.name, 0, home_.txn().snapshot_number());
       search.page = item != nullptr && item->loading == 0 ? item->value() : View();
     }
   }

@@ -123,28 +123,73 @@ TEST(RetainedSnapshot, TheOldestIsRevokedOnceTheHistoryIsTooLarge) {
   for (int key = 0; key < 20; ++key) rig.put(std::to_string(key), Bytes(kMiB, 'a'));
   int told = 0;
   const RetainedSnapshot oldest(rig.cache, [&] { ++told; });
-  const RetainedSnapshot newer(rig.cache, nullptr);
   for (int time = 0; time < 20; ++time) rig.put("0", Bytes(kMiB, 'b'));
   EXPECT_FALSE(oldest.revoked());  // only the first of those is seen
-  for (int key = 0; key < 20; ++key) rig.put(std::to_string(key), "b");
+  for (int key = 0; key < 10; ++key) rig.put(std::to_string(key), "b");
+  const RetainedSnapshot newer(rig.cache, nullptr);
+  for (int key = 10; key < 20; ++key) rig.put(std::to_string(key), "b");
   EXPECT_EQ(told, 1);
   EXPECT_FALSE(newer.revoked());
+  EXPECT_LT(rig.cache.memory_bytes(), 16 * kMiB);  // though its holder has not ended it
 }
 
-TEST(RetainedSnapshot, IsRevokedByAReaderThatWantsWhatWasDroppedUnread) {
-  for (const bool whole_space : {false, true}) {
-    CacheRig rig(1, kMiB);
-    rig.put("k", "v");
-    rig.go_cold();
-    RetainedSnapshot snapshot(rig.cache, nullptr);
-    rig.transact([&] { whole_space ? rig.txn.drop(kSpace) : rig.txn.erase_unread(kSpace, "k", 1); });
-    Txn retained(rig.cache, Txn::Kind::kRetained);
-    retained.read_from(&snapshot);
-    retained.begin({});
-    EXPECT_THROW(retained.find(kSpace, "k"), OverWorkLimit);
-    EXPECT_TRUE(retained.gave_up() && snapshot.revoked());
-    retained.abort();
+// The parameter says whether the whole space is dropped.
+class RemovedUnread : public ::testing::TestWithParam<bool> {
+ protected:
+  RemovedUnread() {
+    rig_.put("cold", "c");
+    rig_.go_cold();
+    rig_.put("unwritten", "u");
+    txn_.read_from(&snapshot_.emplace(rig_.cache, nullptr));
+    rig_.transact([&] {
+      if (GetParam()) return rig_.txn.drop(kSpace);
+      for (const View name : {"cold", "unwritten"}) rig_.txn.erase_unread(kSpace, name, 1);
+    });
   }
+  void checkpoint_for(Duration time) {
+    rig_.cache.write("", [] {});
+    rig_.world.run_for(time);
+    rig_.cache.evict_all();
+  }
+  Bytes read() {
+    Bytes seen;
+    rig_.transact(
+        txn_, [&] { seen = Bytes(txn_.find(kSpace, "cold").value()).append(txn_.find(kSpace, "unwritten").value()); });
+    return seen;
+  }
+
+  CacheRig rig_{1, kMiB};
+  std::optional<RetainedSnapshot> snapshot_;
+  Txn txn_{rig_.cache, Txn::Kind::kRetained};
+};
+INSTANTIATE_TEST_SUITE_P(RetainedSnapshot, RemovedUnread, ::testing::Bool());
+
+TEST_P(RemovedUnread, IsStillReadWhileTheStoreIsHeldBack) {
+  snapshot_->hold_back_removals();
+  checkpoint_for(1s);
+  EXPECT_EQ(read(), "cu");
+  snapshot_.reset();
+  rig_.world.run_for(10ms);
+  EXPECT_EQ(rig_.store.record_count(), 0);
+}
+
+TEST_P(RemovedUnread, HoldsTheStoreBackOnlyForSeconds) {
+  snapshot_->hold_back_removals();
+  checkpoint_for(4s);
+  EXPECT_EQ(rig_.store.record_count(), 0);
+}
+
+TEST_P(RemovedUnread, RevokesASnapshotThatWantsItOnceTheStoreIsTold) {
+  checkpoint_for(10ms);
+  EXPECT_FALSE(snapshot_->revoked());
+  EXPECT_THROW(
+      {
+        txn_.begin({});
+        txn_.find(kSpace, "cold");
+      },
+      OverWorkLimit);
+  EXPECT_TRUE(txn_.gave_up() && snapshot_->revoked());
+  txn_.abort();
 }
 
 TEST(RetainedSnapshot, DoesNotBringBackASpaceThatWasFilledAndDroppedAfterIt) {

@@ -1,0 +1,39 @@
+#include "node/storage/cache/epochs.h"
+
+#include "common/base/planted.h"
+
+namespace lockstep::cache {
+
+void Epochs::close() {
+  if (!is_open_) return;
+  await_readers();
+  is_open_ = false;
+}
+
+void Epochs::collect() {
+  if (retired_.empty()) return;
+  current_.store(++epoch_);
+  io::interleave();
+  free_before(oldest_in_use() + (strikes(frees_early_) ? 1 : 0));
+}
+
+void Epochs::await_readers() {
+  current_.store(++epoch_);
+  while (oldest_in_use() < epoch_) io::wait_for_others();
+  free_before(epoch_);
+}
+
+uint64_t Epochs::oldest_in_use() const {
+  uint64_t oldest = epoch_;
+  for (const Thread& thread : threads_) oldest = std::min(oldest, thread.epoch.load());
+  return oldest;
+}
+
+void Epochs::free_before(uint64_t epoch) {
+  for (; !retired_.empty() && retired_.front().epoch < epoch; retired_.pop_front()) {
+    retired_bytes_ -= retired_.front().bytes;
+    retired_.front().free(retired_.front().thing);
+  }
+}
+
+}  // namespace lockstep::cache

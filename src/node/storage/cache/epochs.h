@@ -1,0 +1,87 @@
+// Lets one writer free memory that other threads may be reading, with no lock and no count of references.
+//
+// A reader announces the current *epoch* for as long as it holds pointers, which must be only microseconds. The writer
+// first makes a thing unreachable, and then *retires* it. It is freed once every reader is in a later epoch or in none.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <deque>
+
+#include "common/io/interleave.h"
+#include "common/io/loop.h"
+
+namespace lockstep::cache {
+
+class Epochs {
+ public:
+  // A thread may have one at a time. All else here is for the writer.
+  class Guard {
+   public:
+    Guard(Epochs& epochs, size_t thread) : announced_(epochs.threads_[thread].epoch) {
+      const uint64_t epoch = epochs.current_.load(std::memory_order_relaxed);
+      io::interleave();
+      announced_.store(epoch);
+      // If the writer has missed that store, this load sees its advance, and so all that it had made unreachable.
+      std::ignore = epochs.current_.load();
+      io::interleave();
+    }
+    Guard(const Guard&) = delete;
+    Guard& operator=(const Guard&) = delete;
+    ~Guard() { announced_.store(kNone, std::memory_order_release); }
+
+   private:
+    std::atomic<uint64_t>& announced_;
+  };
+
+  explicit Epochs(bool frees_early = false) : frees_early_(frees_early) {}
+  Epochs(const Epochs&) = delete;
+  Epochs& operator=(const Epochs&) = delete;
+  ~Epochs() { close(); }
+
+  // Until it is opened, readers must have no way to anything, and what is retired is freed at once.
+  void open() { is_open_ = true; }
+  void close();  // once they have none again. It waits for those that still hold pointers
+
+  using Free = void (*)(void* thing);
+  void retire(void* thing, size_t bytes, Free free) {
+    if (!is_open_) return free(thing);
+    io::interleave();
+    retired_.push_back({thing, bytes, free, epoch_});
+    retired_bytes_ += bytes;
+  }
+  template <typename T>
+  void retire(T* thing) {
+    retire(thing, sizeof(T), [](void* same) { delete static_cast<T*>(same); });
+  }
+  size_t retired_bytes() const { return retired_bytes_; }
+
+  void collect();        // begins a new epoch, and frees what it can
+  void await_readers();  // until all have left the epochs that they are in, and frees all that has been retired
+
+ private:
+  static constexpr uint64_t kNone = UINT64_MAX;
+
+  struct alignas(64) Thread {
+    std::atomic<uint64_t> epoch = kNone;
+  };
+  struct Retired {
+    void* thing;
+    size_t bytes;
+    Free free;
+    uint64_t epoch;
+  };
+
+  uint64_t oldest_in_use() const;
+  void free_before(uint64_t epoch);
+
+  std::array<Thread, io::kClientThreadsMax> threads_;
+  alignas(64) std::atomic<uint64_t> current_ = 0;
+  alignas(64) uint64_t epoch_ = 0;  // the same, in a cache line that no reader takes away
+  std::deque<Retired> retired_;
+  size_t retired_bytes_ = 0;
+  bool is_open_ = false;
+  const bool frees_early_;  // a planted bug
+};
+
+}  // namespace lockstep::cache

@@ -1,0 +1,39 @@
+// A record as it was until some change, for the snapshots that were taken before that.
+#pragma once
+
+#include <boost/intrusive/slist.hpp>
+
+#include "common/io/interleave.h"
+#include "node/storage/cache/item.h"
+
+namespace lockstep::cache {
+
+// Snapshots are numbered in the order in which they are taken.
+using SnapshotNumber = uint64_t;
+constexpr SnapshotNumber kLatest = UINT64_MAX;  // sees every change
+
+// A record's old versions form a chain, and its cell in the index points to the newest. Other records pay nothing.
+struct OldVersion : boost::intrusive::slist_base_hook<boost::intrusive::link_mode<boost::intrusive::normal_link>> {
+  OldVersion(Item* before, SnapshotNumber first_to_see_change) : item(before), until(first_to_see_change) {}
+
+  // For the newest of a chain. Null: the snapshot sees the latest version, and only the store has that.
+  Item* seen_by(SnapshotNumber snapshot) const {
+    const std::atomic<Item*>* seen = &latest;
+    for (const auto* next = this; next != nullptr && snapshot < next->until; next = next->older.load()) {
+      seen = &next->item;
+      io::interleave();
+    }
+    return seen->load();
+  }
+
+  std::atomic<Item*> item;  // it changes only from `unread` to what the store had
+  const SnapshotNumber until;
+  std::atomic<Item*> latest = nullptr;  // kept current only in the newest
+  std::atomic<OldVersion*> older = nullptr;
+  OldVersion* newer = nullptr;
+};
+
+using OldVersions = boost::intrusive::slist<OldVersion, boost::intrusive::cache_last<true>,
+                                            boost::intrusive::constant_time_size<false>>;
+
+}  // namespace lockstep::cache

@@ -1,0 +1,77 @@
+// The state between two transactions, kept for readers while others commit.
+//
+// A write leaves the item that a snapshot sees as it is, and that item becomes an old version (versions.h). Records
+// that have not changed are read from the cache and the store as usual, so a snapshot keeps nothing on the disk.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include "node/storage/cache/snapshot.h"
+
+namespace lockstep::cache {
+
+// It is made outside a live transaction, and ends or is detached before the cache ends. All this is for the writer's
+// thread, where its readers may pause, and so pin what they open. Other threads read it through a SharedSnapshot.
+class RetainedSnapshot final : public Snapshot {
+ public:
+  // `on_revoked` may be called inside some transaction. It must see to it that a paused reader ends soon, though not in
+  // the call.
+  RetainedSnapshot(Cache& cache, Task on_revoked);
+  ~RetainedSnapshot() override { detach(); }
+  void detach();  // revokes it silently, while it has no reader
+
+  // Just after it is made. Its reader will open only records with these hashes, and others that nobody changes without
+  // first opening one of them, as the pages of a key. It may not scan. The snapshot then *rests*: it keeps nothing
+  // until a writer opens one of those.
+  void rest(std::span<const uint64_t> hashes);
+  // What is dropped or erased unread stays readable until the store is told. For this snapshot's sake that is put off,
+  // by a few seconds at most.
+  void hold_back_removals() { holds_back_removals_ = true; }
+  bool holds_back_removals() const { return holds_back_removals_; }
+  void lose_space(Space space);  // that has been dropped, before the store is told
+
+  // It kept too much memory from others, or its reader wanted what the store has removed.
+  bool revoked() const { return revoked_.load(std::memory_order_acquire); }
+
+  void begin(const ReadSet& /*opened*/) override { ++readers_; }
+  void end(ReadSet& opened, uint64_t lookups) override;
+  Found open(const store::Key& key, Lookup lookup, Fetcher& fetcher) override;
+  bool releases_records() const override { return true; }
+  void release(Slot& slot) override;
+  SpaceSize size(Space space) const override;
+  SpaceSize total() const override { return total_; }
+  void supersede() override;
+
+ private:
+  friend class SharedSnapshot;
+  friend class Versions;
+
+  struct SeenSpace {
+    const SpaceState* state() const { return std::atomic_ref(state_until_lost).load(std::memory_order_acquire); }
+
+    Space id;
+    SpaceSize size;
+    mutable const SpaceState* state_until_lost;
+  };
+
+  const SeenSpace* find_space(Space space) const {  // null if it was empty
+    const auto* found = std::ranges::find(spaces_, space, &SeenSpace::id);
+    return found != spaces_.end() ? found : nullptr;
+  }
+  SpaceState* cached_space(Space space, Fetcher& fetcher) override;
+  Found locate(const store::Key& key, Lookup lookup, Fetcher& fetcher);
+  void revoke();
+  [[noreturn]] void fail(Fetcher& fetcher);
+
+  std::atomic<bool> revoked_ = false;
+  absl::InlinedVector<SeenSpace, 8> spaces_;
+  SpaceSize total_;
+  Task on_revoked_;
+  OldVersions kept_;  // that no later snapshot sees
+  absl::InlinedVector<uint64_t, 2> resting_on_;
+  int readers_ = 0;
+  bool holds_back_removals_ = false;
+  bool detached_ = false;
+};
+
+}  // namespace lockstep::cache

@@ -1,0 +1,62 @@
+#include "node/storage/cache/shared_snapshot.h"
+
+#include "common/base/planted.h"
+#include "node/storage/cache/fetcher.h"
+
+namespace lockstep::cache {
+namespace {
+
+constexpr int kProbesMax = 4;  // the writer may have lost its core in the middle of an erasure
+
+}  // namespace
+
+void SharedSnapshot::expect(Space space, std::span<const uint64_t> hashes) const {
+  const HashIndex& table = table_of(space);
+  for (const uint64_t hash : hashes) table.fetch_part(hash);
+  for (const uint64_t hash : hashes) table.fetch_cell(hash);
+  for (const uint64_t hash : hashes) table.fetch_item(hash);
+}
+
+// A change since the snapshot would have left an old version. So after a miss the snapshot sees the latest version,
+// and the store has that. The second probe shows that this still held while the store was asked.
+Snapshot::Found SharedSnapshot::open(const store::Key& key, Lookup lookup, Fetcher& fetcher) {
+  if (Item* item = probe(key, lookup, fetcher)) return {.item = item};
+  if (size(key.space).records == 0) return {};
+  const uint64_t store_writes = cache().store_writes();
+  io::interleave();
+  Item* stored = cold_records_ != nullptr ? cold_records_->find(key, lookup, store_writes) : nullptr;
+  if (stored == nullptr) {
+    fetcher.make_cold();
+    return {};
+  }
+  io::interleave();
+  Item* item = strikes(cache().planted_.probes_once) ? nullptr : probe(key, lookup, fetcher);
+  return {.item = item != nullptr ? item : stored};
+}
+
+Item* SharedSnapshot::probe(const store::Key& key, Lookup lookup, Fetcher& fetcher) const {
+  const SpaceState* state = state_of(key.space);
+  if (state == nullptr && size(key.space).records == 0) return nullptr;
+  for (int probes = 0; state != nullptr && probes < kProbesMax; ++probes) {
+    const std::optional<Item*> item = state->table.find_surely(key.hash, key.name, lookup.bytes, number());
+    io::interleave();
+    if (!item) continue;
+    if (*item == nullptr || (*item)->loading == 0) return *item;
+    if ((*item)->unread == 0) return nullptr;
+  }
+  fetcher.give_up();
+}
+
+const SpaceState* SharedSnapshot::state_of(Space space) const {
+  if (retained_ == nullptr) return cache().find_space(space);
+  const RetainedSnapshot::SeenSpace* seen = retained_->find_space(space);
+  return seen != nullptr ? seen->state() : nullptr;
+}
+
+// Only the writer's thread can tell whether a scan needs the disk.
+SpaceState* SharedSnapshot::cached_space(Space space, Fetcher& fetcher) {
+  if (retained_ != nullptr) fetcher.give_up();
+  return cache().find_space(space);
+}
+
+}  // namespace lockstep::cache

@@ -1,0 +1,51 @@
+// How a client thread reads, while the writer goes on. It changes nothing in the cache but the items' counts of uses,
+// and never waits: a run that meets anything unusual gives up, and is left to the loop.
+#pragma once
+
+#include "node/storage/cache/retained_snapshot.h"
+
+namespace lockstep::cache {
+
+// What a client thread has read from the store for itself.
+class ColdRecords {
+ public:
+  virtual ~ColdRecords() = default;
+  // The record or its absence, if that is known at once or was asked for under the same Cache::store_writes. Null makes
+  // the run cold. The item must outlast the run.
+  virtual Item* find(const store::Key& key, Lookup lookup, uint64_t store_writes) = 0;
+};
+
+class SharedSnapshot final : public Snapshot {
+ public:
+  using Snapshot::Snapshot;
+
+  // Between runs. The epochs must be open, and each run needs an Epochs::Guard under which `retained` was seen not to
+  // be revoked. With no `retained` it reads the latest state and needs none of that, which only the writer's thread may
+  // do. With no `cold_records`, every miss is just cold.
+  void read_from(const RetainedSnapshot* retained, ColdRecords* cold_records = nullptr) {
+    retained_ = retained;
+    cold_records_ = cold_records;
+    set_number(retained != nullptr ? retained->number() : kLatest);
+  }
+
+  void expect(Space space, std::span<const uint64_t> hashes) const;  // lets the processor fetch them side by side
+
+  void end(ReadSet& /*opened*/, uint64_t /*lookups*/) override {}
+  Found open(const store::Key& key, Lookup lookup, Fetcher& fetcher) override;
+  SpaceSize size(Space space) const override {
+    return retained_ != nullptr ? retained_->size(space) : Snapshot::size(space);
+  }
+  SpaceSize total() const override { return retained_ != nullptr ? retained_->total() : Snapshot::total(); }
+  bool may_load() const override { return false; }
+  bool make_room(size_t bytes) override { return bytes == 0; }
+
+ private:
+  const SpaceState* state_of(Space space) const override;
+  SpaceState* cached_space(Space space, Fetcher& fetcher) override;
+  Item* probe(const store::Key& key, Lookup lookup, Fetcher& fetcher) const;  // null: only the store has it
+
+  const RetainedSnapshot* retained_ = nullptr;
+  ColdRecords* cold_records_ = nullptr;
+};
+
+}  // namespace lockstep::cache

@@ -1,0 +1,98 @@
+#include "node/storage/cache/versions.h"
+
+namespace lockstep::cache {
+namespace {
+
+size_t bytes_of(const OldVersion& version) { return sizeof version + version.item.load()->allocation(); }
+
+}  // namespace
+
+void Versions::add(RetainedSnapshot& snapshot) {
+  snapshot.set_number(++last_number_);
+  snapshots_.push_back(&snapshot);
+}
+
+void Versions::remove(RetainedSnapshot& snapshot) {
+  for (const uint64_t hash : std::exchange(snapshot.resting_on_, {})) {
+    auto& snapshots = resting_.at(hash);
+    snapshots.erase(std::ranges::find(snapshots, &snapshot));
+    if (snapshots.empty()) resting_.erase(hash);
+  }
+  const auto place = std::ranges::lower_bound(snapshots_, snapshot.number(), {}, &Snapshot::number);
+  if (place == snapshots_.end() || *place != &snapshot) return;
+  snapshots_.erase(place);
+  unsettled_.splice_after(unsettled_.last(), snapshot.kept_);
+}
+
+void Versions::rest(RetainedSnapshot& snapshot, std::span<const uint64_t> hashes) {
+  remove(snapshot);
+  snapshot.set_number(kLatest);
+  snapshot.resting_on_.assign(hashes.begin(), hashes.end());
+  for (const uint64_t hash : hashes) resting_[hash].push_back(&snapshot);
+}
+
+// What it wants has not changed since it was made, so it may as well be made now.
+void Versions::wake(uint64_t hash) {
+  for (auto found = resting_.find(hash); found != resting_.end(); found = resting_.find(hash)) {
+    RetainedSnapshot& snapshot = *found->second.front();
+    remove(snapshot);
+    add(snapshot);
+  }
+}
+
+void Versions::keep(HashIndex& table, Item* item) {
+  auto* version = new OldVersion(item, next_number());
+  table.link(version);
+  snapshots_.back()->kept_.push_back(*version);
+  bytes_ += bytes_of(*version);
+}
+
+void Versions::fill(OldVersion& version, Item* item) {
+  bytes_ -= bytes_of(version);
+  Item::retire(version.item.exchange(item), epochs_);
+  bytes_ += bytes_of(version);
+}
+
+void Versions::settle(size_t count) {
+  for (; count > 0 && !unsettled_.empty(); --count) {
+    OldVersion& version = unsettled_.front();
+    unsettled_.pop_front();
+    if (snapshots_.empty() || snapshots_.front()->number() >= version.until) {
+      erase(&version);
+      continue;
+    }
+    RetainedSnapshot& heir = **std::prev(std::ranges::lower_bound(snapshots_, version.until, {}, &Snapshot::number));
+    const OldVersion* older = version.older.load();
+    older == nullptr || older->until <= heir.number() ? heir.kept_.push_back(version) : erase(&version);
+  }
+}
+
+void Versions::erase(OldVersion* version) {
+  Item* item = version->item.load();
+  OldVersion* older = version->older.load();
+  if (older != nullptr) older->newer = version->newer;
+  if (version->newer != nullptr) {
+    version->newer->older.store(older, std::memory_order_release);
+  } else if (SpaceState* space = find_space_(item->space)) {
+    space->table.unlink(version);
+  }
+  bytes_ -= bytes_of(*version);
+  epochs_.retire(version, bytes_of(*version), [](void* same) {
+    Item::destroy(std::unique_ptr<OldVersion>(static_cast<OldVersion*>(same))->item.load());
+  });
+}
+
+void Versions::limit_to(size_t bytes) {
+  if (bytes_ > bytes) epochs_.await_readers();  // which ends the snapshots that have been retired
+  while (bytes_ > bytes) {
+    if (!is_settled()) {
+      settle(1);
+    } else if (!snapshots_.front()->revoked()) {
+      snapshots_.front()->revoke();
+    } else {
+      return;  // its reader is about to end
+    }
+  }
+}
+
+}  // namespace lockstep::cache
