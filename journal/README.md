@@ -90,6 +90,7 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [Does this release drift from the earlier ones?](drift-between-releases.md)
 - [Repairing the sorted sets that 0.3.0 damaged](repairing-sorted-sets.md)
 - [Import, export and backup](migration.md)
+- [The change feed](change-feed.md)
 - [An import's ONCE ids come from its name](imports-have-names.md)
 - [An export renames `server` by Lua's rules of scope](export-renames-by-scope.md)
 - [What running it as an operator found](operating.md)
