@@ -1,6 +1,8 @@
 // The store's decoders, behind their checksums: the first byte picks one.
-#include "node/storage/store/block.h"
+#include "node/storage/catchup/protocol.h"
+#include "node/storage/store/inflow.h"
 #include "node/storage/store/manifest.h"
+#include "sim/world.h"
 
 namespace lockstep::store {
 namespace {
@@ -42,12 +44,26 @@ void fuzz_manifest(View input) {
 
 void fuzz_index(View input) { decode_index(input, kMiB); }
 
+// Whatever a donor's chunk is made into must open as a table.
+void fuzz_chunk(View input) {
+  deserialize<catchup::Message>(input);
+  sim::World world(1);
+  io::Env& env = world.add_machine("node").env();
+  CHECK(env.disk.make_directory("store").ok());
+  Spares spares(env, "store", 0, [] {});
+  TableFactory factory{env.disk, "store", spares};
+  Inflow inflow(factory, {}, Depth::kNewer, 64);
+  inflow.add({Bytes(input), true}).IgnoreError();
+  for (const Inflow::Piece& piece : inflow.take_pieces())
+    CHECK(!piece.table || Table::open(env.disk, "store", *piece.table).ok());
+}
+
 }  // namespace
 }  // namespace lockstep::store
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace lockstep::store;
-  constexpr std::array kTargets = {fuzz_block, fuzz_segment, fuzz_manifest, fuzz_index};
+  constexpr std::array kTargets = {fuzz_block, fuzz_segment, fuzz_manifest, fuzz_index, fuzz_chunk};
   if (size > 0) kTargets[data[0] % kTargets.size()]({reinterpret_cast<const char*>(data) + 1, size - 1});
   return 0;
 }

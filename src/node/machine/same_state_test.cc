@@ -4,7 +4,7 @@
 #include <set>
 
 #include "node/storage/catchup/donor.h"
-#include "node/storage/catchup/fetch.h"
+#include "node/storage/catchup/legacy/fetch.h"
 #include "testing/machine_rig.h"
 #include "testing/random_operations.h"
 
@@ -26,11 +26,11 @@ void fetch_snapshot(MachineRig& giver, MachineRig& receiver) {
                        kGiB);
   const Bytes address = fmt::format("{}:{}", giver.host, 1 + giver.machine->checkpoints());
   ASSERT_TRUE(listening->listen(address).ok());
-  listening->serve(wire::Service::kSnapshot, [&](auto link) { donor.accept(std::move(link)); });
+  listening->serve(wire::Service::kSnapshot, [&](auto link) { donor.accept_legacy(std::move(link)); });
 
   receiver.machine.reset();
   std::optional<Status> result;
-  std::optional<catchup::Fetch> fetch;
+  std::optional<catchup::legacy::Fetch> fetch;
   fetch.emplace(
       receiver.env.loop, calling->connect(address, wire::Service::kSnapshot),
       [&]() -> Result<std::unique_ptr<store::Store>> {

@@ -10,12 +10,14 @@ namespace lockstep::node {
 void Node::prepare_choice() {
   if (!chosen_) return;
   trusts_log_through_ = incarnation_;
+  if (copy_) copy_->machine().store().forget_before({incarnation_});
   choice_logged_at_.reset();
 }
 
 void Node::on_choice(bool own) {
   const Position position = applied() + 1;
   own ? void(choice_logged_at_ = position) : on_parting(position);
+  copy_->machine().store().forget_before({position});
   copy_->machine().checkpoint(nullptr);  // so that a restart does not meet it
 }
 

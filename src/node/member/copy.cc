@@ -5,7 +5,7 @@
 #include "log/raft/membership.h"
 #include "node/machine/behaviour.h"
 #include "node/machine/capacity.h"
-#include "node/storage/catchup/fetch.h"
+#include "node/member/marks.h"
 
 namespace lockstep::node {
 namespace {
@@ -16,7 +16,7 @@ constexpr Duration kLagToVouch = 500ms;
 constexpr uint64_t kMemoryBytesOfNoAccount = 1024 * kGiB;
 constexpr size_t kBackloggedBytes = kMiB;
 constexpr size_t kBulkBytes = 128 * kKiB;  // of its own writes in flight
-// A copy goes to a peer at half the node's memory a second: a larger machine has more data, and more to spare.
+// A busy node gives a peer as many bytes as it has memory a second: a larger machine has more data, and more to spare.
 constexpr uint64_t kTransferBytesPerSecondMin = 64 * kMiB;
 constexpr Duration kMembersReturnWithin = 10s;
 
@@ -29,7 +29,7 @@ bool is_rebuild(const feed::Entry& entry) {
 
 Status Copy::check(store::Store& store) {
   const auto snapshot = store.snapshot();
-  if (snapshot->checkpoint() == catchup::kUnfinished) {
+  if (snapshot->checkpoint() == store::kUnfinished) {
     return absl::AbortedError("fetching a copy of the data was interrupted");
   }
   return machine::Checkpoint::decode(snapshot->checkpoint()).status();
@@ -58,10 +58,10 @@ std::unique_ptr<Copy> Copy::open(std::shared_ptr<Gate> gate, std::unique_ptr<sto
       env.loop,
       catchup::Donor::Source{[self] { return self->machine_->state().position; },
                              [self](auto done) { self->machine_->checkpoint(std::move(done)); }, damaged,
-                             [self] { return self->machine_->state().time; }, options.self.zone,
+                             [self] { return self->machine_->usage().disk_reads; }, options.self.zone,
                              [self] { return self->machine_->cache().stored_bytes(); },
                              [&owner](size_t bytes) { owner.on_large_message(bytes); }},
-      std::max(options.memory_bytes / 2, kTransferBytesPerSecondMin));
+      std::max(options.memory_bytes, kTransferBytesPerSecondMin));
   self->sweeper_ = std::make_unique<Sweeper>(
       self->machine_->ground(), [&owner] { return owner.log_time(); },
       [self] {
@@ -216,7 +216,10 @@ void Copy::receive(feed::Entry entry, machine::Outbox& outbox) {
     large_entry_ = entry.position;
     upgrade_unchecked_ = true;
   }
-  if (is_rebuild(entry)) members_return_by_ = loop_.now() + kMembersReturnWithin;
+  if (is_rebuild(entry)) {
+    members_return_by_ = loop_.now() + kMembersReturnWithin;
+    machine_->store().forget_before(mark_of({entry.term, entry.position}));
+  }
   machine_->receive(std::move(entry), &outbox);
 }
 

@@ -4,7 +4,6 @@
 #include "common/base/size.h"
 #include "node/machine/checkpoint.h"
 #include "node/member/identity.h"
-#include "node/storage/catchup/fetch.h"
 #include "node/storage/store/inspect.h"
 
 namespace lockstep::node {
@@ -16,7 +15,7 @@ void note_damage(const Status& cause, Description& out) {
 }
 
 Status describe_checkpoint(View bytes, Description& out) {
-  if (bytes == catchup::kUnfinished) {
+  if (bytes == store::kUnfinished) {
     out.text += "checkpoint: none; the node stopped while fetching a copy, and will go on with that\n";
     return {};
   }

@@ -1,7 +1,6 @@
 #include "node/member/last_resort.h"
 
 #include "log/replica/census.h"
-#include "node/storage/catchup/fetch.h"
 #include "node/storage/store/inspect.h"
 
 namespace lockstep::node {
@@ -17,7 +16,7 @@ bool is_whole(const Result<store::Inspection>& store) {
   const auto intact = [](const auto& run) {
     return std::ranges::all_of(run, [](const auto& table) { return table.damage.ok(); });
   };
-  return store.ok() && store->checkpoint != catchup::kUnfinished && std::ranges::all_of(store->runs, intact);
+  return store.ok() && store->checkpoint != store::kUnfinished && std::ranges::all_of(store->runs, intact);
 }
 
 }  // namespace

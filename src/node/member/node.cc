@@ -6,6 +6,7 @@
 #include "log/feed/origin.h"
 #include "log/replica/admin.h"
 #include "node/machine/behaviour.h"
+#include "node/member/marks.h"
 #include "node/storage/store/loans.h"
 
 namespace lockstep::node {
@@ -45,7 +46,8 @@ store::Options Node::store_options() const {
           .disk_bytes = options_.self.disk_bytes,
           .read_delay = options_.read_delay,
           .files_max = files_max_,
-          .loans = loans_};
+          .loans = loans_,
+          .mark_of = mark_of_checkpoint};
 }
 
 Status Node::start() {
@@ -73,11 +75,11 @@ Status Node::start() {
   }
   chosen_ = identity_.cluster == 0 && applied() > 0;
   if (copy_ && identity_.cluster == 0) identity_.cluster = copy_->machine().state().cluster;
-  for (const wire::Service service : {wire::Service::kSnapshot, wire::Service::kShare}) {
-    endpoint_.serve(service, [this](std::unique_ptr<wire::Link> link) {
-      if (outbox_if_current() != nullptr && !disputed()) copy_->donor().accept(std::move(link));
-    });
-  }
+  endpoint_.serve(wire::Service::kSnapshot, [this](std::unique_ptr<wire::Link> link) {
+    if (outbox_if_current() == nullptr || disputed()) return;
+    catchup::Donor& donor = copy_->donor();
+    behaviour() >= kBehaviourWithHistory ? donor.accept(std::move(link)) : donor.accept_legacy(std::move(link));
+  });
   endpoint_.serve(wire::Service::kRoom, [this](std::unique_ptr<wire::Link> link) {
     if (!usable()) return;
     machine::Machine& machine = copy_->machine();

@@ -154,6 +154,7 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   void discard_tail();
   void empty_store();
   Result<store::Options> prepare_to_fill();
+  bool has_wrong_checkpoint() const;
   void salvage();
   void remember(Identity::Health health);
   void distrust(Identity::Health health);
@@ -222,6 +223,8 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   bool log_is_trimmed_ = false;
   std::optional<Position> trimmed_while_installing_;
   bool must_salvage_ = false;
+  std::optional<uint64_t> suspect_table_;  // the only one that need be read for that
+  std::optional<Instant> salvaged_at_;
   bool emptied_ = false;   // the store, for lack of room
   bool outgrown_ = false;  // by an operation in the log
   bool refused_ = false;

@@ -43,6 +43,11 @@ class Nodes : public ::testing::Test {
   }
   Bytes get(size_t node, const Bytes& key) { return ask(node, {"STRICT", "GET", key}); }
 
+  void write_noise(size_t bytes) {  // which does not compress
+    constexpr size_t kValueBytes = 20 * kKiB;
+    for (size_t key = 0; key < bytes / kValueBytes; ++key)
+      ask(1, {"SET", fmt::format("noise{}", key), testing::random_bytes(world.rng(), kValueBytes)});
+  }
   void write_past_the_logs_start() {
     for (int key = 0; key < 100; ++key) {
       ask(1, {"SET", fmt::format("filler{}", key), Bytes(100 * kKiB, 'f')});
@@ -268,6 +273,7 @@ TEST_F(ThreeNodes, AFlippedBitInARecordThatIsAlsoOnDiskIsFoundAndRepaired) {
 
 TEST_F(ThreeNodes, APeerGivesToOneThatFellOffTheLogWhileWritesGoOn) {
   cluster.node(0).crash(false);
+  write_noise(4 * kMiB);
   write_past_the_logs_start();
   cluster.node(0).start();
   for (int write = 0; write < 1000; ++write) ask(1, {"INCR", "counter"});
@@ -279,6 +285,7 @@ TEST_F(ThreeNodes, APeerGivesToOneThatFellOffTheLogWhileWritesGoOn) {
 TEST_F(ThreeNodes, BothPeersGiveIfTheCopyIsSharedAsALargeOneIs) {
   world.chaos().force("a small copy is shared", 1);
   cluster.node(0).crash(false);
+  write_noise(4 * kMiB);
   write_past_the_logs_start();
   cluster.node(0).start();
   for (int write = 0; write < 1000; ++write) ask(1, {"INCR", "counter"});
@@ -485,11 +492,9 @@ TEST_F(ThreeNodes, OneThatMetABadFileWhileCatchingUpTrustsItsCopyAfterwards) {
   ask(1, {"SET", "gold", "value"});
   world.run_for(5s);
   member.crash(false);
-  for (const Bytes& path : disk.paths()) {
-    if (path.starts_with("data/store/") && path.find("manifest") == Bytes::npos) disk.flip_bit(path, 8);
-  }
   write_past_the_logs_start();
   member.start();
+  disk.flip_bit("data/store/manifest", 8);  // its store has opened, so only the catch-up can notice
   ASSERT_TRUE(heals());
   EXPECT_EQ(get(0, "gold"), "value");
   EXPECT_EQ(member.figure("repairs"), 1);

@@ -14,10 +14,10 @@ Preloader::Preloader(machine::Machine& machine, std::unique_ptr<io::Worker> work
 }
 
 // The rest of the records of a hash at which a step ends are left out.
-void Preloader::read(const machine::Machine::SnapshotPtr& snapshot, catchup::Point from) {
+void Preloader::read(const machine::Machine::SnapshotPtr& snapshot, store::Point from) {
   struct Step {
     Bytes records;
-    std::optional<catchup::Point> next;
+    std::optional<store::Point> next;
   };
   auto step = std::make_shared<Step>();
   worker_->run(
@@ -26,7 +26,7 @@ void Preloader::read(const machine::Machine::SnapshotPtr& snapshot, catchup::Poi
         const auto visit = [&](const store::Key& key, View value) {
           if (value.size() <= kRecordBytesMax) Encoder(step->records).varint(key.space).string(key.name).string(value);
           bytes += key.name.size() + value.size();
-          if (bytes >= kStepBytes) step->next = catchup::Point::of(key).next();
+          if (bytes >= kStepBytes) step->next = store::Point::of(key).next();
           return !step->next;
         };
         snapshot->scan(from.space, from.hash, visit).IgnoreError();  // whoever needs a damaged record reports it

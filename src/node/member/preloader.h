@@ -5,7 +5,6 @@
 #pragma once
 
 #include "node/machine/machine.h"
-#include "node/storage/catchup/protocol.h"
 
 namespace lockstep::node {
 
@@ -17,7 +16,7 @@ class Preloader {
   void stop() { stopped_ = true; }
 
  private:
-  void read(const machine::Machine::SnapshotPtr& snapshot, catchup::Point from);
+  void read(const machine::Machine::SnapshotPtr& snapshot, store::Point from);
   bool adopt(View records);
 
   cache::Cache& cache_;

@@ -6,8 +6,14 @@
 #include "common/base/logging.h"
 #include "node/member/node.h"
 #include "node/storage/store/inspect.h"
+#include "node/storage/store/table.h"
 
 namespace lockstep::node {
+namespace {
+
+constexpr Duration kFullCheckWithin = 24h;  // of the last damage, since a disk that fails twice may have lost more
+
+}  // namespace
 
 void Node::soon(void (Node::*step)()) {
   next_step_ = step;
@@ -31,7 +37,9 @@ void Node::remember(Identity::Health health) {
 void Node::distrust(Identity::Health health) {
   damaged_ = true;
   must_salvage_ = must_salvage_ || health == Identity::Health::kUnreadable;
-  remember(std::max(identity_.health, health));
+  // A repair trusts what is readable, so being unreadable must not hide a doubt.
+  const auto [lesser, greater] = std::minmax({identity_.health, health});
+  remember(lesser == Identity::Health::kDoubted && greater == Identity::Health::kUnreadable ? lesser : greater);
 }
 
 void Node::on_trimmed(Position first) {
@@ -50,6 +58,7 @@ void Node::on_trimmed(Position first) {
 void Node::on_drift(Identity::Health health, const Status& cause) {
   if (health < Identity::Health::kOutvoted || (health == Identity::Health::kOutvoted && !disputed())) {
     log_error("this node's copy of the data is wrong, so it stops serving and repairs it: {}", message_of(cause));
+    if (!must_salvage_) suspect_table_ = store::damaged_table(cause);
     distrust(health);
     return soon(&Node::replace_copy);
   }
@@ -132,6 +141,7 @@ Result<store::Options> Node::prepare_to_fill() {
     return failure("it does not fit beside this node's own copy, which too few others could replace");
   }
   if (kept_) seeker_->keep_old_state();
+  if (has_wrong_checkpoint()) seeker_->distrust_old_state();
   RETURN_IF_ERROR(check_size_for(seeker_->offer()));
   store::Options options = store_options();
   options.disk_bytes -= tail_bytes_max();
@@ -141,14 +151,22 @@ Result<store::Options> Node::prepare_to_fill() {
   return failure("the damaged files must go first");
 }
 
+// Or one that the peers' may not have come from, so that their changes cannot be laid on top of it.
+bool Node::has_wrong_checkpoint() const {
+  const Identity::Health health = identity_.health;
+  return (health != Identity::Health::kSound && health != Identity::Health::kUnreadable) || chosen_ ||
+         awaits_chosen_copy_;
+}
+
 // Keeps the files that are intact, so that the fetch has little to move.
 void Node::salvage() {
   stop_seeking();
   replacing_ = Replacing::kClearing;
+  if (salvaged_at_ && env_.loop.now() < *salvaged_at_ + kFullCheckWithin) suspect_table_.reset();
+  salvaged_at_ = env_.loop.now();
   work_on_files(
-      [&disk = env_.disk, directory = store_options().directory] {
-        return store::salvage(disk, directory, catchup::kUnfinished);
-      },
+      [&disk = env_.disk, directory = store_options().directory, suspect = std::exchange(suspect_table_, std::nullopt),
+       is_wrong = has_wrong_checkpoint()] { return store::salvage(disk, directory, suspect, is_wrong); },
       [this] {
         must_salvage_ = false;
         remember(Identity::Health::kDoubted);

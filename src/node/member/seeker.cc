@@ -2,13 +2,14 @@
 
 #include "common/base/logging.h"
 #include "node/member/vetting.h"
+#include "node/storage/catchup/legacy/fetch.h"
+#include "node/storage/catchup/range_fetch.h"
 
 namespace lockstep::node {
 namespace {
 
 constexpr Duration kPauseBetweenRounds = 200ms;  // every donor was busy or gone
 constexpr Duration kPatience = 4s;
-constexpr UnixMs kNoticeMs = 80;  // for the request to reach all donors before the entry that they are to stop at
 // With a donor that owes its offer, or the next chunk. They double whenever a fetch fails for them.
 constexpr Duration kDonorPatience = 30s;
 constexpr Duration kDonorPatienceOnSmallData = 3s;
@@ -40,17 +41,12 @@ void Seeker::retire_fetch() {
   caretaker_.retire(std::move(gate_), std::move(fetch_));
 }
 
-Status Seeker::open_store() {
-  log_info("fetching the data from {}", asked_[fetch_->first_donor()]);
+Result<store::Options> Seeker::on_offer() {
+  log_info("fetching the data from {}", asked_[progress().first_donor]);
   const auto state = machine::Checkpoint::decode(offer());
-  if (state.ok() && total_of(state->sizes).stored_bytes() < catchup::kLargeDataBytes) {
-    if (!env_.chaos.sometimes("a small copy is shared")) fetch_->take_in_one_slice();
+  if (state.ok() && total_of(state->sizes).stored_bytes() < catchup::kLargeDataBytes)
     fetch_->set_patience(kDonorPatienceOnSmallData * patience_factor_);
-  }
-  const auto options = prepare_();
-  RETURN_IF_ERROR(options.status());
-  caretaker_.open_store(gate_, *options, [this](Caretaker::Opened store) { fetch_->fill(std::move(store)); });
-  return {};
+  return prepare_();
 }
 
 void Seeker::try_next() {
@@ -62,41 +58,67 @@ void Seeker::try_next() {
       Seeker& self = **alive;
       self.donors_.assign(donors.begin(), donors.end());
       std::erase(self.donors_, self.self_.peer_address);
-      self.tried_together_ = false;
+      self.way_ = self.self_.zone.empty() ? Way::kAllZones : Way::kOwnZone;
       self.retry_->after(self.donors_.empty() ? kPauseBetweenRounds : 0ms);
     });
   }
   gate_ = std::make_shared<Gate>(env_);
+  const Way way = std::exchange(way_, way_ == Way::kOwnZone ? Way::kAllZones : Way::kLegacy);
+  way == Way::kLegacy ? fetch_as_legacy() : fetch_ranges(way == Way::kOwnZone ? self_.zone : View());
+  fetch_->set_patience(kDonorPatience * patience_factor_);
+}
+
+void Seeker::fetch_ranges(View zone) {
+  asked_ = donors_;
+  std::vector<std::unique_ptr<wire::Link>> links;
+  links.reserve(asked_.size());
+  for (const Bytes& donor : asked_) links.push_back(endpoint_.connect(donor, wire::Service::kSnapshot));
+  const auto find_files = [this](catchup::RangeFetch& fetch) {
+    const auto options = on_offer();
+    RETURN_IF_ERROR(options.status());
+    auto found = std::make_shared<lockstep::Result<store::Intake::Found>>();
+    caretaker_.run([=, &disk = env_.disk] { return (*found = store::Intake::find(disk, *options)).status(); },
+                   [=, this, &fetch](const Status& /*status*/) { fetch.fill(*options, std::move(*found), old_); });
+    return Status();
+  };
+  const auto done = [this](const Status& status) {
+    const bool has_garbage = static_cast<catchup::RangeFetch&>(*fetch_).has_garbage();
+    if (!absl::IsResourceExhausted(status) || !has_garbage || old_ == OldCheckpoint::kIrreplaceable)
+      return fetched(status);
+    log_info("the changes do not fit beside what this node holds, so it fetches all the data afresh");
+    old_ = OldCheckpoint::kInTheWay;
+    donors_.clear();
+    retry_->this_turn();
+  };
+  fetch_ = std::make_shared<catchup::RangeFetch>(gate_->env(), std::move(links), catchup::Ask{at_least_, Bytes(zone)},
+                                                 find_files, done);
+}
+
+// Only donors that are being upgraded from release 0.4.0 answer this, and those answer nothing else.
+void Seeker::fetch_as_legacy() {
+  asked_ = {std::move(donors_.front())};
+  donors_.pop_front();
   const auto open = [this]() -> Caretaker::Opened {
-    RETURN_IF_ERROR(open_store());
+    auto& fetch = static_cast<catchup::legacy::Fetch&>(*fetch_);
+    const auto options = on_offer();
+    RETURN_IF_ERROR(options.status());
+    if (old_ == OldCheckpoint::kIrreplaceable) fetch.keep_old_state();
+    caretaker_.open_store(gate_, *options, [&fetch](Caretaker::Opened store) { fetch.fill(std::move(store)); });
     return nullptr;
   };
-  const auto done = [this](const Status& status) { fetched(status); };
-  if (std::exchange(tried_together_, true) || env_.chaos.sometimes("a copy comes from a lone donor")) {
-    asked_ = {std::move(donors_.front())};
-    donors_.pop_front();
-    fetch_ = std::make_shared<catchup::Fetch>(
-        gate_->env().loop, endpoint_.connect(asked_.front(), wire::Service::kSnapshot), open, at_least_, done);
-  } else {
-    asked_ = donors_;
-    std::vector<std::unique_ptr<wire::Link>> links;
-    links.reserve(asked_.size());
-    for (const Bytes& donor : asked_) links.push_back(endpoint_.connect(donor, wire::Service::kShare));
-    fetch_ =
-        std::make_shared<catchup::Fetch>(gate_->env().loop, std::move(links), open,
-                                         catchup::AskShare{{at_least_}, log_time_() + kNoticeMs, self_.zone}, done);
-  }
-  fetch_->set_patience(kDonorPatience * patience_factor_);
+  fetch_ = std::make_shared<catchup::legacy::Fetch>(gate_->env().loop,
+                                                    endpoint_.connect(asked_.front(), wire::Service::kSnapshot), open,
+                                                    at_least_, [this](const Status& status) { fetched(status); });
 }
 
 void Seeker::fetched(const Status& status) {
   if (status.ok()) {
-    log_info("fetched {} MB, from {} of the peers", bytes_received() / kMiB, fetch_->donors_used());
+    log_info("fetched {} MB, from {} of the peers", bytes_received() / kMiB, progress().donors_used);
     patience_->cancel();
     return tell_(Result::kInstalled);
   }
   if (fetch_->offered()) {
-    log_warning("fetching the data from {} failed: {}", asked_[fetch_->first_donor()], message_of(status));
+    log_warning("fetching the data from {} failed: {}", asked_[progress().first_donor], message_of(status));
   }
   if (absl::IsDeadlineExceeded(status)) patience_factor_ *= 2;
   if (absl::IsOutOfRange(status)) return tell_(Result::kTooLarge);

@@ -1,10 +1,11 @@
-// Fetches until the local store holds a peer's checkpoint: from several donors together, and when none takes a share,
-// from one after another.
+// Fetches until the local store holds a peer's checkpoint: from the donors of its own zone together, and failing that
+// from those of all zones.
 #pragma once
 
 #include "log/feed/log_client.h"
 #include "node/member/caretaker.h"
 #include "node/storage/catchup/fetch.h"
+#include "node/storage/store/intake.h"
 
 namespace lockstep::node {
 
@@ -25,18 +26,25 @@ class Seeker {
          Position at_least, Callback<UnixMs()> log_time, Prepare prepare, Callback<void(Result)> tell);
   ~Seeker() { retire_fetch(); }
 
-  uint64_t bytes_received() const { return bytes_received_ + (fetch_ ? fetch_->bytes_received() : 0); }
+  uint64_t bytes_received() const { return bytes_received_ + progress().bytes; }
   // Of the fetch that is under way.
   View offer() const { return fetch_->offer(); }
   void limit_chunks(size_t bytes) { fetch_->limit_chunks(bytes); }
-  void keep_old_state() { fetch_->keep_old_state(); }
-  uint64_t chunks_received() const { return fetch_ ? fetch_->chunks_received() : 0; }
-  std::optional<store::Usage> store_usage() const { return fetch_ ? fetch_->store_usage() : std::nullopt; }
+  void keep_old_state() { old_ = OldCheckpoint::kIrreplaceable; }
+  void distrust_old_state() { old_ = std::max(old_, OldCheckpoint::kWrong); }
+  uint64_t chunks_received() const { return progress().chunks; }
+  std::optional<store::Usage> store_usage() const { return progress().usage; }
 
  private:
+  using OldCheckpoint = store::Intake::OldCheckpoint;
+  enum class Way : uint8_t { kOwnZone, kAllZones, kLegacy };
+
+  catchup::Fetch::Progress progress() const { return fetch_ ? fetch_->progress() : catchup::Fetch::Progress(); }
   void try_next();
+  void fetch_ranges(View zone);
+  void fetch_as_legacy();
   void retire_fetch();
-  Status open_store();
+  lockstep::Result<store::Options> on_offer();
   void fetched(const Status& status);
   void check_patience();
 
@@ -53,7 +61,8 @@ class Seeker {
   std::shared_ptr<Seeker*> alive_ = std::make_shared<Seeker*>(this);
   std::deque<Bytes> donors_;
   std::deque<Bytes> asked_;
-  bool tried_together_ = false;
+  Way way_ = Way::kOwnZone;  // of the next try with these donors
+  OldCheckpoint old_ = OldCheckpoint::kSound;
   int64_t patience_factor_ = 1;
   uint64_t bytes_received_ = 0;
   std::shared_ptr<Gate> gate_;

@@ -42,6 +42,7 @@ bool Node::reads_ahead(const feed::Entry& entry) {
   if (refused_) return true;
   for (const OperationId& id : Foresight::confirmed_in(entry)) {
     const machine::Checkpoint& state = copy_->machine().state();
+    copy_->machine().store().forget_before({entry.position});  // a peer that was away may have applied it
     const bool is_past = id.position <= state.position;
     if (is_past ? !Foresight::has_passed(state, id) : foresight_ && foresight_->skips(id)) continue;
     refuse_to_skip(
@@ -77,6 +78,7 @@ void Node::go_past_skip() {
   if (on_trial_ && applied() >= on_trial_->position) return end_trial();
   if (foresight_->has_gone_on() || applied() < received_ || replacing_ != Replacing::kNo || stepper_->pending()) return;
   foresight_->go_on();
+  copy_->machine().store().forget_before({incarnation_});
   machine::Applier& applier = copy_->machine().applier();
   applier.skip(foresight_->skipped());
   for (const OperationId& id : foresight_->skipped()) {

@@ -88,7 +88,7 @@ class LongHistoryOfTwo : public LongHistory {
   }
   bool has_whole_checkpoint() {
     const Result<store::Inspection> store = store::inspect(late().machine.disk(), "data/store");
-    return store.ok() && store->checkpoint != catchup::kUnfinished;
+    return store.ok() && store->checkpoint != store::kUnfinished;
   }
 };
 

@@ -8,6 +8,8 @@
 
 namespace lockstep::catchup {
 
+class Transfer;
+
 class Donor {
  public:
   using SnapshotPtr = std::shared_ptr<const store::Snapshot>;
@@ -15,18 +17,20 @@ class Donor {
     Callback<Position()> applied;
     Callback<void(Callback<void(SnapshotPtr)>)> checkpoint;  // makes a new one
     Callback<void(const Status&)> on_damage;
-    Callback<UnixMs()> time;  // of the last entry applied. This and the zone are needed only for Service::kShare
+    Callback<uint64_t()> disk_reads;  // that clients and the log have caused so far. May be null
     Bytes zone;
     Callback<uint64_t()> stored_bytes;
     Callback<void(size_t bytes)> on_large_chunk;  // more may follow, and each is copied on its way. May be null
   };
 
-  // `bytes_per_second` is the most that one receiver gets of large data. A busier node gives less.
+  // `bytes_per_second` is the most that one receiver gets of large data while others read the disk. A busier node gives
+  // less.
   Donor(io::Loop& loop, Source source, uint64_t bytes_per_second);
   ~Donor();
 
   // With too many receivers already it hangs up, and the peer tries another donor.
   void accept(std::unique_ptr<wire::Link> link);
+  void accept_legacy(std::unique_ptr<wire::Link> link);  // see legacy/messages.h
   void on_entry_applied();
   void hang_up();  // on the receivers that have snapshots, which frees the disk space that those keep
   void close() { transfers_.clear(); }
@@ -35,7 +39,7 @@ class Donor {
   bool is_giving() const;  // so it holds a snapshot
 
  private:
-  class Transfer;
+  friend class Transfer;
 
   void give_turn();
 

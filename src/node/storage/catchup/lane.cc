@@ -2,14 +2,11 @@
 
 namespace lockstep::catchup {
 
-Lane::Lane(io::Loop& loop, std::unique_ptr<wire::Link> donor, const Message& request, uint64_t salt, Owner& owner)
+Lane::Lane(io::Loop& loop, std::unique_ptr<wire::Link> donor, const Ask& ask, Owner& owner)
     : Conversation(loop, std::move(donor)),
       owner_(owner),
-      salt_(salt),
-      shares_(std::holds_alternative<AskShare>(request)),
-      overdue_(loop.alarm([this] { end(absl::DeadlineExceededError("the donor made no progress")); })),
-      worker_(loop.worker("fetch", io::Urgency::kPrompt)) {
-  send(request);
+      overdue_(loop.alarm([this] { end(absl::DeadlineExceededError("the donor made no progress")); })) {
+  send(ask);
 }
 
 void Lane::set_patience(Duration patience) {
@@ -18,112 +15,52 @@ void Lane::set_patience(Duration patience) {
 }
 
 void Lane::wait_afresh() {
-  const bool donors_turn = !offered_ || (job_ && to_compare_.empty());
-  patience_&& donors_turn ? overdue_->after(*patience_) : overdue_->cancel();
+  const bool donors_turn = !offer_ || (awaits_chunks_ && unwritten_chunks_ == 0);
+  if (patience_ && donors_turn) return overdue_->after(*patience_);
+  overdue_->cancel();
 }
 
-void Lane::begin(Job job) {
-  job_ = job;
-  from_ = Point{};
-  if (shares_) send(job.slice);
+void Lane::begin(store::Intake& intake, const Want& want) {
+  intake_ = &intake;
+  transfer_ =
+      &intake.begin({want.range, want.since}, offer_->stock, [this](const Status& status) { on_written(status); });
+  range_ = want.range;
+  awaits_chunks_ = true;
+  send(want);
   wait_afresh();
 }
 
 void Lane::on_received(Message message) {
-  if (!take(std::move(message))) return end(failure("the donor spoke out of turn"));
-  if (!from_ && to_compare_.empty() && narrowing_.empty() && kept_.empty()) job_.reset();
+  if (auto* chunk = std::get_if<store::Chunk>(&message); chunk != nullptr && awaits_chunks_)
+    return take(std::move(*chunk));
+  Offer* offer = std::get_if<Offer>(&message);
+  if (offer == nullptr || offer_ || !offer->stock.history.mark.is_known())
+    return end(failure("the donor spoke out of turn"));
+  offer_ = std::move(*offer);
   wait_afresh();
-  owner_.on_progress();
+  owner_.on_offer(*this);
 }
 
-bool Lane::take(Message message) {
-  return std::visit(Cases{
-                        [&](Offer& offer) {
-                          if (std::exchange(offered_, true)) return false;
-                          owner_.on_offer(*this, std::move(offer.checkpoint));
-                          return true;
-                        },
-                        [&](Marks& marks) {
-                          bytes_received_ += marks.marks.size();
-                          Comparison* comparison = next_chunk(marks.last);
-                          if (comparison != nullptr) comparison->marks = std::move(marks.marks);
-                          return comparison != nullptr;
-                        },
-                        [&](Sums& sums) {
-                          bytes_received_ += sums.sums.size();
-                          Comparison* comparison = sums.sums.size() < sizeof(Mark) ? nullptr : next_chunk(sums.last);
-                          if (comparison != nullptr) comparison->sums = std::move(sums.sums);
-                          return comparison != nullptr;
-                        },
-                        [&](GroupMarks& marks) {
-                          if (narrowing_.empty()) return false;
-                          bytes_received_ += marks.marks.size();
-                          to_compare_.emplace_back(std::move(narrowing_.front()))->marks = std::move(marks.marks);
-                          narrowing_.pop_front();
-                          return true;
-                        },
-                        [&](Records& records) {
-                          if (kept_.empty()) return false;
-                          bytes_received_ += records.records.size();
-                          if (records.whole) owner_.erase(std::move(kept_.front()));
-                          kept_.pop_front();
-                          owner_.put(std::move(records.records));
-                          return true;
-                        },
-                        [](const auto&) { return false; },
-                    },
-                    message);
-}
-
-Comparison* Lane::next_chunk(Point last) {
-  if (!job_ || !from_ || last < *from_) return nullptr;
-  const Point from = *std::exchange(from_, last == kLastPoint ? std::nullopt : std::optional(last.next()));
-  Comparison comparison{
-      .slice = job_->slice, .from = from, .last = last, .salt = salt_, .keep_nothing = job_->keep_nothing};
-  return to_compare_.emplace_back(std::make_shared<Comparison>(std::move(comparison))).get();
-}
-
-// All in one job: on a busy machine, each passage between threads takes longer than a chunk does.
-void Lane::compare() {
-  if (ended_ || !base_ || comparing_ || to_compare_.empty()) return;
-  comparing_ = true;
-  auto count = std::make_shared<size_t>(0);
-  worker_->run(
-      [count, waiting = to_compare_, base = base_] {
-        for (size_t erased_bytes = 0; *count < waiting.size() && erased_bytes < Comparison::kErasedBytesPerStep;) {
-          Comparison& comparison = *waiting[(*count)++];
-          comparison.sums.empty() ? comparison.step(*base) : comparison.sum_up(*base);
-          erased_bytes += comparison.erased.size();  // which ends the job at one that is not finished
-        }
-      },
-      [this, count] { compared(*count); });
-}
-
-void Lane::compared(size_t count) {
-  comparing_ = false;
-  for (; count > 0 && !ended_; --count) {
-    Comparison& comparison = *to_compare_.front();
-    if (!comparison.status.ok()) return owner_.on_damage(comparison.status);
-    owner_.erase(std::exchange(comparison.erased, {}));
-    if (std::exchange(comparison.summed, false)) {
-      send(*comparison.groups);
-      narrowing_.push_back(std::move(to_compare_.front()));
-      to_compare_.pop_front();
-    } else if (comparison.finished) {
-      send(std::move(comparison.want));
-      kept_.push_back(std::move(comparison.kept));
-      to_compare_.pop_front();
-    }
-  }
+void Lane::take(store::Chunk chunk) {
+  owner_.on_chunk(chunk.records.size());
   if (ended_) return;
+  awaits_chunks_ = !chunk.last;
+  ++unwritten_chunks_;
+  intake_->add(*transfer_, std::move(chunk));
   wait_afresh();
-  owner_.on_progress();
+}
+
+void Lane::on_written(const Status& status) {
+  if (!status.ok()) return end(status);
+  send(Written{});
+  if (--unwritten_chunks_ == 0 && !awaits_chunks_) range_.reset();
+  wait_afresh();
 }
 
 void Lane::on_ended(const Status& cause) {
   ended_ = true;
-  base_.reset();
-  owner_.on_lane_ended(*this, cause);
+  if (std::exchange(range_, std::nullopt)) intake_->abandon(*transfer_);
+  owner_.on_lane_ended(cause);
 }
 
 }  // namespace lockstep::catchup

@@ -1,9 +1,8 @@
-// The receiver's conversation with one donor. It compares one slice at a time, and hands the differences on.
+// The receiver's conversation with one donor. It asks for one range at a time, and hands the chunks to the intake.
 #pragma once
 
-#include <deque>
-
-#include "node/storage/catchup/comparison.h"
+#include "node/storage/catchup/protocol.h"
+#include "node/storage/store/intake.h"
 
 namespace lockstep::catchup {
 
@@ -13,59 +12,43 @@ class Lane final : private Conversation {
   class Owner {
    public:
     virtual ~Owner() = default;
-    virtual void on_offer(Lane& lane, Bytes checkpoint) = 0;
-    virtual void erase(Bytes names) = 0;
-    virtual void put(Bytes records) = 0;
-    virtual void on_progress() = 0;
-    virtual void on_damage(const Status& cause) = 0;  // in the local store
-    virtual void on_lane_ended(Lane& lane, const Status& cause) = 0;
-  };
-  // What a failed donor left half done is fetched whole: the base does not show what has been erased for its sake.
-  struct Job {
-    Slice slice;
-    bool keep_nothing = false;
+    virtual void on_offer(Lane& lane) = 0;
+    virtual void on_chunk(size_t bytes) = 0;  // before it is taken in
+    virtual void on_lane_ended(const Status& cause) = 0;
   };
 
-  // `request` is an Ask or an AskShare.
-  Lane(io::Loop& loop, std::unique_ptr<wire::Link> donor, const Message& request, uint64_t salt, Owner& owner);
+  Lane(io::Loop& loop, std::unique_ptr<wire::Link> donor, const Ask& ask, Owner& owner);
 
   using Conversation::end;
-  void set_base(std::shared_ptr<const store::Snapshot> base) { base_ = std::move(base); }
   void set_patience(Duration patience);
-  void begin(Job job);
-  void compare();  // the chunks that wait, if there is a base
+  void begin(store::Intake& intake, const Want& want);
 
-  bool usable() const { return offered_ && !ended_; }
   bool ended() const { return ended_; }
-  const std::optional<Job>& job() const { return job_; }  // until all its differences have been handed on
-  uint64_t bytes_received() const { return bytes_received_; }
+  bool usable() const { return offer_ && !ended_; }
+  bool was_used() const { return intake_ != nullptr; }
+  const Offer& offer() const { return *offer_; }
+  const store::History& history() const { return offer_->stock.history; }
+  const std::optional<store::Range>& range() const { return range_; }  // until all of it is written
 
  private:
   void on_received(Message message) override;
   void on_ended(const Status& cause) override;
 
-  bool take(Message message);
-  Comparison* next_chunk(Point last);
-  void compared(size_t count);
+  void take(store::Chunk chunk);
+  void on_written(const Status& status);
   void wait_afresh();
 
   Owner& owner_;
-  const uint64_t salt_;
-  const bool shares_;
-  bool offered_ = false;
+  std::optional<Offer> offer_;
   bool ended_ = false;
-  uint64_t bytes_received_ = 0;
 
-  std::optional<Job> job_;
-  std::optional<Point> from_;  // of the next chunk; none after the last
-  std::deque<std::shared_ptr<Comparison>> to_compare_;
-  std::deque<std::shared_ptr<Comparison>> narrowing_;  // their marks are on their way
-  std::deque<Bytes> kept_;                             // the names kept of each chunk whose records are on their way
-  bool comparing_ = false;
-  std::shared_ptr<const store::Snapshot> base_;
+  store::Intake* intake_ = nullptr;
+  store::Intake::Transfer* transfer_ = nullptr;  // while it has a range
+  std::optional<store::Range> range_;
+  bool awaits_chunks_ = false;
+  size_t unwritten_chunks_ = 0;
   std::optional<Duration> patience_;
   std::unique_ptr<io::Alarm> overdue_;
-  std::unique_ptr<io::Worker> worker_;
 };
 
 }  // namespace lockstep::catchup

@@ -8,19 +8,6 @@ constexpr int kSilentBeatsMax = 6;
 
 }  // namespace
 
-Status Slice::scan(const store::Snapshot& snapshot, Point from, Visitor<bool(const store::Key&, View)> visit) const {
-  for (std::optional<Point> next = from; next;) {
-    from = *std::exchange(next, std::nullopt);
-    RETURN_IF_ERROR(snapshot.scan(from.space, std::max(from.hash, first), [&](const store::Key& key, View value) {
-      if (key.hash >= first && key.hash <= last) return visit(key, value);
-      if (key.hash < first) next = {key.space, first};
-      if (key.hash > last && key.space < kLastPoint.space) next = {key.space + 1, first};
-      return false;
-    }));
-  }
-  return {};
-}
-
 Conversation::Conversation(io::Loop& loop, std::unique_ptr<wire::Link> link)
     : link_(std::move(link)), heart_(loop.alarm([this] { beat(); })) {
   link_->start(*this);

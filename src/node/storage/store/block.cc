@@ -93,7 +93,7 @@ std::optional<View> value_of(const BlockEntry& record, View outside, Bytes& scra
   View stored = record.body;
   if (record.outside_bytes() > 0) {
     stored = outside.substr(0, record.stored_bytes);
-    if (hash64(stored) != load<uint64_t>(record.body.data() + Listing::kHeadBytes)) return std::nullopt;
+    if (!record.is_checksum_of(stored)) return std::nullopt;
   }
   return record.form == Form::kCompressed ? decompress(stored, kCompressedBytesMax, scratch) : stored;
 }

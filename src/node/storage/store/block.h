@@ -25,6 +25,7 @@ struct BlockEntry {
 
   bool erased() const { return form == Form::kErased; }
   uint64_t outside_bytes() const { return stored_bytes > kInlineBytesMax ? stored_bytes : 0; }
+  bool is_checksum_of(View outside) const { return hash64(outside) == load<uint64_t>(&body[Listing::kHeadBytes]); }
 
   static BlockEntry decode(Decoder& in) {
     const View start = in.rest();

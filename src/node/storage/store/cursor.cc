@@ -74,6 +74,13 @@ bool RunCursor::copy_outside(Visitor<void(View)> take) {
   return true;
 }
 
+bool RunCursor::append_outside(Bytes& out) {
+  if (record_.outside_bytes() == 0) return true;
+  const size_t start = out.size();
+  if (!copy_outside([&](View piece) { out.append(piece); })) return false;
+  return record_.is_checksum_of(View(out).substr(start)) || fail();
+}
+
 bool RunCursor::next_block() {
   if (parts_.empty() || !status_.ok()) return false;
   io::give_way();

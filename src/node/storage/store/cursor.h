@@ -21,6 +21,7 @@ class RunCursor {
   std::optional<View> value(Bytes& scratch);
   std::optional<View> head(Bytes& scratch);
   bool copy_outside(Visitor<void(View)> take);  // in pieces, and unchecked: the record carries their checksum
+  bool append_outside(Bytes& out);              // checked
 
  private:
   bool next_block();

@@ -41,10 +41,10 @@ TEST(Format, OpensTheSampleOfFormat1) {
 
 TEST(Format, RefusesALaterOneWithoutCallingItDamage) {
   Bytes bytes = Manifest().encode();
-  ++bytes[7];
+  bytes[7] = 3;
   const Status status = Manifest::decode(bytes).status();
   EXPECT_FALSE(absl::IsDataLoss(status));
-  EXPECT_EQ(message_of(status), "the store has format 2 and this release reads format 1; use a newer release");
+  EXPECT_EQ(message_of(status), "the store has format 3 and this release reads up to 2; use a newer release");
 }
 
 }  // namespace

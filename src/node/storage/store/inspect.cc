@@ -34,6 +34,42 @@ Inspection::TableFacts inspect_table(io::Disk& disk, View directory, const Table
   return facts;
 }
 
+// Where the table has records, at most. If its own index is damaged, those of its neighbours tell.
+Range range_of(io::Disk& disk, View directory, std::span<const TableId> tables, size_t place) {
+  const auto span_of = [&](size_t index) -> std::optional<std::pair<Point, Point>> {
+    if (index >= tables.size()) return std::nullopt;
+    const Result<std::shared_ptr<Table>> table = Table::open(disk, directory, tables[index]);
+    if (!table.ok()) return std::nullopt;
+    return std::pair((*table)->segments().front().first(), (*table)->segments().back().last());
+  };
+  Range range;
+  if (const auto own = span_of(place)) {
+    range.from = own->first;
+    if (own->second.next() != Point()) range.until = own->second.next();
+    return range;
+  }
+  if (const auto before = place > 0 ? span_of(place - 1) : std::nullopt) range.from = before->second;
+  if (const auto after = span_of(place + 1)) range.until = after->first;
+  return range;
+}
+
+// Its range then lacks the values of its run's interval. It lacks the erasures too, if they had anything to hide.
+void leave_out(io::Disk& disk, View directory, Manifest& manifest, size_t run, size_t place) {
+  std::vector<TableId>& tables = manifest.runs[run].tables;
+  const Range range = range_of(disk, directory, tables, place);
+  const Position after = manifest.runs[run].interval.after;
+  const bool uncovers = std::ranges::any_of(std::span(manifest.runs).subspan(run + 1), [&](const auto& older) {
+    return !range.until || older.floor < *range.until;
+  });
+  for (auto [part, since] : manifest.coverage->within(range)) {
+    since.values = std::min(since.values, after);
+    if (uncovers) since.erasures.position = std::min(since.erasures.position, after);
+    manifest.coverage->set(part, since);
+  }
+  manifest.history.horizon.raise_to(manifest.history.mark);
+  tables.erase(tables.begin() + static_cast<ptrdiff_t>(place));
+}
+
 }  // namespace
 
 Result<Inspection> inspect(io::Disk& disk, View directory) {
@@ -47,12 +83,17 @@ Result<Inspection> inspect(io::Disk& disk, View directory) {
   return inspection;
 }
 
-Status salvage(io::Disk& disk, View directory, View checkpoint) {
+Status salvage(io::Disk& disk, View directory, std::optional<uint64_t> suspect, bool is_wrong) {
   RETURN_IF_ERROR(disk.make_directory(directory));
   Manifest manifest = load_manifest(disk, directory).value_or(Manifest());
-  manifest.checkpoint = checkpoint;
-  for (Manifest::RunEntry& run : manifest.runs) {
-    std::erase_if(run.tables, [&](const TableId& id) { return !inspect_table(disk, directory, id).damage.ok(); });
+  if (!manifest.history.mark.is_known() || (is_wrong && !manifest.coverage)) manifest = {};
+  manifest.make_unfinished();
+  for (size_t run = 0; run < manifest.runs.size(); ++run) {
+    const std::vector<TableId>& tables = manifest.runs[run].tables;
+    for (size_t place = tables.size(); place-- > 0;) {
+      if (suspect && tables[place].number != *suspect) continue;
+      if (!inspect_table(disk, directory, tables[place]).damage.ok()) leave_out(disk, directory, manifest, run, place);
+    }
   }
   RETURN_IF_ERROR(save_manifest(disk, directory, manifest));
   return remove_strays(disk, directory, manifest);

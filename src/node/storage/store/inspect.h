@@ -1,4 +1,4 @@
-// For a store that is not open. These calls block, and read every byte of it.
+// For a store that is not open. These calls block.
 #pragma once
 
 #include "node/storage/store/store.h"
@@ -19,11 +19,11 @@ struct Inspection {
   std::vector<std::vector<TableFacts>> runs;  // newest first
 };
 
-// Changes nothing. Fails only if the manifest cannot be read.
+// Reads every byte, and changes nothing. Fails only if the manifest cannot be read.
 Result<Inspection> inspect(io::Disk& disk, View directory);
 
-// Makes a damaged store open again by leaving out the damaged tables, and gives it these checkpoint bytes. Records may
-// then be missing or old, so it serves only as the start of a repair by difference.
-Status salvage(io::Disk& disk, View directory, View checkpoint);
+// Leaves out the damaged tables, which makes the store an unfinished copy that lacks just what they held. With a
+// `suspect`, only that table is read. Nothing is kept of a checkpoint that `is_wrong`, or that has no mark.
+Status salvage(io::Disk& disk, View directory, std::optional<uint64_t> suspect, bool is_wrong);
 
 }  // namespace lockstep::store

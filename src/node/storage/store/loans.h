@@ -25,4 +25,8 @@ class Loans {
   std::map<uint64_t, Loan> loans_;
 };
 
+inline OpenTables open_lent(io::Disk& disk, const Options& options) {
+  return options.loans ? options.loans->open(disk, options.directory) : OpenTables();
+}
+
 }  // namespace lockstep::store

@@ -1,7 +1,6 @@
 #include "node/storage/store/manifest.h"
 
 #include <algorithm>
-#include <set>
 
 #include "common/io/files.h"
 
@@ -10,25 +9,62 @@ namespace {
 
 constexpr View kFileName = "manifest";
 constexpr View kMagic = "LSSTORE";
-constexpr uint8_t kVersion = 1;
+constexpr uint8_t kVersion = 2;
+
+void encode_history(const Manifest& manifest, Encoder& out) {
+  Serial<History>::put(out, manifest.history);
+  for (const Manifest::RunEntry& run : manifest.runs) {
+    Serial<Interval>::put(out, run.interval);
+    for (const TableId& id : run.tables) out.varint(id.erasure_bytes);
+  }
+  out.varint(manifest.spaces.size());
+  for (const Space space : manifest.spaces) out.varint(space);
+  Serial<std::optional<Coverage>>::put(out, manifest.coverage);
+}
+
+void decode_history(Decoder& in, Manifest& manifest) {
+  Serial<History>::get(in, manifest.history);
+  if (!manifest.history.mark.is_known()) in.fail();
+  for (Manifest::RunEntry& run : manifest.runs) {
+    Serial<Interval>::get(in, run.interval);
+    for (TableId& id : run.tables) id.erasure_bytes = in.varint();
+  }
+  for (size_t left = in.count(); left > 0; --left) manifest.spaces.insert(in.varint());
+  Serial<std::optional<Coverage>>::get(in, manifest.coverage);
+}
 
 }  // namespace
 
-Manifest Manifest::of(RunSpan runs, View checkpoint) {
-  Manifest manifest{.checkpoint = Bytes(checkpoint)};
+Manifest Manifest::of(RunSpan runs, View checkpoint, const History& history) {
+  Manifest manifest{.checkpoint = Bytes(checkpoint), .history = history};
   for (const auto& run : runs) {
     const Run::Contents& contents = run->contents();
     if (contents.tables.empty()) continue;
-    RunEntry& entry = manifest.runs.emplace_back(RunEntry{contents.floor, contents.dropped});
+    RunEntry& entry = manifest.runs.emplace_back(RunEntry{contents.floor, contents.dropped, {}, contents.interval});
     for (const auto& table : contents.tables) entry.tables.push_back(table->id());
+    for (const Run::Part& part : run->parts()) manifest.spaces.insert(part.segment->first().space);
   }
   return manifest;
 }
 
+std::set<uint64_t> Manifest::table_numbers() const {
+  std::set<uint64_t> numbers;
+  for (const RunEntry& run : runs) {
+    for (const TableId& id : run.tables) numbers.insert(id.number);
+  }
+  return numbers;
+}
+
+void Manifest::make_unfinished() {
+  checkpoint = kUnfinished;
+  if (!coverage) coverage.emplace(Since::of(history.mark));
+}
+
 Bytes Manifest::encode() const {
+  const uint8_t version = history.mark.is_known() ? kVersion : 1;
   Bytes bytes;
   Encoder out(bytes);
-  out.raw(kMagic).fixed(kVersion).string(checkpoint).varint(runs.size());
+  out.raw(kMagic).fixed(version).string(checkpoint).varint(runs.size());
   for (const RunEntry& run : runs) {
     out.varint(run.floor.space).fixed(run.floor.hash).varint(run.dropped.size());
     for (const Space space : run.dropped) out.varint(space);
@@ -37,14 +73,16 @@ Bytes Manifest::encode() const {
       out.varint(id.number).varint(id.index.offset).varint(id.index.bytes).fixed(id.index_checksum);
     }
   }
+  if (version > 1) encode_history(*this, out);
   return bytes;
 }
 
 Result<Manifest> Manifest::decode(View bytes) {
   Decoder in(bytes);
   if (in.raw(kMagic.size()) != kMagic) return failure("this is not the manifest of a Lockstep store");
-  if (const auto version = in.fixed<uint8_t>(); version != kVersion) {
-    return failure("the store has format {} and this release reads format {}; use a newer release", version, kVersion);
+  const auto version = in.fixed<uint8_t>();
+  if (version == 0 || version > kVersion) {
+    return failure("the store has format {} and this release reads up to {}; use a newer release", version, kVersion);
   }
   Manifest manifest{.checkpoint = Bytes(in.string())};
   for (size_t runs = in.count(); runs > 0 && in.ok(); --runs) {
@@ -56,6 +94,7 @@ Result<Manifest> Manifest::decode(View bytes) {
       run.tables.push_back({in.varint(), {in.varint(), in.varint()}, in.fixed<uint64_t>()});
     }
   }
+  if (version > 1) decode_history(in, manifest);
   if (!in.finished()) return absl::DataLossError("the store's manifest is malformed");
   return manifest;
 }
@@ -77,6 +116,14 @@ Result<Manifest> load_manifest(io::Disk& disk, View directory) {
   return Manifest::decode(*bytes);
 }
 
+Result<Manifest> load_or_create_manifest(io::Disk& disk, View directory) {
+  RETURN_IF_ERROR(disk.make_directory(directory));
+  Result<Manifest> manifest = load_manifest(disk, directory);
+  if (!absl::IsNotFound(manifest.status())) return manifest;
+  RETURN_IF_ERROR(save_manifest(disk, directory, {}));
+  return Manifest();
+}
+
 Status save_manifest(io::Disk& disk, View directory, const Manifest& manifest) {
   RETURN_IF_ERROR(disk.sync_directory(directory));  // the names of its tables must not be lost once it has its own
   return io::write_sealed(disk, directory, kFileName, manifest.encode());
@@ -94,7 +141,8 @@ Result<Runs> open_runs(io::Disk& disk, View directory, const Manifest& manifest,
   Runs runs;
   auto table = tables.begin();
   for (const Manifest::RunEntry& entry : manifest.runs) {
-    Run::Contents contents{.id = runs.size(), .floor = entry.floor, .dropped = entry.dropped};
+    Run::Contents contents{
+        .id = runs.size(), .floor = entry.floor, .dropped = entry.dropped, .interval = entry.interval};
     for (; contents.tables.size() < entry.tables.size(); ++table) {
       RETURN_IF_ERROR(table->status());
       contents.tables.push_back(std::move(**table));
@@ -107,10 +155,7 @@ Result<Runs> open_runs(io::Disk& disk, View directory, const Manifest& manifest,
 Status remove_strays(io::Disk& disk, View directory, const Manifest& manifest, const OpenTables& open) {
   // A killed process may have left the manifest unsynced, and the one before it may need these tables.
   RETURN_IF_ERROR(disk.sync_directory(directory));
-  std::set<uint64_t> named;
-  for (const Manifest::RunEntry& run : manifest.runs) {
-    for (const TableId& id : run.tables) named.insert(id.number);
-  }
+  const std::set<uint64_t> named = manifest.table_numbers();
   const Result<std::vector<Bytes>> names = disk.list(directory);
   RETURN_IF_ERROR(names.status());
   std::vector<Bytes> strays;

@@ -2,6 +2,9 @@
 // These calls block.
 #pragma once
 
+#include <set>
+
+#include "node/storage/store/coverage.h"
 #include "node/storage/store/run.h"
 
 namespace lockstep::store {
@@ -11,17 +14,25 @@ struct Manifest {
     Point floor;
     std::vector<Space> dropped;
     std::vector<TableId> tables;
+    Interval interval;
   };
 
   std::vector<RunEntry> runs;  // newest first
   Bytes checkpoint;
+  // Without a mark none of the following is saved, and the manifest has format 1, which release 0.4.0 can read.
+  History history;
+  std::set<Space> spaces;            // at least those that have records in force
+  std::optional<Coverage> coverage;  // of an unfinished copy
 
-  static Manifest of(RunSpan runs, View checkpoint);
+  static Manifest of(RunSpan runs, View checkpoint, const History& history);
+  std::set<uint64_t> table_numbers() const;
+  void make_unfinished();
   Bytes encode() const;
   static Result<Manifest> decode(View bytes);
 };
 
 Result<Manifest> load_manifest(io::Disk& disk, View directory);  // NotFound only if there is no store at all
+Result<Manifest> load_or_create_manifest(io::Disk& disk, View directory);
 Status save_manifest(io::Disk& disk, View directory, const Manifest& manifest);  // its tables are synced already
 Result<Runs> open_runs(io::Disk& disk, View directory, const Manifest& manifest, const OpenTables& open = {});
 

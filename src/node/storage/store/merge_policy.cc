@@ -30,19 +30,24 @@ uint64_t estimate_live_bytes(const Run& run, RunSpan newer) {
 }
 
 // Frees the most for each byte that it copies, among merges that free a good part of the garbage.
-size_t merge_for_space(std::span<const RunWeight> runs, uint64_t limit_bytes) {
+size_t merge_for_space(std::span<const RunWeight> runs, const MergeLimits& limits) {
+  const auto replaced_bytes = [](const RunWeight& run) { return run.data_bytes - run.live_bytes - run.erasure_bytes; };
   uint64_t all_garbage = 0;
-  for (const RunWeight& run : runs) all_garbage += run.data_bytes - run.live_bytes;
-  if (all_garbage <= limit_bytes) return 0;
+  for (const RunWeight& run : runs)
+    all_garbage += replaced_bytes(run) + (limits.includes_oldest ? run.erasure_bytes : 0);
+  if (all_garbage <= limits.garbage_bytes) return 0;
 
   size_t best = 0;
   double best_yield = 0;
   uint64_t garbage = 0;
   uint64_t live = 1;
+  uint64_t erasures = 0;
   for (size_t count = 1; count <= runs.size(); ++count) {
-    garbage += runs[count - 1].data_bytes - runs[count - 1].live_bytes;
+    const bool takes_all = count == runs.size();
+    garbage = takes_all ? all_garbage : garbage + replaced_bytes(runs[count - 1]);
     live += runs[count - 1].live_bytes;
-    const double yield = static_cast<double>(garbage) / static_cast<double>(live);
+    erasures = takes_all && limits.includes_oldest ? 0 : erasures + runs[count - 1].erasure_bytes;
+    const double yield = static_cast<double>(garbage) / static_cast<double>(live + erasures);
     if (garbage >= all_garbage / 4 && yield >= best_yield) std::tie(best, best_yield) = std::pair(count, yield);
   }
   return best;
@@ -70,7 +75,7 @@ size_t merge_for_count(std::span<const RunWeight> runs, uint64_t small_run_bytes
   uint64_t largest = small_run_bytes;
   for (size_t count = 1; count <= runs.size(); ++count) {
     replaced += std::max(runs[count - 1].data_bytes, small_run_bytes);
-    largest = std::max(largest, runs[count - 1].live_bytes);
+    largest = std::max(largest, runs[count - 1].live_bytes + runs[count - 1].erasure_bytes);
     const double fan_in = static_cast<double>(replaced) / static_cast<double>(largest);
     if (fan_in > best_fan_in) std::tie(best, best_fan_in) = std::pair(count, fan_in);
   }
@@ -94,8 +99,12 @@ std::vector<RunWeight> weigh(RunSpan runs) {
   std::vector<RunWeight> weights;
   for (size_t index = 0; index < runs.size(); ++index) {
     const Run& run = *runs[index];
-    const uint64_t live_bytes = std::min(estimate_live_bytes(run, runs.first(index)), run.data_bytes());
-    weights.push_back({run.data_bytes(), live_bytes, run.index_bytes(), run.contents().tables.size()});
+    const uint64_t in_force = std::min(estimate_live_bytes(run, runs.first(index)), run.data_bytes());
+    __uint128_t all_erasures = 0;
+    for (const auto& table : run.contents().tables) all_erasures += table->id().erasure_bytes;
+    const auto erasures = static_cast<uint64_t>(all_erasures * in_force / (run.data_bytes() + 1));
+    weights.push_back(
+        {run.data_bytes(), in_force - erasures, run.index_bytes(), run.contents().tables.size(), erasures});
   }
   return weights;
 }
@@ -103,8 +112,8 @@ std::vector<RunWeight> weigh(RunSpan runs) {
 size_t choose_merge(std::span<const RunWeight> runs, const MergeLimits& limits) {
   if (runs.empty()) return 0;
   return first_step_of(
-      runs.first(std::max({merge_for_space(runs, limits.garbage_bytes), merge_for_memory(runs, limits),
-                           merge_for_files(runs, limits), merge_for_count(runs, limits.small_run_bytes)})));
+      runs.first(std::max({merge_for_space(runs, limits), merge_for_memory(runs, limits), merge_for_files(runs, limits),
+                           merge_for_count(runs, limits.small_run_bytes)})));
 }
 
 }  // namespace lockstep::store

@@ -7,9 +7,10 @@ namespace lockstep::store {
 
 struct RunWeight {
   uint64_t data_bytes = 0;
-  uint64_t live_bytes = 0;  // not overwritten, erased or dropped
+  uint64_t live_bytes = 0;  // of values that are not overwritten, erased or dropped
   uint64_t index_bytes = 0;
   size_t tables = 0;
+  uint64_t erasure_bytes = 0;  // not overwritten. They are garbage that only a merge into the oldest run frees
 };
 
 // Estimates from memory alone, by looking up each run's samples in the runs before it. Takes a few milliseconds.

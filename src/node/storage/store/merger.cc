@@ -1,7 +1,6 @@
 #include "node/storage/store/merger.h"
 
 #include <algorithm>
-#include <bit>
 #include <cmath>
 
 namespace lockstep::store {
@@ -26,20 +25,16 @@ constexpr uint64_t kMergeSecondsMax = 3600;
 constexpr double kSecondsToPayMax = 10;
 constexpr double kSecondsToPayMin = 1;
 constexpr Duration kSnapshotPoll = 20ms;
-constexpr uint64_t kTablesPerStore = 256;
+constexpr uint64_t kRecentShare = 32;           // of the live data
+constexpr uint64_t kQuietBytesMax = 16 * kMiB;  // written in ten seconds
 
 uint64_t step_bytes(const Options& options) { return std::min(options.scale_bytes() / 256, kMiB); }
-// A merge keeps a table of each input until it has passed all of it, and those must fit in the disk's last eighth.
-uint64_t table_bytes_min(const Options& options) {
-  return std::min<uint64_t>({options.memory_bytes / 32, options.disk_bytes / 128, 64 * kMiB});
-}
-// For the live data. Rounding doubles their number at worst, and so do garbage and a snapshot.
-uint64_t tables_max(const Options& options) { return std::max<uint64_t>(options.files_max / 8, 8); }
 uint64_t small_run_bytes(const Options& options) { return std::min(options.scale_bytes() / 1024, kMiB); }
 
-// The most that the cluster's capacity counts on. Replaced records and erasures can take an index past it.
-uint64_t index_bytes_max(const Options& options) {
-  return (options.memory_bytes - std::min(options.memory_bytes / 4, 24 * kMiB)) / 2;
+uint64_t garbage_in(std::span<const RunWeight> weights) {
+  uint64_t bytes = 0;
+  for (const RunWeight& weight : weights) bytes += weight.data_bytes - weight.live_bytes;
+  return bytes;
 }
 
 }  // namespace
@@ -55,6 +50,10 @@ Merger::Merger(io::Env& env, const Options& options, RunStack& stack, TableFacto
       next_step_(env.loop.alarm([this] { step(); })),
       worker_(env.loop.worker("store-merge", io::Urgency::kBackground)),
       hurried_worker_(env.loop.worker("store-merge", io::Urgency::kPrompt)) {
+  for (size_t index = stack.runs()->size(); index-- > 0;) {
+    const RunSpan inputs = RunSpan(*stack.runs()).subspan(index + 1, stack.resume_merge(index));
+    if (!inputs.empty()) add_merge((*stack.runs())[index]->id(), weigh(inputs));
+  }
   plan();
 }
 
@@ -106,11 +105,9 @@ void Merger::resume() {
   if (!stepping_ && !merges_.empty() && !next_step_->pending()) next_step_->next_turn();
 }
 
-// All are of one size, so that a spare file fits the next.
 uint64_t Merger::table_bytes() const {
   if (env_.chaos.sometimes("the store makes tiny tables")) return kKiB;
-  const uint64_t usual = std::clamp(std::bit_floor(live_bytes_ / kTablesPerStore), table_bytes_min(options_), 4 * kGiB);
-  return std::max(usual, std::bit_floor(live_bytes_ / tables_max(options_)));
+  return table_bytes_for(options_, live_bytes_);
 }
 
 // What the next minute's writes may use, while the store stays well under twice its live data and within its disk.
@@ -121,33 +118,47 @@ uint64_t Merger::spare_bytes_max() const {
   return short_of_disk() ? 0 : std::min(room, 6 * recent_write_bytes_);
 }
 
+struct Merger::Survey {
+  std::shared_ptr<const Runs> runs;
+  RunSpan spilled;
+  RunSpan checkpointed;
+  size_t recent_count = 0;
+  std::vector<RunWeight> spilled_weights;
+  std::vector<RunWeight> checkpointed_weights;
+  std::vector<RunWeight> older_weights;  // as if the recent runs were not there
+};
+
+// None are if a whole copy would be quick, or if writes would pass through them within seconds.
+size_t Merger::recent_count() const {
+  const uint64_t wanted_bytes = live_bytes_ / kRecentShare;
+  if (live_bytes_ < options_.scale_bytes() || recent_write_bytes_ > wanted_bytes) return 0;
+  size_t count = 0;
+  uint64_t bytes = 0;
+  uint64_t index_bytes = 0;
+  for (const auto& run : stack_.checkpointed()) {
+    index_bytes += run->index_bytes();
+    if (bytes >= wanted_bytes || run->data_bytes() > wanted_bytes || index_bytes > options_.memory_bytes / 64) break;
+    bytes += run->data_bytes();
+    ++count;
+  }
+  return count;
+}
+
 void Merger::plan() {
   plan_is_stale_ = planning_;
   if (planning_ || failed_) return;
   planning_ = true;
-
-  struct Survey {
-    std::shared_ptr<const Runs> runs;
-    RunSpan spilled;
-    RunSpan checkpointed;
-    std::vector<RunWeight> spilled_weights;
-    std::vector<RunWeight> checkpointed_weights;
-  };
-  auto survey = std::make_shared<Survey>(Survey{stack_.runs(), stack_.spilled(), stack_.checkpointed()});
+  auto survey =
+      std::make_shared<Survey>(Survey{stack_.runs(), stack_.spilled(), stack_.checkpointed(), recent_count()});
   hurried_worker_->run(
       [survey] {
         survey->spilled_weights = weigh(survey->spilled);
         survey->checkpointed_weights = weigh(survey->checkpointed);
+        if (survey->recent_count > 0) survey->older_weights = weigh(survey->checkpointed.subspan(survey->recent_count));
       },
       [this, survey] {
         planning_ = false;
-        live_bytes_ = garbage_bytes_ = 0;
-        for (const RunWeight& weight : survey->checkpointed_weights) {
-          live_bytes_ += weight.live_bytes;
-          garbage_bytes_ += weight.data_bytes - weight.live_bytes;
-        }
-        consider(survey->checkpointed, survey->checkpointed_weights);
-        consider(survey->spilled, survey->spilled_weights);
+        on_surveyed(*survey);
         survey->runs.reset();
         if (plan_is_stale_) plan();
         resume();
@@ -155,16 +166,38 @@ void Merger::plan() {
       });
 }
 
+void Merger::on_surveyed(const Survey& survey) {
+  const std::span<const RunWeight> weights = survey.checkpointed_weights;
+  live_bytes_ = erasure_bytes_ = 0;
+  for (const RunWeight& weight : weights) {
+    live_bytes_ += weight.live_bytes;
+    erasure_bytes_ += weight.erasure_bytes;
+  }
+  for (const RunWeight& weight : survey.spilled_weights) erasure_bytes_ += weight.erasure_bytes;
+  garbage_bytes_ = garbage_in(weights);
+
+  const uint64_t limit = garbage_limit();
+  const uint64_t recent_garbage = garbage_bytes_ - std::min(garbage_bytes_, garbage_in(survey.older_weights));
+  const bool needs_all = short_of_disk() || short_of_memory() || (garbage_bytes_ > limit && recent_garbage > limit / 2);
+  if (const size_t recent = survey.recent_count; recent == 0 || needs_all) {
+    consider(survey.checkpointed, weights, limit);
+  } else {
+    consider(survey.checkpointed.subspan(recent), survey.older_weights, limit - std::min(recent_garbage, limit / 2));
+    consider(survey.checkpointed.first(recent), weights.first(recent), limit);
+  }
+  consider(survey.spilled, survey.spilled_weights, limit);
+}
+
 // `side` may be a little out of date, so only those of its runs count that are still there and free.
-void Merger::consider(RunSpan side, std::span<const RunWeight> weights) {
+void Merger::consider(RunSpan side, std::span<const RunWeight> weights, uint64_t garbage_bytes_max) {
   const Runs& runs = *stack_.runs();
   const auto taken = std::ranges::find_if(side, [&](const auto& run) {
     return std::ranges::find(runs, run->id(), &Run::id) == runs.end() || is_merging(*run);
   });
   const size_t free_count = taken - side.begin();
-  if (free_count == 0 || merges_.size() == kMergesMax) return;
+  if (free_count == 0 || merges_.size() >= kMergesMax) return;
 
-  const MergeLimits limits{.garbage_bytes = garbage_limit(),
+  const MergeLimits limits{.garbage_bytes = garbage_bytes_max,
                            .newer_index_bytes = options_.memory_bytes / 32,
                            .small_run_bytes = small_run_bytes(options_),
                            .includes_oldest = side[free_count - 1]->id() == runs.back()->id(),
@@ -172,11 +205,18 @@ void Merger::consider(RunSpan side, std::span<const RunWeight> weights) {
   size_t count = choose_merge(weights.first(free_count), limits);
   if (count == 0 && free_count > 1 && env_.chaos.sometimes("the store merges early")) count = free_count;
   if (count == 0) return;
+  add_merge(stack_.begin_merge(side.front()->id()), weights.first(count));
+}
 
-  Merge merge{.output_id = stack_.begin_merge(side.front()->id()), .input_count = count};
-  for (const RunWeight& weight : weights.first(count)) {
+void Merger::add_merge(uint64_t output_id, std::span<const RunWeight> inputs) {
+  Merge merge{.output_id = output_id, .input_count = inputs.size()};
+  // Erasures are kept for peers only while they take little memory. Their index is a fraction of their bytes.
+  const Runs& runs = *stack_.runs();
+  merge.forgets = stack_.index_of(output_id) + inputs.size() + 1 == runs.size() ||
+                  erasure_bytes_ > std::max(options_.memory_bytes / 32, runs.back()->index_bytes() / 4);
+  for (const RunWeight& weight : inputs) {
     merge.input_bytes += weight.data_bytes;
-    merge.output_bytes += weight.live_bytes;
+    merge.output_bytes += weight.live_bytes + weight.erasure_bytes;
   }
   // So that a long one starts at the pace which the writes will set.
   merge.debt_bytes = std::min(debt_for(recent_write_bytes_), merge.input_bytes);
@@ -187,7 +227,7 @@ uint64_t Merger::garbage_limit() const {
   const uint64_t least = std::max(live_bytes_ / 32, small_run_bytes(options_));
   if (short_of_disk()) return least;
   // Garbage is left to gather because a later merge frees more for the same work. With few writes it does not.
-  const bool quiet = recent_write_bytes_ < garbage_bytes_ / 100;
+  const bool quiet = recent_write_bytes_ < std::min(garbage_bytes_ / 100, kQuietBytesMax);
   // Spills will turn into about as much garbage at the next checkpoint.
   const uint64_t share = (live_bytes_ / 2) - std::min(stack_.spilled_bytes(), live_bytes_ / 4);
   const uint64_t tolerated = quiet ? live_bytes_ / 10 : std::max(share, table_bytes_min(options_));
@@ -255,15 +295,15 @@ void Merger::step() {
   }
   Merge& merge = *next;
   const RunSpan below = RunSpan(*stack_.runs()).subspan(stack_.index_of(merge.output_id) + 1);
-  const RunSpan older = below.subspan(merge.input_count);
   if (!merge.leg) {
     const RunSpan inputs = below.first(merge.input_count);
-    const Depth depth = older.empty() ? Depth::kOldest : Depth::kNewer;
+    const Depth depth = below.size() == merge.input_count ? Depth::kOldest : Depth::kNewer;
     merge.leg = std::make_unique<MergeLeg>(factory_, Runs(inputs.begin(), inputs.end()), depth, table_bytes(),
                                            merge.output_bytes, std::move(merge.ahead));
   }
 
   stepping_ = true;
+  const auto older = merge.forgets ? std::optional(below.subspan(merge.input_count)) : std::nullopt;
   auto status = std::make_shared<Status>();
   io::Worker& worker = behind() || waiting_write_bytes_ ? *hurried_worker_ : *worker_;
   worker.run(
@@ -297,6 +337,7 @@ void Merger::end_leg(Merge& merge) {
   if (leg->table()) merge.output_bytes -= std::min(merge.output_bytes, leg->table()->data_bytes());
   const bool checkpointed = stack_.index_of(merge.output_id) >= stack_.spilled().size();
   stack_.advance_merge(merge.output_id, merge.input_count, leg->table(), leg->rest());
+  if (merge.forgets) stack_.forget_erasures_of(merge.output_id);
   if (checkpointed) owner_.on_checkpointed_runs_changed();
   if (!leg->rest()) {
     std::erase_if(merges_, [&](const auto& each) { return each.get() == &merge; });

@@ -4,11 +4,14 @@
 // A long merge of old runs does not hold up short ones above it. Each write puts every merge under way in debt by a
 // multiple of its own size, and the debt sets the pace. Only if that has not been enough does a write wait, and then
 // just for the share of the one before it, so that writes slow down evenly and never stop for long.
+//
+// The newest of the checkpoint's runs, the *recent* ones, are merged only with each other while there is room for that.
+// So a peer that has been away for a short while can be given its changes without a read of the large runs.
 #pragma once
 
 #include "node/storage/store/merge_policy.h"
 #include "node/storage/store/run_stack.h"
-#include "node/storage/store/store.h"
+#include "node/storage/store/sizing.h"
 #include "node/storage/store/table_jobs.h"
 
 namespace lockstep::store {
@@ -39,14 +42,13 @@ class Merger {
   uint64_t table_bytes() const;
   uint64_t spare_bytes_max() const;
   uint64_t disk_bytes() const { return stack_.disk_bytes() + factory_.spares.bytes(); }
-  // The last eighth is for what a merge writes before its inputs go.
-  uint64_t usual_bytes_max() const { return options_.disk_bytes / 8 * 7; }
-  bool short_of_disk() const { return disk_bytes() + waiting_write_bytes_.value_or(0) > usual_bytes_max(); }
+  bool short_of_disk() const { return disk_bytes() + waiting_write_bytes_.value_or(0) > usual_bytes_max(options_); }
 
  private:
   struct Merge {
     uint64_t output_id = 0;
     size_t input_count = 0;
+    bool forgets = false;  // the erasures that hide nothing in this store, though they may at a peer
     uint64_t input_bytes = 0;
     uint64_t output_bytes = 0;  // still to come, as estimated
     uint64_t debt_bytes = 0;
@@ -55,8 +57,13 @@ class Merger {
     std::unique_ptr<ReadAhead> ahead;  // between legs
   };
 
+  struct Survey;
+
   void plan();
-  void consider(RunSpan side, std::span<const RunWeight> weights);
+  void on_surveyed(const Survey& survey);
+  void consider(RunSpan side, std::span<const RunWeight> weights, uint64_t garbage_bytes_max);
+  size_t recent_count() const;
+  void add_merge(uint64_t output_id, std::span<const RunWeight> inputs);
   uint64_t garbage_limit() const;
   uint64_t leaving_bytes() const { return stack_.leaving_bytes() + factory_.spares.bytes(); }
   bool waits_for_snapshot(const Merge& merge) const;
@@ -81,6 +88,7 @@ class Merger {
 
   uint64_t live_bytes_ = 0;
   uint64_t garbage_bytes_ = 0;
+  uint64_t erasure_bytes_ = 0;
   uint64_t recent_write_bytes_ = 0;  // of about the last ten seconds
   std::optional<uint64_t> waiting_write_bytes_;
   bool planning_ = false;

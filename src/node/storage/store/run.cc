@@ -12,7 +12,7 @@ __uint128_t number_of(Point point) { return (static_cast<__uint128_t>(point.spac
 
 }  // namespace
 
-Run::Run(Contents contents) : contents_{.id = contents.id, .floor = contents.floor} {
+Run::Run(Contents contents) : contents_{.id = contents.id, .floor = contents.floor, .interval = contents.interval} {
   std::ranges::sort(contents.dropped);
   for (std::shared_ptr<Table>& table : contents.tables) {
     const size_t parts_before = parts_.size();

@@ -19,6 +19,7 @@ class Run {
     Tables tables;
     Point floor;                 // a merge has taken over what lies below
     std::vector<Space> dropped;  // void in this run
+    Interval interval;
   };
   struct Part {
     const Table* table;
@@ -30,6 +31,7 @@ class Run {
   const Contents& contents() const { return contents_; }
   uint64_t id() const { return contents_.id; }
   Point floor() const { return contents_.floor; }
+  Interval interval() const { return contents_.interval; }
   std::span<const Part> parts() const { return parts_; }  // the segments in force
   uint64_t data_bytes() const { return data_bytes_; }     // of its tables, in force or not
   uint64_t index_bytes() const { return index_bytes_; }

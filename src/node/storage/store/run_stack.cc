@@ -18,8 +18,8 @@ void append(Vector& vector, const Range& more) {
 
 }  // namespace
 
-RunStack::RunStack(Runs runs, const Tables& lent, size_t joined_tables_max)
-    : next_run_id_(runs.size()), joined_tables_max_(joined_tables_max) {
+RunStack::RunStack(Runs runs, History history, const Tables& lent, size_t joined_tables_max)
+    : history_(history), next_run_id_(runs.size()), joined_tables_max_(joined_tables_max) {
   for (const auto& run : runs) adopt(run->contents().tables);
   adopt(lent);
   replace(std::move(runs));
@@ -46,14 +46,22 @@ void RunStack::spill(Tables tables, std::span<const Space> dropped) {
   if (tables.empty()) return;
   adopt(tables);
   Runs runs = *runs_;
-  runs.insert(runs.begin(), std::make_shared<Run>(Run::Contents{next_run_id_++, std::move(tables)}));
+  const Interval interval{history_.mark.position, Interval::kOpen};
+  runs.insert(runs.begin(), std::make_shared<Run>(Run::Contents{
+                                .id = next_run_id_++, .tables = std::move(tables), .interval = interval}));
   if (spilled_count_ == 0 || !join_newest(runs)) ++spilled_count_;
   replace(std::move(runs));
 }
 
-void RunStack::checkpoint() {
+void RunStack::checkpoint(Mark mark) {
+  const bool begins_history = !history_.mark.is_known() || mark.cluster != history_.mark.cluster;
+  if (std::exchange(spills_lack_erasures_, false) || begins_history) forget_before(mark);
+  history_.mark = mark;
   Runs runs = *runs_;
-  if (spilled_count_ == 1) join_newest(runs);
+  for (auto& run : std::span(runs).first(spilled_count_))
+    edit(run, [&](Run::Contents& contents) { contents.interval.through = mark.position; });
+  // Joined to an old run, a few changes would make all of that seem new.
+  if (spilled_count_ == 1 && !mark.is_known()) join_newest(runs);
   if (!spilled_drops_.empty()) {
     for (auto& [output_id, drops] : merge_drops_) append(drops, spilled_drops_);
     for (auto& run : runs) edit(run, [&](Run::Contents& contents) { append(contents.dropped, spilled_drops_); });
@@ -70,7 +78,10 @@ bool RunStack::join_newest(Runs& runs) const {
   };
   if (runs.size() < 2 || tables_.size() > joined_tables_max_ || !plain(runs[0]) || !plain(runs[1])) return false;
   if (runs[1]->parts().back().segment->last() >= runs[0]->parts().front().segment->first()) return false;
-  edit(runs[1], [&](Run::Contents& contents) { append(contents.tables, runs[0]->contents().tables); });
+  edit(runs[1], [&](Run::Contents& contents) {
+    append(contents.tables, runs[0]->contents().tables);
+    contents.interval.widen(runs[0]->interval());
+  });
   runs.erase(runs.begin());
   return true;
 }
@@ -79,24 +90,35 @@ uint64_t RunStack::begin_merge(uint64_t newest_input_id) {
   const size_t index = index_of(newest_input_id);
   if (index < spilled_count_) ++spilled_count_;
   Runs runs = *runs_;
-  runs.insert(runs.begin() + static_cast<ptrdiff_t>(index), std::make_shared<Run>(Run::Contents{next_run_id_}));
+  runs.insert(runs.begin() + static_cast<ptrdiff_t>(index),
+              std::make_shared<Run>(Run::Contents{.id = next_run_id_, .interval = runs[index]->interval()}));
   replace(std::move(runs));
   merge_drops_.try_emplace(next_run_id_);
   return next_run_id_++;
+}
+
+size_t RunStack::resume_merge(size_t index) {
+  const Run& output = *(*runs_)[index];
+  if (output.parts().empty() || output.floor() != Point()) return 0;
+  const RunSpan below = RunSpan(*runs_).subspan(index + 1);
+  const Point reached = output.parts().back().segment->last();
+  const size_t count =
+      std::ranges::find_if(below, [&](const auto& run) { return run->floor() <= reached; }) - below.begin();
+  if (count > 0) merge_drops_.try_emplace(output.id());
+  return count;
 }
 
 void RunStack::advance_merge(uint64_t output_id, size_t input_count, std::shared_ptr<Table> table,
                              std::optional<Point> floor) {
   const size_t index = index_of(output_id);
   Runs runs = *runs_;
-  if (table) {
-    adopt({table});
-    edit(runs[index], [&](Run::Contents& contents) {
-      contents.tables.push_back(std::move(table));
-      append(contents.dropped, merge_drops_.at(output_id));
-    });
-  }
   const auto inputs = runs.begin() + static_cast<ptrdiff_t>(index) + 1;
+  if (table) adopt({table});
+  edit(runs[index], [&](Run::Contents& contents) {
+    if (table) contents.tables.push_back(std::move(table));
+    append(contents.dropped, merge_drops_.at(output_id));
+    for (const auto& input : std::span(inputs, input_count)) contents.interval.widen(input->interval());
+  });
   if (floor) {
     for (auto& run : std::span(inputs, input_count)) {
       edit(run, [&](Run::Contents& contents) { contents.floor = std::max(contents.floor, *floor); });
@@ -107,6 +129,11 @@ void RunStack::advance_merge(uint64_t output_id, size_t input_count, std::shared
     merge_drops_.erase(output_id);
   }
   replace(std::move(runs));
+}
+
+void RunStack::forget_erasures_of(uint64_t run_id) {
+  const Position through = (*runs_)[index_of(run_id)]->interval().through;
+  through == Interval::kOpen ? void(spills_lack_erasures_ = true) : forget_before({through});
 }
 
 Tables RunStack::take_unused() {

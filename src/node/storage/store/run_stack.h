@@ -13,7 +13,7 @@ namespace lockstep::store {
 
 class RunStack {
  public:
-  RunStack(Runs runs, const Tables& lent, size_t joined_tables_max);  // `lent` are in no run
+  RunStack(Runs runs, History history, const Tables& lent, size_t joined_tables_max);  // `lent` are in no run
   RunStack(const RunStack&) = delete;
   RunStack& operator=(const RunStack&) = delete;
 
@@ -28,11 +28,17 @@ class RunStack {
   // Tables that begin where the newest run ends become part of it, so a load in key order needs no merges until it has
   // made very many.
   void spill(Tables tables, std::span<const Space> dropped);
-  void checkpoint();  // of all that was spilled
+  void checkpoint(Mark mark);  // of all that was spilled
+
+  const History& history() const { return history_; }  // of the checkpoint's runs
+  void forget_before(Mark mark) { history_.horizon.raise_to(mark); }
+  void forget_erasures_of(uint64_t run_id);  // a merge has left some out
 
   // A merge's output is an empty run at first, just above its inputs. It grows by a table at a time, while the floor
   // of the inputs rises to where it ends. So the stack is whole at every step, and inputs leave the disk early.
   uint64_t begin_merge(uint64_t newest_input_id);  // returns the output's id
+  // Takes the run at this index as the output of a merge that a restart broke off. Returns how many inputs that has.
+  size_t resume_merge(size_t index);
   // With no `floor` the merge is complete. `table` may be null.
   void advance_merge(uint64_t output_id, size_t input_count, std::shared_ptr<Table> table, std::optional<Point> floor);
 
@@ -49,6 +55,8 @@ class RunStack {
 
   std::shared_ptr<const Runs> runs_;
   std::shared_ptr<const Runs> no_runs_ = std::make_shared<const Runs>();
+  History history_;
+  bool spills_lack_erasures_ = false;
   size_t spilled_count_ = 0;
   std::vector<Space> spilled_drops_;
   // By the output's id: spaces dropped since the merge began, whose records its next table may still bring along.

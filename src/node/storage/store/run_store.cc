@@ -38,7 +38,7 @@ class RunStore final : public Store, PointReads::Owner, Merger::Owner {
                  !options_.snapshots_are_brief,
                  !options_.shares_files},
         reads_(env.loop, env.disk, *this, options_.memory_bytes, options_.read_delay),
-        stack_(loaded.runs, loaded.lent, options_.files_max / 4),
+        stack_(loaded.runs, loaded.history, loaded.lent, options_.files_max / 4),
         checkpoint_(std::make_shared<const Bytes>(std::move(loaded.checkpoint))),
         saved_(std::move(loaded.runs)),
         merger_(env, options_, stack_, factory_, *this),
@@ -89,6 +89,8 @@ class RunStore final : public Store, PointReads::Owner, Merger::Owner {
     if (std::exchange(options_.disk_bytes, whole_disk_bytes_ - bytes) > options_.disk_bytes) trim_spares();
   }
 
+  void forget_before(Mark mark) override { stack_.forget_before(mark); }
+
   bool wants_checkpoint() const override {
     if (stack_.has_spilled_drops()) return true;
     const uint64_t tolerated =
@@ -99,14 +101,14 @@ class RunStore final : public Store, PointReads::Owner, Merger::Owner {
   std::shared_ptr<const Snapshot> snapshot() override {
     const RunSpan runs = stack_.checkpointed();
     const size_t ahead_bytes = std::min(options_.memory_bytes / 32, kScanAheadBytesMax);
-    auto snapshot = make_snapshot(env_.disk, {runs.begin(), runs.end()}, checkpoint_, ahead_bytes);
+    auto snapshot = make_snapshot(env_.disk, {runs.begin(), runs.end()}, checkpoint_, ahead_bytes, stack_.history());
     if (!options_.snapshots_are_brief) merger_.on_snapshot(snapshot);
     return snapshot;
   }
 
   Usage usage() const override {
     const uint64_t buffer_bytes = PointReads::kMemoryBytes + Merger::kMemoryBytes + kWriterMemoryBytes;
-    const uint64_t room_end = merger_.usual_bytes_max() - batch_bytes_max();
+    const uint64_t room_end = usual_bytes_max(options_) - batch_bytes_max();
     return {.memory_bytes = stack_.memory_bytes() + std::min(buffer_bytes, options_.memory_bytes / 8),
             .disk_bytes = merger_.disk_bytes(),
             .disk_reads = reads_.disk_reads(),
@@ -114,7 +116,7 @@ class RunStore final : public Store, PointReads::Owner, Merger::Owner {
             .bytes_removed = spares_.removed_bytes(),
             .room_bytes = room_end - std::min(room_end, stack_.disk_bytes()),
             .short_of_disk = merger_.short_of_disk() && write_ && write_->waiting_bytes,
-            .overfull = merger_.live_bytes() > options_.disk_bytes / 4 * 3 || (write_ && write_->held)};
+            .overfull = merger_.live_bytes() > live_bytes_max(options_) || (write_ && write_->held)};
   }
 
   void lend_tables() override {
@@ -196,7 +198,7 @@ class RunStore final : public Store, PointReads::Owner, Merger::Owner {
     stack_.spill(std::move(tables), batch.dropped);
     const bool changed = !stack_.spilled().empty() || stack_.has_spilled_drops();
     if (batch.checkpoint) {
-      stack_.checkpoint();
+      stack_.checkpoint(options_.mark_of != nullptr ? options_.mark_of(*batch.checkpoint) : Mark());
       checkpoint_ = std::make_shared<const Bytes>(*batch.checkpoint);
     }
     if (changed) merger_.on_write(stored_bytes, index_bytes);
@@ -217,16 +219,18 @@ class RunStore final : public Store, PointReads::Owner, Merger::Owner {
     ++saves_under_way_;
     unsaved_ = false;
     auto runs = std::make_shared<Runs>(stack_.checkpointed().begin(), stack_.checkpointed().end());
-    syncer_.sync(*runs, [this, runs, checkpoint = checkpoint_, done = std::move(done)](const Status& status) mutable {
-      status.ok() ? write_manifest(runs, checkpoint, std::move(done)) : halt(status);
+    syncer_.sync(*runs, [this, runs, checkpoint = checkpoint_, history = stack_.history(),
+                         done = std::move(done)](const Status& status) mutable {
+      status.ok() ? write_manifest(runs, checkpoint, history, std::move(done)) : halt(status);
     });
   }
 
-  void write_manifest(const std::shared_ptr<Runs>& runs, const SharedBytes& checkpoint, Task done) {
+  void write_manifest(const std::shared_ptr<Runs>& runs, const SharedBytes& checkpoint, const History& history,
+                      Task done) {
     auto status = std::make_shared<Status>();
     writer_->run(
-        [this, runs, status, checkpoint] {
-          *status = save_manifest(env_.disk, options_.directory, Manifest::of(*runs, *checkpoint));
+        [this, runs, status, checkpoint, history] {
+          *status = save_manifest(env_.disk, options_.directory, Manifest::of(*runs, *checkpoint, history));
         },
         [this, runs, status, done = std::move(done)]() mutable {
           if (!status->ok()) halt(*status);
@@ -246,11 +250,10 @@ class RunStore final : public Store, PointReads::Owner, Merger::Owner {
 
   void trim_spares() { spares_.trim(merger_.spare_bytes_max(), merger_.short_of_disk()); }
 
-  // After a failed write or sync nobody knows what the disk holds, so no table may be removed either.
+  // No table may be removed from now on.
   void halt(const Status& cause) {
     halted_ = true;
-    log_error("stopping, because the store cannot write to its disk: {}", message_of(cause));
-    env_.loop.stop(1);
+    halt_for(env_.loop, cause);
   }
 
   io::Env& env_;
@@ -280,15 +283,15 @@ class RunStore final : public Store, PointReads::Owner, Merger::Owner {
 
 }  // namespace
 
+void halt_for(io::Loop& loop, const Status& cause) {
+  log_error("stopping, because the store cannot write to its disk: {}", message_of(cause));
+  loop.stop(1);
+}
+
 Result<Loaded> load(io::Disk& disk, const Options& options) {
-  RETURN_IF_ERROR(disk.make_directory(options.directory));
-  Result<Manifest> manifest = load_manifest(disk, options.directory);
-  if (absl::IsNotFound(manifest.status())) {
-    manifest = Manifest();
-    RETURN_IF_ERROR(save_manifest(disk, options.directory, *manifest));
-  }
+  Result<Manifest> manifest = load_or_create_manifest(disk, options.directory);
   RETURN_IF_ERROR(manifest.status());
-  OpenTables lent = options.loans ? options.loans->open(disk, options.directory) : OpenTables();
+  OpenTables lent = open_lent(disk, options);
   Result<Runs> runs = open_runs(disk, options.directory, *manifest, lent);
   RETURN_IF_ERROR(runs.status());
   RETURN_IF_ERROR(remove_strays(disk, options.directory, *manifest, lent));
@@ -300,7 +303,7 @@ Result<Loaded> load(io::Disk& disk, const Options& options) {
       lent.erase(id.number);
     }
   }
-  Loaded loaded{std::move(*runs), std::move(manifest->checkpoint), last_number + 1};
+  Loaded loaded{std::move(*runs), std::move(manifest->checkpoint), manifest->history, last_number + 1};
   for (auto& [number, table] : lent) loaded.lent.push_back(std::move(table));
   return loaded;
 }

@@ -182,10 +182,9 @@ TEST(RunStore, ReportsAMissingFileAndStartsAfreshOnceDestroyed) {
   }
 }
 
-TEST(RunStore, InspectionNamesADamagedTableAndSalvageKeepsTheOthers) {
+TEST(RunStore, InspectionNamesADamagedTable) {
   Node node(1);
   node.put(1, 0, 50, 100);
-  const Records first = node.records();
   node.put(1, 25, 50, 10'000);
   node.machine.halt();
   sim::Disk& disk = node.machine.disk();
@@ -198,10 +197,6 @@ TEST(RunStore, InspectionNamesADamagedTableAndSalvageKeepsTheOthers) {
     disk.flip_bit(table.path, 5000);
   }
   EXPECT_TRUE(absl::IsDataLoss(inspect(disk, "/store").value().runs[0].at(0).damage));
-  ASSERT_TRUE(salvage(disk, "/store", "salvaged").ok());
-  node.machine.start();
-  EXPECT_EQ(node.store().snapshot()->checkpoint(), "salvaged");
-  EXPECT_TRUE(node.records() == first);
 }
 
 TEST(RunStore, ReportsAFailingDisk) {

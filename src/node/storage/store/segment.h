@@ -13,15 +13,6 @@
 
 namespace lockstep::store {
 
-// A key without its name. Records at one point always share a segment.
-struct Point {
-  Space space = 0;
-  uint64_t hash = 0;
-
-  static Point of(const Key& key) { return {key.space, key.hash}; }
-  auto operator<=>(const Point&) const = default;
-};
-
 struct Extent {
   uint64_t offset = 0;
   uint64_t bytes = 0;

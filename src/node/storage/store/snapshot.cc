@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "node/storage/store/cursor.h"
+#include "node/storage/store/outflow.h"
 #include "node/storage/store/read_ahead.h"
 
 namespace lockstep::store {
@@ -16,8 +17,12 @@ constexpr size_t kBytesTogetherMax = 512 * kKiB;  // a walk of a tree holds so m
 
 class RunsSnapshot final : public Snapshot {
  public:
-  RunsSnapshot(io::Disk& disk, Runs runs, SharedBytes checkpoint, size_t ahead_bytes)
-      : disk_(disk), runs_(std::move(runs)), checkpoint_(std::move(checkpoint)), ahead_bytes_(ahead_bytes) {}
+  RunsSnapshot(io::Disk& disk, Runs runs, SharedBytes checkpoint, size_t ahead_bytes, const History& history)
+      : disk_(disk),
+        runs_(std::move(runs)),
+        checkpoint_(std::move(checkpoint)),
+        ahead_bytes_(ahead_bytes),
+        history_(history) {}
 
   View checkpoint() const override { return *checkpoint_; }
 
@@ -61,6 +66,19 @@ class RunsSnapshot final : public Snapshot {
       walk.passed = Point::of(key);
     }
     return walk.cursor->status();
+  }
+
+  Stock stock() const override {
+    Stock stock{history_};
+    for (const auto& run : runs_) {
+      for (const auto& [table, segment] : run->parts())
+        stock.space_bytes[segment->first().space] += segment->extent().bytes;
+    }
+    return stock;
+  }
+
+  std::unique_ptr<Outflow> changes(const Range& range, Since since) const override {
+    return make_outflow(disk_, runs_, range, since, ahead_bytes_ / 2);
   }
 
  private:
@@ -137,14 +155,16 @@ class RunsSnapshot final : public Snapshot {
   Runs runs_;
   SharedBytes checkpoint_;
   size_t ahead_bytes_;
+  History history_;
   mutable std::mutex mutex_;
   mutable std::vector<Walk> parked_;
 };
 
 }  // namespace
 
-std::shared_ptr<const Snapshot> make_snapshot(io::Disk& disk, Runs runs, SharedBytes checkpoint, size_t ahead_bytes) {
-  return std::make_shared<RunsSnapshot>(disk, std::move(runs), std::move(checkpoint), ahead_bytes);
+std::shared_ptr<const Snapshot> make_snapshot(io::Disk& disk, Runs runs, SharedBytes checkpoint, size_t ahead_bytes,
+                                              const History& history) {
+  return std::make_shared<RunsSnapshot>(disk, std::move(runs), std::move(checkpoint), ahead_bytes, history);
 }
 
 }  // namespace lockstep::store

@@ -8,6 +8,7 @@
 
 #include "common/base/hash.h"
 #include "common/io/env.h"
+#include "node/storage/store/history.h"
 
 namespace lockstep::store {
 
@@ -22,6 +23,30 @@ struct Key {
   static Key of(Space space, View name) { return {space, hash64(name), name}; }
   auto operator<=>(const Key&) const = default;
 };
+
+// A key without its name. Records at one point always share a segment.
+struct Point {
+  Space space = 0;
+  uint64_t hash = 0;
+  FIELDS(space, hash)
+
+  static Point of(const Key& key) { return {key.space, key.hash}; }
+  Point next() const { return {hash == UINT64_MAX ? space + 1 : space, hash + 1}; }
+  auto operator<=>(const Point&) const = default;
+};
+
+struct Range {
+  Point from;
+  std::optional<Point> until;  // which is not in it. None: it goes on to the end
+  FIELDS(from, until)
+
+  bool holds(Point point) const { return point >= from && (!until || point < *until); }
+  bool overlaps(const Range& other) const { return holds(other.from) || other.holds(from); }
+};
+
+// The checkpoint bytes of a store that holds some of one state and some of another. It must never be served from, and
+// is a good start for the next copy.
+constexpr View kUnfinished = "\xff unfinished copy";
 
 struct Change {
   Key key;
@@ -43,6 +68,32 @@ class Batch {
   bool may_be_held = false;  // for good, with the store overfull, if it cannot be made to fit on the disk
 };
 
+// What a snapshot can give to a peer.
+struct Stock {
+  History history;
+  std::map<Space, uint64_t> space_bytes;  // on disk, for each space of which it has any value or erasure
+  FIELDS(history, space_bytes)
+
+  uint64_t total_bytes() const {
+    uint64_t total = 0;
+    for (const auto& [space, bytes] : space_bytes) total += bytes;
+    return total;
+  }
+};
+
+struct Chunk {
+  Bytes records;  // in key order: each one's space, and then the record and its value as a table holds them
+  bool last = false;
+  FIELDS(last, records)
+};
+
+// A walk through a snapshot, which must outlive it. See outflow.h.
+class Outflow {
+ public:
+  virtual ~Outflow() = default;
+  virtual Result<Chunk> read(size_t bytes_max) = 0;  // blocks. Only a chunk of one record is longer
+};
+
 // The store as of one checkpoint. Holding it keeps disk space, so let go of it promptly, and before the store ends,
 // unless that lends its tables. Its calls block, and are for worker threads. DataLoss means that a checksum failed.
 class Snapshot {
@@ -61,6 +112,10 @@ class Snapshot {
   }
   // In key order from the first record at or past (space, hash), on into later spaces, until `visit` returns false.
   virtual Status scan(Space space, uint64_t hash, Visitor<bool(const Key&, View value)> visit) const = 0;
+
+  // The stock's history must cover `since`.
+  virtual Stock stock() const { return {}; }
+  virtual std::unique_ptr<Outflow> changes(const Range& /*range*/, Since /*since*/) const { return nullptr; }
 };
 
 // The records of one space with hashes from `from` to `last`, both included, with only the start of each value.
@@ -120,6 +175,8 @@ class Store {
   // store's has no records and empty checkpoint bytes.
   virtual std::shared_ptr<const Snapshot> snapshot() = 0;
   virtual Usage usage() const = 0;
+  // A peer's checkpoint from before this need not be a state that this store has been in, so it gets a whole copy.
+  virtual void forget_before(Mark /*mark*/) {}
   // Just before its end, with no read under way: its snapshots stay readable. It needs Options::loans.
   virtual void lend_tables() {}
 };
@@ -135,6 +192,8 @@ struct Options {
   bool snapshots_are_brief = false;  // so merges need not wait for them on a crowded disk
   bool shares_files = false;         // by hard links from another directory, so none is ever written over
   std::shared_ptr<Loans> loans;      // shared by the stores that follow each other in this directory. May be null
+  // Where in the log the checkpoint with these bytes is. Without it, the store keeps no history.
+  Mark (*mark_of)(View checkpoint) = nullptr;
 
   // The sizes of tables and steps follow this, as batches do, so the store has the same shape at any scale.
   uint64_t scale_bytes() const { return std::min(memory_bytes, disk_bytes / 2); }

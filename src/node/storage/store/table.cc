@@ -1,5 +1,7 @@
 #include "node/storage/store/table.h"
 
+#include <absl/strings/cord.h>
+
 #include <algorithm>
 #include <charconv>
 #include <utility>
@@ -8,6 +10,7 @@ namespace lockstep::store {
 namespace {
 
 constexpr View kTableSuffix = ".table";
+constexpr const char* kDamagedTable = "table";  // the payload of a status
 constexpr View kIndexMagic = "LSTABLE1";
 constexpr size_t kAheadBytesMin = 8 * kKiB;
 
@@ -18,12 +21,25 @@ std::shared_ptr<const Table::Index> shared(Table::Index index) {
 
 }  // namespace
 
-Bytes table_path(View directory, uint64_t number) { return fmt::format("{}/{:08}{}", directory, number, kTableSuffix); }
+Bytes table_name(uint64_t number) { return fmt::format("{:08}{}", number, kTableSuffix); }
+
+Bytes table_path(View directory, uint64_t number) { return fmt::format("{}/{}", directory, table_name(number)); }
 
 std::optional<uint64_t> table_number(View file_name) {
   uint64_t number = 0;
   const auto [rest, error] = std::from_chars(file_name.begin(), file_name.end(), number);
   return error == std::errc() && View(rest, file_name.end()) == kTableSuffix ? std::optional(number) : std::nullopt;
+}
+
+Result<std::unique_ptr<io::File>> open_table_file(io::Disk& disk, View path) {
+  Result<std::unique_ptr<io::File>> file = disk.open(path, io::Access::kDirect);
+  if (absl::IsNotFound(file.status())) return absl::DataLossError(fmt::format("{} is missing", path));
+  return file;
+}
+
+std::optional<uint64_t> damaged_table(const Status& damage) {
+  const auto name = damage.GetPayload(kDamagedTable);
+  return name ? table_number(Bytes(*name)) : std::nullopt;
 }
 
 Bytes encode_index(const std::vector<Segment>& segments) {
@@ -64,8 +80,7 @@ Table::Table(TableId id, Bytes path, std::unique_ptr<io::File> file, std::shared
 
 Result<std::shared_ptr<Table>> Table::open(io::Disk& disk, View directory, const TableId& id) {
   const Bytes path = table_path(directory, id.number);
-  Result<std::unique_ptr<io::File>> file = disk.open(path, io::Access::kDirect);
-  if (absl::IsNotFound(file.status())) return absl::DataLossError(fmt::format("{} is missing", path));
+  Result<std::unique_ptr<io::File>> file = open_table_file(disk, path);
   RETURN_IF_ERROR(file.status());
   const uint64_t size = (*file)->size();
   if (id.index.offset > size || id.index.bytes > size - id.index.offset) {
@@ -83,7 +98,9 @@ Result<std::shared_ptr<Table>> Table::open(io::Disk& disk, View directory, const
 
 Status Table::damage(uint64_t offset, const Status& disk_error) const {
   const View cause = disk_error.ok() ? "its checksum does not match" : message_of(disk_error);
-  return absl::DataLossError(fmt::format("{} is damaged at byte {}: {}", path_, offset, cause));
+  Status status = absl::DataLossError(fmt::format("{} is damaged at byte {}: {}", path_, offset, cause));
+  status.SetPayload(kDamagedTable, absl::Cord(absl::string_view(table_name(id_.number))));
+  return status;
 }
 
 void Window::prefetch(Extent extent) const {

@@ -11,10 +11,14 @@ struct TableId {
   uint64_t number = 0;
   Extent index;
   uint64_t index_checksum = 0;
+  uint64_t erasure_bytes = 0;
 };
 
+Bytes table_name(uint64_t number);
 Bytes table_path(View directory, uint64_t number);
 std::optional<uint64_t> table_number(View file_name);
+Result<std::unique_ptr<io::File>> open_table_file(io::Disk& disk, View path);  // DataLoss if it is missing
+std::optional<uint64_t> damaged_table(const Status& damage);  // its number, if Table::damage made that status
 
 Bytes encode_index(const std::vector<Segment>& segments);
 // None unless the segments are in order and lie within `data_bytes`.

@@ -26,17 +26,15 @@ uint64_t change_bytes(const Change& change) {
   return change.key.name.size() + change.value.value_or(View()).size() + kBlockHeaderBytes;
 }
 
-std::vector<Sorted> sort_changes(const Batch& batch, const Runs& older, uint64_t& bytes) {
+std::vector<Sorted> sort_changes(const Batch& batch, uint64_t& bytes) {
   std::vector<Sorted> order;
   order.reserve(batch.size());
   for (uint32_t index = 0, size = batch.size(); index < size; ++index) {
     if (index % kStepsBetweenRests == 0) io::give_way();
     if (index + kChangesPrefetched < size) batch.prefetch(index + kChangesPrefetched);
     const Change change = batch.at(index);
-    if (change.value || may_hold(older, Point::of(change.key))) {
-      order.push_back({change.key.space, index, change.key.hash});
-      bytes += change_bytes(change);
-    }
+    order.push_back({change.key.space, index, change.key.hash});
+    bytes += change_bytes(change);
   }
   size_t comparisons = 0;
   std::ranges::sort(order, [&](const Sorted& a, const Sorted& b) {
@@ -66,7 +64,7 @@ uint64_t plain_bytes(const Batch& batch) {
 
 Result<Tables> write_batch(TableFactory& factory, const Batch& batch, const Runs& older, uint64_t table_bytes) {
   uint64_t bytes_left = 0;
-  const std::vector<Sorted> order = sort_changes(batch, older, bytes_left);
+  const std::vector<Sorted> order = sort_changes(batch, bytes_left);
   Tables tables;
   if (order.empty()) return tables;
   const bool overlaps =
@@ -81,7 +79,7 @@ Result<Tables> write_batch(TableFactory& factory, const Batch& batch, const Runs
       const Change change = batch.at(next->index);
       bytes_left -= change_bytes(change);
       const auto [record, outside] = encoder.encode(change);
-      writer.add(next->point(), record, outside.size());
+      writer.add(next->point(), record, outside.size(), !change.value);
       writer.add_outside(outside);
       ++next;
     } while (next != order.end() && (writer.size() < table_bytes || next->point() == std::prev(next)->point()));
@@ -102,7 +100,7 @@ MergeLeg::MergeLeg(TableFactory& factory, Runs inputs, Depth depth, uint64_t tab
       cursor_(inputs_, {}, ahead_->windows(inputs_)),
       writer_(factory, depth, std::min(table_bytes, output_bytes)) {}
 
-Status MergeLeg::step(uint64_t bytes, RunSpan older) {
+Status MergeLeg::step(uint64_t bytes, std::optional<RunSpan> older) {
   const uint64_t step_end = bytes_read() + bytes;
   uint64_t read = bytes_read();
   uint64_t unlooked_bytes = 0;
@@ -116,8 +114,8 @@ Status MergeLeg::step(uint64_t bytes, RunSpan older) {
     previous_ = point;
 
     const BlockEntry& record = at->record();
-    if (!record.erased() || may_hold(older, point)) {
-      writer_.add(point, record.encoded, record.outside_bytes());
+    if (!record.erased() || !older || may_hold(*older, point)) {
+      writer_.add(point, record.encoded, record.outside_bytes(), record.erased());
       if (!at->copy_outside([&](View piece) { writer_.add_outside(piece); })) return at->status();
     }
     // An erasure may have made the cursor pass much more than itself.

@@ -1,4 +1,4 @@
-// The two ways in which tables come to be. Both block.
+// The two ways in which an open store makes tables. Both block.
 #pragma once
 
 #include "node/storage/store/cursor.h"
@@ -19,9 +19,9 @@ class MergeLeg {
   MergeLeg(TableFactory& factory, Runs inputs, Depth depth, uint64_t table_bytes, uint64_t output_bytes,
            std::unique_ptr<ReadAhead> ahead);
 
-  // Reads about this much. `older` is what lies below the inputs now: an erasure that hides nothing there is left out.
-  // DataLoss: an input is damaged. Any other failure is the output's.
-  Status step(uint64_t bytes, RunSpan older);
+  // Reads about this much. With `older`, which is what lies below the inputs now, an erasure that hides nothing there
+  // is left out. DataLoss: an input is damaged. Any other failure is the output's.
+  Status step(uint64_t bytes, std::optional<RunSpan> older);
 
   uint64_t bytes_read() const { return cursor_.bytes_read(); }
   bool finished() const { return finished_; }

@@ -25,7 +25,7 @@ TableWriter::TableWriter(TableFactory& factory, Depth depth, uint64_t expected_b
                   ? std::clamp(std::bit_floor(expected_bytes / kWritesPerTableMin), kWriteBytesMin, kWriteBytesMax)
                   : kWriteBytesMax) {}
 
-void TableWriter::add(Point point, View record, uint64_t outside_bytes) {
+void TableWriter::add(Point point, View record, uint64_t outside_bytes, bool erased) {
   const std::vector<uint64_t>& hashes = contents_.hashes;
   if (!hashes.empty() &&
       (point.space != contents_.space || (hashes.size() >= kSegmentRecordsGoal && point.hash != hashes.back()))) {
@@ -44,6 +44,7 @@ void TableWriter::add(Point point, View record, uint64_t outside_bytes) {
   }
   contents_.hashes.push_back(point.hash);
   block_.append(record);
+  if (erased) erasure_bytes_ += record.size();
   if (outside_bytes > 0) end_block();
 }
 
@@ -51,12 +52,12 @@ Result<std::shared_ptr<Table>> TableWriter::finish() {
   if (size() == 0) return std::shared_ptr<Table>();
   end_segment();
   const Bytes index = encode_index(segments_);
-  const TableId id{number_, {size(), index.size()}, hash64(index)};
+  const TableId id{number_, {size(), index.size()}, hash64(index), erasure_bytes_};
   append(index);
   append(Bytes(align_up(size(), io::kBlockBytes) - size(), '\0'));
   write_buffer();
   RETURN_IF_ERROR(status_);
-  return std::make_shared<Table>(id, table_path(factory_.directory, number_), std::move(file_), std::move(segments_));
+  return std::make_shared<Table>(id, path(), std::move(file_), std::move(segments_));
 }
 
 void TableWriter::end_block() {
@@ -93,7 +94,7 @@ Status TableWriter::write_to_file(View bytes) {
 }
 
 Status TableWriter::open_file() {
-  const Bytes path = table_path(factory_.directory, number_);
+  const Bytes path = this->path();
   // One that is finished before its first write knows its size.
   const uint64_t bytes = buffered_bytes_ < buffer_.size() ? buffered_bytes_ : expected_bytes_;
   const std::optional<Spares::Spare> spare =

@@ -26,9 +26,10 @@ class TableWriter {
   TableWriter(TableFactory& factory, Depth depth, uint64_t expected_bytes);
 
   // In key order. The record's `outside_bytes` follow, through `add_outside`.
-  void add(Point point, View record, uint64_t outside_bytes);
+  void add(Point point, View record, uint64_t outside_bytes, bool erased);
   void add_outside(View bytes) { append(bytes); }
 
+  Bytes path() const { return table_path(factory_.directory, number_); }
   uint64_t size() const { return written_bytes_ + buffered_bytes_ + block_.size(); }
   // Reports any failure since the start. It does not sync. Null, and no file, if nothing was added.
   Result<std::shared_ptr<Table>> finish();
@@ -51,6 +52,7 @@ class TableWriter {
   AlignedBuffer buffer_;
   size_t buffered_bytes_ = 0;
   uint64_t written_bytes_ = 0;
+  uint64_t erasure_bytes_ = 0;
   Bytes block_;
   Segment::Contents contents_;
   std::vector<Segment> segments_;

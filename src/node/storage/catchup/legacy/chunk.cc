@@ -1,22 +1,20 @@
-#include "node/storage/catchup/chunk.h"
+#include "node/storage/catchup/legacy/chunk.h"
 
-namespace lockstep::catchup {
+namespace lockstep::catchup::legacy {
 namespace {
 
 constexpr size_t kRecordsMax = 4096;
 constexpr size_t kBytesOfOneHashMax = 4 * kMiB;  // each further chunk reads past those before it
-constexpr size_t kSmallRecordBytes = 160;
-constexpr size_t kRecordsPerGroup = 10;  // near the least traffic when one record in a hundred differs
 
 }  // namespace
 
 // A chunk with records lies within one space. Across spaces, two names that differ in a few bits can have the same full
 // sum, since the space is only added to the hash's seed.
-void Chunk::read(const store::Snapshot& snapshot, Slice slice, const Start& start, uint64_t salt) {
+void Chunk::read(const store::Snapshot& snapshot, const Start& start, uint64_t salt) {
   const Point from = start.records;
   Point previous = from;
   std::optional<Bytes> cut_after;
-  status_ = slice.scan(snapshot, from, [&](const store::Key& key, View value) {
+  status_ = snapshot.scan(from.space, from.hash, [&](const store::Key& key, View value) {
     if (start.after && Point::of(key) == from && key.name <= *start.after) return true;
     if (key.space != from.space) {
       last_ = {key.space - 1, UINT64_MAX};
@@ -52,48 +50,24 @@ std::optional<Chunk::Start> Chunk::next() const {
   return Start{last_.next(), last_.next()};
 }
 
-// Grouping takes one more exchange, so a later chunk may be written first, and this one must not erase its records
-// then.
-bool Chunk::worth_grouping() const {
-  return !behind_ && group_count() > 1 && records_.size() < items_.size() * kSmallRecordBytes;
-}
-
-size_t Chunk::group_count() const { return items_.size() / kRecordsPerGroup; }
-
-Sums Chunk::sums() const {
-  std::vector<Mark> groups(group_count());
-  for (const Item& item : items_) groups[item.hash % groups.size()] += static_cast<Mark>(item.sum);
-  Sums sums{.last = last_};
-  for (const Mark sum : groups) Encoder(sums.sums).fixed(sum);
-  return sums;
-}
-
-bool Chunk::narrow(const Groups& differing) {
-  if (differing.count != group_count() || !differing.bits.fits(differing.count)) return false;
-  for (Item& item : items_) item.marked = differing.hold(item.hash);
-  return true;
-}
-
 Bytes Chunk::marks() const {
   Bytes marks;
-  for (const Item& item : items_) {
-    if (item.marked) Encoder(marks).fixed(static_cast<Mark>(item.sum));
-  }
+  for (const Item& item : items_) Encoder(marks).fixed(static_cast<Mark>(item.sum));
   return marks;
 }
 
 std::optional<Records> Chunk::pick(const Want& want) {
-  if (!want.bits.fits(std::ranges::count_if(items_, &Item::marked))) return std::nullopt;
+  if (!want.bits.fits(items_.size())) return std::nullopt;
   uint64_t kept_sum = 0;
   size_t place = 0;
   for (Item& item : items_) {
-    item.marked = item.marked && want.bits.test(place++);
-    kept_sum += item.marked ? 0 : item.sum;
+    item.wanted = want.bits.test(place++);
+    kept_sum += item.wanted ? 0 : item.sum;
   }
   if (kept_sum != want.kept_sum) return Records{true, std::move(records_)};
   size_t end = 0;
   for (const Item& item : items_) {
-    if (!item.marked) continue;
+    if (!item.wanted) continue;
     std::memmove(&records_[end], &records_[item.start], item.size);
     end += item.size;
   }
@@ -101,4 +75,4 @@ std::optional<Records> Chunk::pick(const Want& want) {
   return Records{false, std::move(records_)};
 }
 
-}  // namespace lockstep::catchup
+}  // namespace lockstep::catchup::legacy

@@ -3,7 +3,7 @@
 
 #include "node/storage/catchup/protocol.h"
 
-namespace lockstep::catchup {
+namespace lockstep::catchup::legacy {
 
 class Chunk {
  public:
@@ -18,16 +18,13 @@ class Chunk {
     std::optional<Bytes> after;  // the last name at `records` that has been read
   };
 
-  void read(const store::Snapshot& snapshot, Slice slice, const Start& start, uint64_t salt);  // blocks
+  void read(const store::Snapshot& snapshot, const Start& start, uint64_t salt);  // blocks
   std::optional<Start> next() const;
 
   const Status& status() const { return status_; }
   Point last() const { return last_; }
   size_t bytes() const { return records_.size(); }
 
-  bool worth_grouping() const;  // its records are so small that their marks would be a large part of them
-  Sums sums() const;
-  bool narrow(const Groups& differing);  // to their records. False if those are not this chunk's groups
   Bytes marks() const;
   std::optional<Records> pick(const Want& want);  // once. None if it is not about this chunk
 
@@ -37,10 +34,9 @@ class Chunk {
     uint32_t size;
     uint64_t hash;
     uint64_t sum;
-    bool marked = true;  // false: its whole group is the same on both sides
+    bool wanted = false;
   };
 
-  size_t group_count() const;
   View name_of(const Item& item) const;
 
   Status status_;
@@ -50,4 +46,4 @@ class Chunk {
   std::vector<Item> items_;
 };
 
-}  // namespace lockstep::catchup
+}  // namespace lockstep::catchup::legacy

@@ -1,11 +1,9 @@
-#include "node/storage/catchup/fetch.h"
+#include "node/storage/catchup/legacy/fetch.h"
 
-namespace lockstep::catchup {
+namespace lockstep::catchup::legacy {
 namespace {
 
-constexpr size_t kBatchBytes = 8 * kMiB;
-constexpr size_t kBatchBytesInOrder = 4 * kMiB;       // those of a single slice join into one run, however many
-constexpr size_t kSlicesPerDonor = 8;                 // so that a busy donor ends up with fewer
+constexpr size_t kBatchBytes = 4 * kMiB;
 constexpr uint64_t kBytesPerCheckpoint = 256 * kMiB;  // what an interruption can cost
 constexpr Duration kSlowWrite = 100ms;
 
@@ -33,43 +31,11 @@ Fetch::Fetch(io::Loop& loop, std::unique_ptr<wire::Link> donor, OpenStore open_s
              Callback<void(const Status&)> done)
     : open_store_(std::move(open_store)),
       done_(std::move(done)),
-      jobs_(1),
-      slow_write_(loop.alarm([this] { on_slow_write(); })) {
-  const Ask ask{at_least, loop.entropy()};
-  lanes_.emplace_back(loop, std::move(donor), ask, ask.salt, static_cast<Lane::Owner&>(*this));
-}
+      lane_(loop, std::move(donor), {at_least, loop.entropy()}, *this),
+      slow_write_(loop.alarm([this] { on_slow_write(); })) {}
 
-Fetch::Fetch(io::Loop& loop, std::vector<std::unique_ptr<wire::Link>> donors, OpenStore open_store, AskShare request,
-             Callback<void(const Status&)> done)
-    : open_store_(std::move(open_store)),
-      done_(std::move(done)),
-      jobs_(donors.size() * kSlicesPerDonor),
-      slow_write_(loop.alarm([this] { on_slow_write(); })) {
-  request.ask.salt = loop.entropy();
-  for (auto& donor : donors) {
-    lanes_.emplace_back(loop, std::move(donor), request, request.ask.salt, static_cast<Lane::Owner&>(*this));
-  }
-  for (size_t index = 1; index < jobs_.size(); ++index) {
-    jobs_[index].slice.first = UINT64_MAX / jobs_.size() * index;
-    jobs_[index - 1].slice.last = jobs_[index].slice.first - 1;
-  }
-}
-
-void Fetch::set_patience(Duration patience) {
-  for (Lane& lane : lanes_) lane.set_patience(patience);
-}
-
-uint64_t Fetch::bytes_received() const {
-  uint64_t bytes = 0;
-  for (const Lane& lane : lanes_) bytes += lane.bytes_received();
-  return bytes;
-}
-
-void Fetch::on_offer(Lane& lane, Bytes checkpoint) {
-  if (checkpoint_ && checkpoint != *checkpoint_) return lane.end(failure("its checkpoint is of another position"));
-  ++donors_used_;
-  if (std::exchange(checkpoint_, std::move(checkpoint))) return;
-  while (&lanes_[first_donor_] != &lane) ++first_donor_;
+void Fetch::on_offer(Bytes checkpoint) {
+  checkpoint_ = std::move(checkpoint);
   fill(open_store_());
 }
 
@@ -79,8 +45,8 @@ void Fetch::fill(Result<std::unique_ptr<store::Store>> store) {
   store_ = *std::move(store);
   store_->start(*this);
   const auto base = store_->snapshot();
-  unfinished_ = base->checkpoint().empty() || base->checkpoint() == kUnfinished;
-  renew_bases();
+  unfinished_ = base->checkpoint().empty() || base->checkpoint() == store::kUnfinished;
+  lane_.set_base(store_->snapshot());
   on_progress();
 }
 
@@ -89,44 +55,19 @@ void Fetch::abandon() {
   finish({});
 }
 
-// One for each lane, since a snapshot remembers where only a few scans have stopped.
-void Fetch::renew_bases() {
-  for (Lane& lane : lanes_) {
-    if (!lane.ended()) lane.set_base(store_->snapshot());
-  }
-}
-
-void Fetch::on_lane_ended(Lane& lane, const Status& cause) {
-  if (lane.job()) jobs_.push_back({lane.job()->slice, true});
-  const bool helped =
-      std::ranges::any_of(lanes_, [&](const Lane& other) { return offered() ? other.usable() : !other.ended(); });
-  if (!helped && !jobs_.empty()) return finish(cause);
-  on_progress();
-}
-
 void Fetch::finish(const Status& outcome) {
   if (std::exchange(ended_, true)) return;
-  for (Lane& lane : lanes_) lane.end({});
+  lane_.end({});
   done_(outcome);
 }
 
 void Fetch::on_progress() {
-  if (ended_) return;
-  bool complete = jobs_.empty();
-  for (Lane& lane : lanes_) {
-    if (!lane.usable()) continue;
-    if (!lane.job() && !jobs_.empty()) {
-      lane.begin(jobs_.front());
-      jobs_.pop_front();
-    }
-    complete &= !lane.job();
-  }
-  if (!store_) return;  // a lone donor does not wait for it, so its lane has begun
-  const uint64_t batch_bytes =
-      std::min<uint64_t>(in_order_ ? kBatchBytesInOrder : kBatchBytes, store_->batch_bytes_max());
+  if (ended_ || !store_) return;  // the donor does not wait for the store to open
+  const bool complete = lane_.is_complete();
+  const uint64_t batch_bytes = std::min<uint64_t>(kBatchBytes, store_->batch_bytes_max());
   if (!writing_ && (complete || gathering_->bytes() >= batch_bytes)) write(complete);
   if (gathering_->bytes() >= batch_bytes) return;
-  for (Lane& lane : lanes_) lane.compare();
+  lane_.compare();
 }
 
 void Fetch::erase(Bytes names) {
@@ -150,14 +91,14 @@ void Fetch::put(Bytes records) {
   if (!in.ok()) finish(failure("the donor sent malformed records"));
 }
 
-// It may be waiting for the disk space of files that have been merged, and that only the bases still hold.
+// It may be waiting for the disk space of files that have been merged, and that only the base still holds.
 void Fetch::on_slow_write() {
   if (ended_) return;
   const store::Usage usage = store_->usage();
   if (usage.overfull) return finish(no_room());
   slow_write_->after(kSlowWrite);
-  if (!usage.short_of_disk || std::exchange(bases_dropped_, true)) return;
-  for (Lane& lane : lanes_) lane.set_base(nullptr);
+  if (!usage.short_of_disk || std::exchange(base_dropped_, true)) return;
+  lane_.set_base(nullptr);
 }
 
 void Fetch::write(bool last) {
@@ -170,16 +111,16 @@ void Fetch::write(bool last) {
     writing_->checkpoint = checkpoint_;
   } else if (unfinished_ ? store_->wants_checkpoint() || bytes_since_checkpoint_ >= kBytesPerCheckpoint
                          : store_->wants_checkpoint() && !keeps_old_state_) {
-    writing_->checkpoint = kUnfinished;
+    writing_->checkpoint = store::kUnfinished;
   }
   slow_write_->after(kSlowWrite);
   store_->write(*writing_, [this, last] {
-    const bool bases_dropped = std::exchange(bases_dropped_, false);
+    const bool base_dropped = std::exchange(base_dropped_, false);
     slow_write_->cancel();
     if (last) return finish({});
     if (store_->usage().overfull) return finish(no_room());
-    // New ones are as good as the old ones for the ranges still to come, and it frees their files.
-    if (writing_->checkpoint || bases_dropped) renew_bases();
+    // A new base is as good as the old one for the ranges still to come, and it frees their files.
+    if (writing_->checkpoint || base_dropped) lane_.set_base(store_->snapshot());
     if (writing_->checkpoint) {
       unfinished_ = true;
       bytes_since_checkpoint_ = 0;
@@ -189,4 +130,4 @@ void Fetch::write(bool last) {
   });
 }
 
-}  // namespace lockstep::catchup
+}  // namespace lockstep::catchup::legacy

@@ -1,13 +1,12 @@
 #include <gtest/gtest.h>
 
 #include "node/storage/catchup/donor.h"
-#include "node/storage/catchup/fetch.h"
-#include "node/storage/catchup/tail.h"
+#include "node/storage/catchup/legacy/fetch.h"
 #include "sim/world.h"
 #include "testing/memory_store.h"
 #include "testing/store_driver.h"
 
-namespace lockstep::catchup {
+namespace lockstep::catchup::legacy {
 namespace {
 
 using testing::MemoryImage;
@@ -58,10 +57,10 @@ class UrgencyWatch final : public io::Loop {
   io::Loop& loop_;
 };
 
-class CatchUp : public ::testing::Test {
+class LegacyCatchUp : public ::testing::Test {
  protected:
   struct Giver {
-    Giver(CatchUp& test, const Bytes& name)
+    Giver(LegacyCatchUp& test, const Bytes& name)
         : address(name + ":1"),
           machine(test.world.add_machine(name)),
           endpoint(wire::make_endpoint(machine.env().loop, machine.env().network)),
@@ -69,32 +68,21 @@ class CatchUp : public ::testing::Test {
           donor(loop,
                 {.applied = [&test] { return test.applied; },
                  .checkpoint =
-                     [this, &test](auto done) {
-                       done(MemoryStore(machine.env().loop, {}, image ? image : test.original).snapshot());
-                     },
-                 .time = [this] { return time; },
+                     [this, &test](auto done) { done(MemoryStore(machine.env().loop, {}, test.original).snapshot()); },
+                 .disk_reads = [reads = uint64_t{0}]() mutable { return ++reads; },
                  .zone = "east",
                  .stored_bytes = [&test] { return test.stored_bytes; }},
                 20 * kMiB) {
       EXPECT_TRUE(endpoint->listen(address).ok());
-      for (const wire::Service service : {wire::Service::kSnapshot, wire::Service::kShare}) {
-        endpoint->serve(service, [this](auto link) { donor.accept(std::move(link)); });
-      }
+      endpoint->serve(wire::Service::kSnapshot, [this](auto link) { donor.accept_legacy(std::move(link)); });
     }
 
     Bytes address;
     sim::Machine& machine;
-    std::shared_ptr<MemoryImage> image;  // if it is not the original
-    UnixMs time = kTime;
     std::unique_ptr<wire::Endpoint> endpoint;
     UrgencyWatch loop;
     Donor donor;
   };
-  static constexpr UnixMs kTime = 1000;
-
-  CatchUp() {
-    for (const char* name : {"donor", "second", "third", "fourth"}) givers.emplace_back(*this, name);
-  }
 
   void start(const std::shared_ptr<MemoryImage>& into, bool wants_checkpoints = false) {
     result.reset();
@@ -115,19 +103,11 @@ class CatchUp : public ::testing::Test {
     world.run_for(1s);
     fetch->fill(opener(into, false)());
   }
-  void start_from_all(const std::shared_ptr<MemoryImage>& into, bool wants_checkpoints = false, Bytes zone = "east") {
-    result.reset();
-    std::vector<std::unique_ptr<wire::Link>> links;
-    for (const Giver& giver : givers)
-      links.push_back(receiver_endpoint_->connect(giver.address, wire::Service::kShare));
-    fetch.emplace(receiver_.loop, std::move(links), opener(into, wants_checkpoints),
-                  AskShare{{5}, kTime, std::move(zone)}, [this](const Status& status) { result = status; });
-  }
   void keep_donor_busy_for_a_second() {
     for (int turn = 0; turn < 250; ++turn) {
-      givers[0].machine.pause();
+      giver.machine.pause();
       world.run_for(3900us);
-      givers[0].machine.resume();
+      giver.machine.resume();
       world.run_for(100us);
     }
   }
@@ -148,7 +128,7 @@ class CatchUp : public ::testing::Test {
   uint64_t stored_bytes = UINT64_MAX;  // as the donors see it
   std::optional<Status> result;
 
-  std::deque<Giver> givers;
+  Giver giver{*this, "donor"};
 
  private:
   Fetch::OpenStore opener(const std::shared_ptr<MemoryImage>& into, bool wants_checkpoints) {
@@ -165,7 +145,7 @@ class CatchUp : public ::testing::Test {
   std::optional<Fetch> fetch;
 };
 
-TEST_F(CatchUp, AnEmptyStoreGetsEverythingOnceTheDonorIsFarEnough) {
+TEST_F(LegacyCatchUp, AnEmptyStoreGetsEverythingOnceTheDonorIsFarEnough) {
   applied = 4;
   const auto copy = image_of(0, "");
   start(copy);
@@ -176,14 +156,14 @@ TEST_F(CatchUp, AnEmptyStoreGetsEverythingOnceTheDonorIsFarEnough) {
   expect_same(*copy);
 }
 
-TEST_F(CatchUp, ALoneDonorMayBeginBeforeTheStoreIsOpen) {
+TEST_F(LegacyCatchUp, ALoneDonorMayBeginBeforeTheStoreIsOpen) {
   const auto copy = image_of(100, "old", 10);
   start_with_a_store_that_opens_late(copy);
   ASSERT_TRUE(finish().ok());
   expect_same(*copy);
 }
 
-TEST_F(CatchUp, OnePercentChangedMovesUnderFivePercent) {
+TEST_F(LegacyCatchUp, OnePercentChangedMovesUnderFivePercent) {
   const auto copy = image_of(60'000, "old");
   for (int index = 0; index < 200; ++index) {
     put(*original, 2, std::to_string(index * 300), Bytes(350, 'w'));
@@ -194,10 +174,10 @@ TEST_F(CatchUp, OnePercentChangedMovesUnderFivePercent) {
   start(copy);
   ASSERT_TRUE(finish().ok());
   expect_same(*copy);
-  EXPECT_LT(fetch->bytes_received(), 60'000 * 350 / 20);
+  EXPECT_LT(fetch->progress().bytes, 60'000 * 350 / 20);
 }
 
-TEST_F(CatchUp, RecordsThatTheDonorLacksGoHoweverManyTheyAre) {
+TEST_F(LegacyCatchUp, RecordsThatTheDonorLacksGoHoweverManyTheyAre) {
   original = image_of(10, "new");
   const auto copy = image_of(200'000, "old");
   start(copy);
@@ -205,7 +185,7 @@ TEST_F(CatchUp, RecordsThatTheDonorLacksGoHoweverManyTheyAre) {
   expect_same(*copy);
 }
 
-TEST_F(CatchUp, ARecordIsNotTakenForOneOfALikeNameInTheNextSpace) {
+TEST_F(LegacyCatchUp, ARecordIsNotTakenForOneOfALikeNameInTheNextSpace) {
   original = image_of(0, "new");
   put(*original, 2, "abc", "same");
   const auto copy = image_of(0, "old");
@@ -215,27 +195,25 @@ TEST_F(CatchUp, ARecordIsNotTakenForOneOfALikeNameInTheNextSpace) {
   expect_same(*copy);
 }
 
-TEST_F(CatchUp, NamesThatShareAHashMayTakeMoreThanAMessageHolds) {
-  for (const bool shared : {false, true}) {
-    for (const auto& [names, value_bytes] : {std::pair(900, 30'000), std::pair(100'000, 60)}) {
-      original = image_of(3000, "new", 20);
-      const auto copy = image_of(3000, "old", 20);
-      for (int number = 0; number < names; ++number) {
-        const Bytes name = testing::colliding_name(number);
-        if (number % 7 != 0) put(*original, 3, name, Bytes(value_bytes, 'v'));
-        if (number % 3 != 0) put(*copy, 3, name, Bytes(value_bytes, number % 5 == 0 ? 'o' : 'v'));
-      }
-      for (int number = names; value_bytes > 100 && number < names + 100; ++number) {
-        put(*original, 3, testing::colliding_name(number), Bytes(value_bytes, 'n'));
-      }
-      shared ? start_from_all(copy) : start(copy);
-      ASSERT_TRUE(finish().ok());
-      expect_same(*copy);
+TEST_F(LegacyCatchUp, NamesThatShareAHashMayTakeMoreThanAMessageHolds) {
+  for (const auto& [names, value_bytes] : {std::pair(900, 30'000), std::pair(100'000, 60)}) {
+    original = image_of(3000, "new", 20);
+    const auto copy = image_of(3000, "old", 20);
+    for (int number = 0; number < names; ++number) {
+      const Bytes name = testing::colliding_name(number);
+      if (number % 7 != 0) put(*original, 3, name, Bytes(value_bytes, 'v'));
+      if (number % 3 != 0) put(*copy, 3, name, Bytes(value_bytes, number % 5 == 0 ? 'o' : 'v'));
     }
+    for (int number = names; value_bytes > 100 && number < names + 100; ++number) {
+      put(*original, 3, testing::colliding_name(number), Bytes(value_bytes, 'n'));
+    }
+    start(copy);
+    ASSERT_TRUE(finish().ok());
+    expect_same(*copy);
   }
 }
 
-TEST_F(CatchUp, ADonorReadsNoMoreWhileOneReceiverHasNotTakenALargeValue) {
+TEST_F(LegacyCatchUp, ADonorReadsNoMoreWhileOneReceiverHasNotTakenALargeValue) {
   original = image_of(3, "new", 10 * kMiB);
   io::Env& env = world.add_machine("others").env();
   const auto endpoint = wire::make_endpoint(env.loop, env.network);
@@ -263,7 +241,7 @@ TEST_F(CatchUp, ADonorReadsNoMoreWhileOneReceiverHasNotTakenALargeValue) {
 }
 
 // After the first record it is not yet overfull, and the second would pass the disk.
-TEST_F(CatchUp, NoBatchTakesTheStorePastItsDisk) {
+TEST_F(LegacyCatchUp, NoBatchTakesTheStorePastItsDisk) {
   Rng rng(1);
   original = image_of(0, "new");
   for (int index = 0; index < 4; ++index)
@@ -279,7 +257,7 @@ TEST_F(CatchUp, NoBatchTakesTheStorePastItsDisk) {
   EXPECT_LE(peak_bytes, 8 * kMiB);
 }
 
-TEST_F(CatchUp, DataThatTheDiskCannotHoldIsRefusedBeforeItIsFull) {
+TEST_F(LegacyCatchUp, DataThatTheDiskCannotHoldIsRefusedBeforeItIsFull) {
   Rng rng(1);
   original = image_of(0, "new");
   for (int index = 0; index < 30'000; ++index)
@@ -289,28 +267,28 @@ TEST_F(CatchUp, DataThatTheDiskCannotHoldIsRefusedBeforeItIsFull) {
   EXPECT_LT(world.machine("receiver").disk().used_bytes(), 16 * kMiB);
 }
 
-TEST_F(CatchUp, AnInterruptedCopyLeavesTheOldStateWhole) {
+TEST_F(LegacyCatchUp, AnInterruptedCopyLeavesTheOldStateWhole) {
   const auto copy = image_of(100, "old");
   start(copy);
-  ASSERT_TRUE(world.run_until([&] { return fetch->bytes_received() > 15 * kMiB; }, 60s));
+  ASSERT_TRUE(world.run_until([&] { return fetch->progress().bytes > 15 * kMiB; }, 60s));
   world.machine("donor").pause();
   EXPECT_FALSE(finish().ok());
   EXPECT_EQ(copy->checkpoint, "old");
   EXPECT_EQ(copy->records->size(), 100);
 }
 
-TEST_F(CatchUp, WhatAnInterruptedCopyMadeDurableIsMarkedAndNotFetchedAgain) {
+TEST_F(LegacyCatchUp, WhatAnInterruptedCopyMadeDurableIsMarkedAndNotFetchedAgain) {
   const auto copy = image_of(0, "");
   start(copy, true);
   ASSERT_TRUE(world.run_until([&] { return !copy->checkpoint.empty(); }, 60s));
-  EXPECT_EQ(copy->checkpoint, kUnfinished);
+  EXPECT_EQ(copy->checkpoint, store::kUnfinished);
   start(copy, true);
   ASSERT_TRUE(finish().ok());
   expect_same(*copy);
-  EXPECT_LT(fetch->bytes_received(), 60'000 * 350 - 4 * kMiB);
+  EXPECT_LT(fetch->progress().bytes, 60'000 * 350 - 2 * kMiB);
 }
 
-TEST_F(CatchUp, ANearlyFullDiskNeverWaitsForFilesThatTheCopyItselfHolds) {
+TEST_F(LegacyCatchUp, ANearlyFullDiskNeverWaitsForFilesThatTheCopyItselfHolds) {
   Rng rng(1);
   original = image_of(0, "new");
   for (const int changed_one_in : {1, 4, 3, 8, 2, 5, 1}) {
@@ -326,32 +304,23 @@ TEST_F(CatchUp, ANearlyFullDiskNeverWaitsForFilesThatTheCopyItselfHolds) {
   }
 }
 
-TEST_F(CatchUp, DonorsShareTheWork) {
-  const auto copy = image_of(20'000, "old", 300);
-  put(*copy, 7, "gone", "v");
-  start_from_all(copy);
-  ASSERT_TRUE(finish().ok());
-  expect_same(*copy);
-  for (const Giver& giver : givers) EXPECT_NEAR(giver.donor.bytes_sent(), fetch->bytes_received() / 4.0, 2 * kMiB);
-}
-
-TEST_F(CatchUp, ABusyDonorGivesSmallDataAtFullSpeed) {
+TEST_F(LegacyCatchUp, ABusyDonorGivesSmallDataAtFullSpeed) {
   stored_bytes = 20 * kMiB;
   start(image_of(0, ""));
   keep_donor_busy_for_a_second();
-  EXPECT_GT(fetch->bytes_received(), 12 * kMiB);
+  EXPECT_GT(fetch->progress().bytes, 12 * kMiB);
 }
 
-TEST_F(CatchUp, OnlyLargeDataIsReadByAWorkerThatGivesWay) {
+TEST_F(LegacyCatchUp, OnlyLargeDataIsReadByAWorkerThatGivesWay) {
   for (const uint64_t bytes : {20 * kMiB, 20 * kGiB}) {
     stored_bytes = bytes;
     start(image_of(0, ""));
     EXPECT_TRUE(finish().ok());
-    EXPECT_EQ(givers[0].loop.gentle_jobs > 0, bytes > kGiB);
+    EXPECT_EQ(giver.loop.gentle_jobs > 0, bytes > kGiB);
   }
 }
 
-TEST_F(CatchUp, SmallDataComesQuicklyThoughEachThreadWaitsLongForACore) {
+TEST_F(LegacyCatchUp, SmallDataComesQuicklyThoughEachThreadWaitsLongForACore) {
   stored_bytes = 20 * kMiB;
   for (const char* name : {"donor", "receiver"}) world.machine(name).loop().timing().job = {10ms, 10ms};
   const Duration began = world.now();
@@ -360,113 +329,12 @@ TEST_F(CatchUp, SmallDataComesQuicklyThoughEachThreadWaitsLongForACore) {
   EXPECT_LT(world.now() - began, 500ms);  // there are over 80 chunks
 }
 
-TEST_F(CatchUp, ABusyDonorGivesLess) {
+TEST_F(LegacyCatchUp, ABusyDonorGivesLess) {
   start(image_of(0, ""));
   keep_donor_busy_for_a_second();
-  EXPECT_GT(fetch->bytes_received(), kMiB);
-  EXPECT_LT(fetch->bytes_received(), 12 * kMiB);  // of the 20 that it may
-}
-
-TEST_F(CatchUp, ADonorWhoseCheckpointIsAnotherIsNotUsed) {
-  givers[3].image = image_of(60'000, "older", 10);
-  givers[3].time = kTime - 1;  // so it offers last
-  const auto copy = image_of(0, "");
-  start_from_all(copy);
-  ASSERT_TRUE(finish().ok());
-  expect_same(*copy);
-  EXPECT_EQ(fetch->donors_used(), 3);
-}
-
-TEST_F(CatchUp, DonorsTakeNoShareFromAnotherZone) {
-  start_from_all(image_of(0, ""), false, "west");
-  EXPECT_FALSE(finish().ok());
-  EXPECT_FALSE(fetch->offered());
-}
-
-TEST_F(CatchUp, TheOthersFinishWhatFailedDonorsBegan) {
-  const auto copy = image_of(70'000, "old", 20);
-  for (int index = 0; index < 60'000; index += 2) put(*copy, 2 + index % 3, std::to_string(index), Bytes(350, 'v'));
-  start_from_all(copy, true);
-  for (size_t failed = 1; failed < givers.size(); ++failed) {
-    ASSERT_TRUE(world.run_until([&] { return fetch->bytes_received() > failed * 2 * kMiB; }, 60s));
-    failed == 1 ? givers[failed].machine.pause() : givers[failed].donor.hang_up();
-  }
-  ASSERT_TRUE(finish().ok());
-  expect_same(*copy);
-}
-
-TEST_F(CatchUp, WhatWasErasedForADonorThatThenFailedIsFetchedAgain) {
-  givers[1].image = image_of(60'000, "new", 349);  // so that all its marks differ
-  const auto copy = image_of(60'000, "old");
-  start_from_all(copy);
-  ASSERT_TRUE(world.run_until([&] { return givers[1].donor.bytes_sent() > 0; }, 60s));
-  world.network().stall("receiver", "second", 10s);
-  ASSERT_TRUE(finish().ok());
-  expect_same(*copy);
-}
-
-TEST_F(CatchUp, WithNoDonorLeftItFailsAndLeavesTheOldStateWhole) {
-  const auto copy = image_of(100, "old");
-  start_from_all(copy);
-  ASSERT_TRUE(world.run_until([&] { return fetch->bytes_received() > 12 * kMiB; }, 60s));
-  for (Giver& giver : givers) giver.donor.hang_up();
-  EXPECT_FALSE(finish().ok());
-  EXPECT_EQ(copy->checkpoint, "old");
-}
-
-TEST_F(CatchUp, OnePercentOfSmallRecordsChangedMovesUnderFivePercent) {
-  constexpr int kRecords = 150'000;
-  original = image_of(kRecords, "new", 24);
-  const auto copy = image_of(kRecords, "old", 24);
-  for (int index = 0; index < kRecords; index += 300) {
-    put(*original, 2, std::to_string(index), Bytes(24, 'w'));
-    put(*original, 3, fmt::format("n{}", index), Bytes(24, 'n'));
-    const Bytes gone = std::to_string(index + 2);
-    ASSERT_EQ(original->records->erase({4, hash64(gone), gone}), 1);
-  }
-  start_from_all(copy);
-  ASSERT_TRUE(finish().ok());
-  expect_same(*copy);
-  EXPECT_LT(fetch->bytes_received(), kRecords * 30 / 20);
-}
-
-TEST(Tail, KeepsWithinItsLimitThoughEntriesGoOnArriving) {
-  sim::World world(1);
-  sim::Machine& machine = world.add_machine("node");
-  const auto worker = machine.env().loop.worker("tail", io::Urgency::kPrompt);
-  Tail tail(machine.disk(), *worker, "tail", 4 * kMiB, [] {});
-  const auto payload = std::make_shared<const Bytes>(kMiB, 'p');
-  for (Position position = 1; position <= 7; ++position) {
-    tail.append({.position = position, .proposals = {{7, position, *payload}}, .storage = payload, .bytes = kMiB + 64});
-    world.run_for(100ms);
-  }
-  EXPECT_TRUE(tail.full());
-  EXPECT_LE(machine.disk().used_bytes(), 4 * kMiB);
-  size_t taken = 0;
-  EXPECT_TRUE(world.run_until([&] { return (taken += tail.take().size()) == 7; }, 1s));
-}
-
-TEST(Tail, GivesBackEveryEntryInOrderWhileMoreArrive) {
-  sim::World world(1);
-  io::Env& env = world.add_machine("node").env();
-  const auto worker = env.loop.worker("tail", io::Urgency::kPrompt);
-  Tail tail(env.disk, *worker, "tail", kGiB, [] {});
-  Position appended = 0;
-  Position taken = 0;
-  for (int round = 0; round < 400 || !tail.empty(); ++round) {
-    for (int left = round < 400 ? 5 : 0; left > 0; --left) {
-      const auto payload = std::make_shared<const Bytes>(9000, static_cast<char>(++appended));
-      tail.append({.position = appended, .proposals = {{7, appended, *payload}}, .storage = payload, .bytes = 9000});
-    }
-    world.run_for(1ms);
-    if (round < 200) continue;
-    for (const feed::Entry& entry : tail.take()) {
-      ASSERT_EQ(entry.position, ++taken);
-      ASSERT_EQ(entry.proposals.at(0).payload, Bytes(9000, static_cast<char>(taken)));
-    }
-  }
-  EXPECT_EQ(taken, 2000);
+  EXPECT_GT(fetch->progress().bytes, kMiB);
+  EXPECT_LT(fetch->progress().bytes, 12 * kMiB);  // of the 20 that it may
 }
 
 }  // namespace
-}  // namespace lockstep::catchup
+}  // namespace lockstep::catchup::legacy

@@ -1,0 +1,65 @@
+// The receiver's side of protocol.h: it decides which donor gives which range, and since when.
+//
+// First, each range that is older than the position asked for comes from whichever donor is free. The donors'
+// checkpoints are a moment apart, so the one with the newest then gives what has changed since the others'. If no donor
+// still has the erasures that a range lacks, the copy starts over from nothing.
+#pragma once
+
+#include <deque>
+
+#include "node/storage/catchup/fetch.h"
+#include "node/storage/catchup/lane.h"
+
+namespace lockstep::catchup {
+
+class RangeFetch final : public Fetch, private Lane::Owner, private store::Intake::Owner {
+ public:
+  // `on_offer` is called at the first one, and unless it fails, `fill` must follow. `done` is called once, and must not
+  // destroy this: with OK when a donor's checkpoint is durable here, with DataLoss if the local store turned out to be
+  // damaged, with ResourceExhausted if it has no room.
+  RangeFetch(io::Env& env, std::vector<std::unique_ptr<wire::Link>> donors, const Ask& ask,
+             Callback<Status(RangeFetch&)> on_offer, Callback<void(const Status&)> done);
+
+  void fill(const store::Options& options, Result<store::Intake::Found> found, store::Intake::OldCheckpoint old);
+  bool has_garbage() const { return intake_ && !intake_->has_no_garbage(); }  // so a whole copy would take less room
+
+  void abandon() override;
+  bool offered() const override { return first_donor_.has_value(); }
+  View offer() const override { return lanes_[*first_donor_].offer().checkpoint; }
+  void limit_chunks(size_t bytes) override { chunk_bytes_max_ = bytes; }
+  void set_patience(Duration patience) override;
+  Progress progress() const override;
+
+ private:
+  void on_offer(Lane& lane) override;
+  void on_chunk(size_t bytes) override;
+  void on_lane_ended(const Status& cause) override;
+  void on_coverage() override { next_->this_turn(); }
+  void on_no_room() override { end(absl::ResourceExhaustedError("the disk has no room for the data")); }
+
+  void advance();
+  bool assign(Lane& lane, std::span<const store::Range> shares, Position older_than);
+  void conclude();
+  Lane* newest_lane();
+  void hang_up();
+  void end(const Status& outcome);
+
+  io::Env& env_;
+  const Position at_least_;
+  Callback<Status(RangeFetch&)> on_offer_;
+  Callback<void(const Status&)> done_;
+  std::optional<size_t> first_donor_;
+  Instant offers_awaited_until_;
+  std::vector<store::Range> shares_;  // of about equal size
+  uint64_t bytes_received_ = 0;
+  uint64_t chunks_received_ = 0;
+  size_t chunk_bytes_max_ = SIZE_MAX;
+  Status last_failure_ = failure("no donor has come far enough");
+  bool ended_ = false;
+
+  std::optional<store::Intake> intake_;
+  std::deque<Lane> lanes_;
+  std::unique_ptr<io::Alarm> next_;
+};
+
+}  // namespace lockstep::catchup
