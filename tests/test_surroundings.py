@@ -11,6 +11,7 @@ from typing import Iterator
 import pytest
 
 from harness import PROGRAM, Client, free_port, lockstep
+from harness.process import build_library
 
 
 @contextmanager
@@ -88,3 +89,21 @@ def test_output_that_nobody_takes_ends_the_program_cleanly(make_cluster, tmp_pat
     with open("/dev/full", "w") as full:
         result = subprocess.run(command, stdout=full, stderr=subprocess.PIPE, text=True)
     assert result.returncode == 1 and "standard output: No space left" in result.stderr
+
+
+@pytest.mark.parametrize(
+    "withheld, warning", [("io_uring", "cannot use io_uring"), ("direct_io", "cannot use direct I/O")]
+)
+def test_a_node_says_what_it_has_to_do_without_and_still_reads_its_disk(make_cluster, withheld, warning):
+    cluster = make_cluster(form=False, logs=1, nodes=1, node_flags=["--cache", "1mb"])
+    node = cluster.nodes[0]
+    node.command[:0] = ["env", f"LD_PRELOAD={build_library('restricted', cluster.directory)}", f"WITHHELD={withheld}"]
+    cluster.form()
+    values = {f"key{index}": os.urandom(2000) for index in range(3000)}
+    client = node.client()
+    client.pipeline([("SET", key, value) for key, value in values.items()])
+    assert client.pipeline([("GET", key) for key in values]) == list(values.values())
+    info = client.info("lockstep")
+    assert int(info["disk_reads"]) > 0
+    assert info[f"disk_lacks_{withheld}"] == "1"
+    assert node.output().count(warning) == 1

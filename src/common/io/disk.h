@@ -63,6 +63,14 @@ class Disk {
 
   virtual std::unique_ptr<AsyncReader> reader(Loop& loop) = 0;  // of its own files; call it on that loop
 
+  // What it has had to do without so far. Each makes it slower.
+  struct Lacks {
+    bool io_uring = false;
+    bool direct_io = false;
+  };
+  virtual Lacks lacks() const { return {}; }
+  virtual void warn_of_lacks() {}  // from now on, in the log, once for each
+
   // From now on, accepted connections leave the process able to have so many files open. Returns how many it could.
   virtual int reserve_files(int wanted) { return wanted; }
 };

@@ -184,6 +184,8 @@ std::vector<machine::Figure> Node::figures() const {
       {"lockstep", "snapshot_bytes_received", snapshot_bytes_ + (seeker_ ? seeker_->bytes_received() : 0), true},
       {"lockstep", "operations_in_flight", outbox_ ? outbox_->operations() : 0},
       {"lockstep", "disk_limit_bytes", options_.self.disk_bytes},
+      {"lockstep", "disk_lacks_io_uring", env_.disk.lacks().io_uring},
+      {"lockstep", "disk_lacks_direct_io", env_.disk.lacks().direct_io},
   };
   if (!copy_) return figures;
   const machine::Machine& machine = copy_->machine();

@@ -72,6 +72,7 @@ class Node final : public Verb {
              fmt::join(options_.replicas, ","));
     explain_crashes();
     io::Env& env = process_.env();
+    env.disk.warn_of_lacks();
     Status fatal;
     Task give_up;
     node::Node node(env, process_.endpoint(), options_, [&](const Status& cause) {

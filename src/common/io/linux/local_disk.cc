@@ -13,6 +13,7 @@
 #include <map>
 
 #include "common/base/check.h"
+#include "common/base/logging.h"
 #include "common/base/size.h"
 #include "common/io/linux/async_reader.h"
 #include "common/io/linux/descriptor_limit.h"
@@ -34,9 +35,9 @@ Status outcome(int returned, View action, View path) {
   return returned == 0 ? absl::OkStatus() : system_error(action, path);
 }
 
-// File systems without direct access keep their files in memory or elsewhere, and are left buffered.
-size_t bypass_page_cache(int descriptor) {
-  if (fcntl(descriptor, F_SETFL, O_DIRECT) != 0) return kBlockBytes;
+// Returns the alignment that the file then needs.
+Result<size_t> bypass_page_cache(int descriptor, View path) {
+  if (fcntl(descriptor, F_SETFL, O_DIRECT) != 0) return system_error("use direct I/O for", path);
   fcntl(descriptor, F_SETFL, O_DIRECT | O_NOATIME);  // allowed only to the file's owner
   struct statx facts{};
   statx(descriptor, "", AT_EMPTY_PATH, STATX_DIOALIGN, &facts);
@@ -59,9 +60,8 @@ Result<Descriptor> drain(View pipe) {
 
 class LocalFile final : public SystemFile {
  public:
-  LocalFile(Descriptor descriptor, View path, Access access)
-      : SystemFile(std::move(descriptor), path),
-        alignment_(access == Access::kDirect ? bypass_page_cache(number()) : 1) {}
+  LocalFile(Descriptor descriptor, View path, size_t alignment)
+      : SystemFile(std::move(descriptor), path), alignment_(alignment) {}
 
   Result<size_t> read(uint64_t offset, std::span<char> into) override {
     const ssize_t length = read_fully(number(), offset, into);
@@ -194,8 +194,16 @@ class LocalDisk final : public Disk {
   std::unique_ptr<AsyncReader> reader(Loop& loop) override {
     auto& real = dynamic_cast<EventLoop&>(loop);
     std::unique_ptr<AsyncReader> ring = io_uring_ ? make_ring_reader(real, device_) : nullptr;
-    return ring ? std::move(ring) : make_thread_reader(real);
+    if (ring) return ring;
+    if (!lacks_io_uring_.exchange(true) && warns_) {
+      log_warning("cold reads go through a pool of threads, which takes more processor time: {}",
+                  message_of(try_io_uring()));
+    }
+    return make_thread_reader(real);
   }
+
+  Lacks lacks() const override { return {lacks_io_uring_, lacks_direct_io_}; }
+  void warn_of_lacks() override { warns_ = true; }
 
   int reserve_files(int wanted) override {
     return descriptors_kept_for_files = std::min(wanted, claim_descriptors() / 4);
@@ -209,8 +217,21 @@ class LocalDisk final : public Disk {
   Result<std::unique_ptr<File>> open_with(int flags, View path, Access access) {
     Descriptor descriptor(::open(Bytes(path).c_str(), flags | O_CLOEXEC | O_NOCTTY, kFileMode));
     if (!descriptor) return system_error("open", path);
-    if (access == Access::kDirect) std::call_once(device_found_, [&] { device_.fit_to(*descriptor); });
-    return std::make_unique<LocalFile>(std::move(descriptor), path, access);
+    const size_t alignment = access == Access::kDirect ? make_direct(*descriptor, path) : 1;
+    return std::make_unique<LocalFile>(std::move(descriptor), path, alignment);
+  }
+
+  // Returns the file's alignment. On a file system without direct access it is left buffered.
+  size_t make_direct(int descriptor, View path) {
+    std::call_once(device_found_, [&] { device_.fit_to(descriptor); });
+    const Result<size_t> alignment = bypass_page_cache(descriptor, path);
+    if (alignment.ok()) return *alignment;
+    if (!lacks_direct_io_.exchange(true) && warns_) {
+      log_warning("files go through the page cache, which takes memory and processor time: {}",
+                  message_of(alignment.status()));
+    }
+    posix_fadvise(descriptor, 0, 0, POSIX_FADV_RANDOM);  // those who want to read ahead do it themselves
+    return kBlockBytes;
   }
 
   // A pipe gives its bytes once, so they are kept in a file in memory for each later opening.
@@ -224,10 +245,13 @@ class LocalDisk final : public Disk {
     }
     Descriptor again(fcntl(*copy, F_DUPFD_CLOEXEC, 0));
     if (!again) return system_error("open", path);
-    return std::make_unique<LocalFile>(std::move(again), path, Access::kBuffered);
+    return std::make_unique<LocalFile>(std::move(again), path, 1);
   }
 
   const bool io_uring_;
+  std::atomic<bool> warns_ = false;
+  std::atomic<bool> lacks_io_uring_ = false;
+  std::atomic<bool> lacks_direct_io_ = false;
   DeviceQueue device_;
   std::once_flag device_found_;
   std::atomic<int> slowness_ = 0;  // how many quick calls in a row it takes before no more threads are used
