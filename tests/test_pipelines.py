@@ -10,7 +10,7 @@ from harness import Error, encode
 from harness.resp import Push
 
 MIB = 1024 * 1024
-MORE_WRITES = [("SET", "w", 1)] * 8  # with these behind it, a short read goes through the log
+MORE_WRITES = [("SET", "w", 1)] * 8  # with these behind it, a short read is passed
 
 
 @pytest.fixture
@@ -78,8 +78,8 @@ def test_large_replies_between_writes_are_answered(pair):
     value = b"v" * MIB
     with pair.client() as client:
         client("SET", "w", 0)
-        replies = answered(client.pipeline([("SET", "save", value), *[("GET", "save")] * 60, *MORE_WRITES]))
-    assert len(replies) > 1 and all(reply in ("OK", value) for reply in replies)
+        replies = client.pipeline([("SET", "save", value), *[("GET", "save")] * 60, *MORE_WRITES])
+    assert replies == ["OK", *[value] * 60, *["OK"] * 8]
 
 
 def test_no_write_runs_behind_a_read_that_has_outgrown_the_work_limit(pair):

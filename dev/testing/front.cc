@@ -20,20 +20,25 @@ Bytes address_of(size_t node, server::Port port) {
 class Front::Node::Hold final : public machine::ReadHold {
  public:
   Hold(Node& node, View key, Waiter& waiter)
-      : node_(node), key_(key), waiter_(waiter), place_(node.holds_.insert(node.holds_.end(), this)) {}
+      : node_(node),
+        key_(key),
+        wake_(waiter.wake),
+        owner_(waiter.owner),
+        place_(node.holds_.insert(node.holds_.end(), this)) {}
   ~Hold() override { node_.holds_.erase(place_); }
 
   bool waiting() const override { return node_.cold.contains(key_); }
   bool is_long() const override { return node_.reads_are_long; }
   bool is_huge() const override { return node_.reads_are_long; }
   void wake_if_ready() const {
-    if (!waiting()) waiter_.wake(waiter_.owner);
+    if (!waiting()) wake_(owner_);
   }
 
  private:
   Node& node_;
   Bytes key_;
-  Waiter& waiter_;
+  Wake wake_;
+  void* owner_;
   std::list<Hold*>::iterator place_;
 };
 
@@ -57,6 +62,7 @@ Front::Node::Read Front::Node::read(const machine::Request& request, resp::Reply
   ++reads;
   if (read_time > 0us) front_.host.loop().step_clocks(read_time);
   if (!parts.empty()) {
+    if (request.brief) return Read::kLong;
     const auto [result, bytes] = parts.front();
     parts.pop_front();
     reply.raw(bytes, bytes);
@@ -67,15 +73,23 @@ Front::Node::Read Front::Node::read(const machine::Request& request, resp::Reply
   for (const machine::Step& step : request.steps) {
     if (step.args.size() < 2) continue;
     if (due.contains(step.args[1]) && !request.timely) return Read::kNeedsLog;
-    if (!cold.contains(step.args[1])) continue;
-    if (request.trial && reads_are_long) return Read::kLong;
+    const bool is_rerun = request.brief && !request.trial;  // there are no snapshots here, so it must not be cold
+    if (!cold.contains(step.args[1]) || is_rerun) continue;
+    if (request.brief && reads_are_long) return Read::kLong;
+    fetched.emplace_back(step.args[1]);
     waiter.hold = std::make_unique<Hold>(*this, step.args[1], waiter);
     return Read::kCold;
   }
   const Bytes bytes = front_.run(request, request.protocol);
   reply.raw(bytes, bytes);
   outcome = front_.data.outcome;
+  if (request.trial) outcome.version = front_.position_;
   return Read::kDone;
+}
+
+bool Front::Node::confirm(const machine::Sight& sight, bool timely) {
+  return sight.is_complete && sight.version == front_.position_ && front_.data.now <= sight.valid_until &&
+         (timely || due.empty());
 }
 
 void Front::Node::warm(View key) {
@@ -219,6 +233,7 @@ void Front::apply_all() {
     log_.pop_front();
     machine::Operation operation;
     CHECK(operation.decode(Decoder(submitted.request).string()));
+    if (submitted.origin->server_) submitted.origin->observer_->before_apply(submitted.ticket);
     ++position_;
     const Bytes reply = run(operation.request, submitted.protocol);
     data.outcome.reply_weight = reply.size();

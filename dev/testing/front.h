@@ -27,7 +27,7 @@ class Front {
     void attach(machine::Submitter& submitter, machine::Observer& observer) override;
     feed::NodeState state() override { return condition; }
     Read read(const machine::Request& request, resp::Reply& reply, Waiter& waiter, machine::Outcome& outcome) override;
-    void prefetch(const machine::Request& request) override { prefetched.emplace_back(request.steps[0].args[1]); }
+    bool confirm(const machine::Sight& sight, bool timely) override;
     std::optional<machine::Refusal> refusal() override;
     bool crowded() override { return front_.log_.size() >= crowded_from; }
     void submit(const machine::Request& request, uint64_t ticket) override;
@@ -70,7 +70,7 @@ class Front {
     std::deque<std::pair<Read, Bytes>> parts;  // while there are any, each read ends as the next says, and writes that
     Duration read_time{0};                     // by which each read moves the servers' clock
     uint64_t reads = 0;
-    std::vector<Bytes> prefetched;
+    std::vector<Bytes> fetched;  // the cold keys that reads have met
     uint64_t submitted = 0;
     uint64_t barriers = 0;
 

@@ -22,7 +22,16 @@ TICK_S = 0.01
 WITNESS_EVERY_S = 0.05
 DIGEST_EVERY_S = 15
 # They show whether the stories reach the rarer paths.
-COUNTS = ("logged_reads", "pinned_reads", "sliced_writes", "bounced_writes", "heavy_writes", "snapshots_installed")
+COUNTS = (
+    "passed_reads",
+    "repeated_reads",
+    "snapshot_reads",
+    "pinned_reads",
+    "sliced_writes",
+    "bounced_writes",
+    "heavy_writes",
+    "snapshots_installed",
+)
 
 
 class Recorder:

@@ -3,6 +3,7 @@
 #include "sim/cluster/audience.h"
 #include "sim/cluster/faults.h"
 #include "sim/cluster/invariants.h"
+#include "sim/cluster/multiplexers.h"
 #include "sim/cluster/queue.h"
 #include "sim/cluster/reconnectors.h"
 #include "sim/cluster/timekeeper.h"
@@ -28,6 +29,7 @@ class Run {
         reconnectors_(cluster_, verdict_),
         audience_(cluster_, verdict_),
         timekeeper_(cluster_, verdict_),
+        multiplexers_(cluster_, verdict_),
         faults_(cluster_, workload_) {}
 
   Trial run() {
@@ -38,6 +40,7 @@ class Run {
       queue_.set_running(true);
       reconnectors_.set_running(true);
       timekeeper_.set_running(true);
+      multiplexers_.set_running(true);
       if (round == 0 && world_.rng().chance(0.15)) outlast_a_fault();
       faults_.strike_for(world_.between(1s, 6s));
       faults_.heal();
@@ -46,6 +49,7 @@ class Run {
       queue_.set_running(false);
       reconnectors_.set_running(false);
       timekeeper_.set_running(false);
+      multiplexers_.set_running(false);
       wait("the last replies", [&] { return workload_.at_rest(); });
       wait("every job to be delivered", [&] { return queue_.drained(); });
       compare_copies();
@@ -142,6 +146,7 @@ class Run {
   Reconnectors reconnectors_;
   Audience audience_;
   Timekeeper timekeeper_;
+  Multiplexers multiplexers_;
   Faults faults_;
   Trial trial_;
 };

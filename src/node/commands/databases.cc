@@ -37,7 +37,7 @@ void swapdb(Call& call) {
 
 // An entry has one time, and scripts name things by the microsecond, so each logged operation is told a later one.
 int64_t microseconds(keyspace::Context& context) {
-  const int64_t clock = context.clock * 1000;
+  const int64_t clock = context.tell_time() * 1000;
   if (context.catalog.behaviour < 3) return clock;
   keyspace::ToldTime& told = context.catalog.since3.told_time;
   if (!context.writable) return std::max(clock, told.microseconds);

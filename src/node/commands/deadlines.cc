@@ -27,7 +27,7 @@ void time_to_live(Call& call) {
   const Object object = call.db.find(call.args[1]);
   if (!object) return call.reply.integer(-2);
   if (object.deadline() == kNoDeadline) return call.reply.integer(-1);
-  call.reply.integer(kUnit.express(object.deadline(), call.context().clock));
+  call.reply.integer(kUnit.express(object.deadline(), call.context().tell_time()));
 }
 
 void persist_command(Call& call) {

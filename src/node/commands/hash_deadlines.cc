@@ -95,7 +95,7 @@ void httl(Call& call) {
     const UnixMs deadline = hash.deadline_of(field);
     call.reply.integer(!hash.get(field)          ? kNoField
                        : deadline == kNoDeadline ? kHasNoDeadline
-                                                 : kUnit.express(deadline, call.context().clock));
+                                                 : kUnit.express(deadline, call.context().tell_time()));
   }
 }
 

@@ -98,7 +98,7 @@ void xgroup_delconsumer(Call& call) {
   target.stream.notify("xgroup-delconsumer");
 }
 
-int64_t elapsed_ms(const Call& call, UnixMs since) { return std::max<int64_t>(call.context().clock - since, 0); }
+int64_t elapsed_ms(const Call& call, UnixMs since) { return std::max<int64_t>(call.context().tell_time() - since, 0); }
 
 void xpending_summary(Call& call) {
   Stream stream(call.db, call.args[1]);

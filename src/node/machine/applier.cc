@@ -189,6 +189,7 @@ bool Applier::apply(Queued& queued) {
   if (!done) return false;
   ++state_.version;
   ++counters_.operations;
+  if (queued.is_delivered) answer(*queued.own);
   operations_.pop_front();
   env_.loop.let_threads_read();
   return true;
@@ -237,7 +238,11 @@ bool Applier::step(Queued& queued) {
 
 // Whether the disk has delivered what the operation has asked for so far.
 bool Applier::is_ready(Queued& queued) {
-  if (!queued.is_first && queued.own != nullptr) admission_.on_begun(*queued.own);
+  if (!queued.is_first && queued.own != nullptr) {
+    if (Observer* observer = queued.own->ticket ? listener_.observer() : nullptr)
+      observer->before_apply(*queued.own->ticket);
+    admission_.on_begun(*queued.own);
+  }
   if (!std::exchange(queued.is_first, true) && queued.hold && queued.hold->waiting() && was_scouted_in_vain(queued))
     queued.hold.reset();
   if (queued.hold) queued.hold->make_urgent();
@@ -481,7 +486,7 @@ void Applier::begin_next_pass(Queued& sweep) {
 }
 
 void Applier::deliver_events(const Queued& queued) {
-  if (queued.own != nullptr || !operation_.request.note.empty() || !events_.empty()) listener_.on_changed();
+  if (!operation_.request.note.empty() || !events_.empty()) listener_.on_changed();
   if (Observer* observer = operation_.request.note.empty() && events_.empty() ? nullptr : listener_.observer()) {
     if (!operation_.request.note.empty()) observer->on_note(queued.origin, operation_.request.note, outcome_);
     events_.visit_in_parts([&](std::span<const keyspace::Event> part) { observer->on_events(part); });
@@ -494,9 +499,14 @@ void Applier::deliver(Queued& queued) {
     listener_.on_signal(operation_.kind, queued.origin, operation_.detail);
   }
   deliver_events(queued);
-  if (queued.own == nullptr) return;
-  late_replies_ += state_.version < late_until_ ? 1 : 0;
-  if (const auto ticket = std::exchange(queued.own->ticket, std::nullopt)) listener_.on_own(*ticket, reply_, outcome_);
+  queued.is_delivered = queued.own != nullptr;
+}
+
+// The state is whole again by now, so the listener may read it.
+void Applier::answer(Outbox::Submission& own) {
+  listener_.on_changed();
+  late_replies_ += state_.version <= late_until_ ? 1 : 0;
+  if (const auto ticket = std::exchange(own.ticket, std::nullopt)) listener_.on_own(*ticket, reply_, outcome_);
   if (reply_.size() > kKiB && reply_backlog() != Observer::Backlog::kNone) replies_pile_up_ = true;
   reply_.clear();
   if (reply_.capacity() > 64 * kKiB) reply_.shrink_to_fit();

@@ -17,17 +17,17 @@ namespace lockstep::machine {
 
 class Applier {
  public:
-  // None of these may destroy the applier or run a local read.
+  // None of these may destroy the applier. Only `on_own` and `on_rest` may run a local read.
   class Listener {
    public:
     virtual ~Listener() = default;
     virtual Observer* observer() { return nullptr; }
     virtual bool takes_entry() { return true; }  // if not, it calls `resume` when it does
-    virtual void on_changed() {}  // after an operation, before its reply or its events are passed on
+    virtual void on_changed() {}                 // after an operation, before its reply or its events are passed on
     virtual void on_own(uint64_t /*ticket*/, View /*reply*/, const Outcome& /*outcome*/) {}
     virtual void on_signal(Kind /*kind*/, feed::Incarnation /*origin*/, View /*detail*/) {}
     virtual void on_entry_applied() {}
-    // After a run of work, outside all of it: the one call that may read.
+    // After a run of work, outside all of it.
     virtual void on_rest() {}
   };
   struct Counters {
@@ -96,7 +96,8 @@ class Applier {
     std::optional<uint16_t> kind;  // known once it has been scouted, or has stalled
     bool is_first = false;
     bool is_long = false;
-    uint8_t futile_runs = 0;  // dry ones in a row, that waited only for what others had asked for
+    bool is_delivered = false;  // it is this node's own, and its reply is ready
+    uint8_t futile_runs = 0;    // dry ones in a row, that waited only for what others had asked for
     uint8_t sweep_pass = 0;
     uint16_t lookups = 0;  // of records; known once it has been run dry, or has stalled
   };
@@ -130,6 +131,7 @@ class Applier {
   void begin_next_pass(Queued& sweep);
   void deliver_events(const Queued& queued);
   void deliver(Queued& queued);
+  void answer(Outbox::Submission& own);
   bool decode(const Queued& queued);
   cache::Hold& hold_of(Queued& queued, keyspace::Version version);
 

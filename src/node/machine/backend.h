@@ -2,7 +2,7 @@
 #pragma once
 
 #include "log/feed/log_client.h"
-#include "node/machine/request.h"
+#include "node/machine/sight.h"
 
 namespace lockstep::machine {
 
@@ -30,8 +30,8 @@ class Submitter {
  public:
   virtual ~Submitter() = default;
   // In the order submitted, for each `Request::connection`. `reply` is in the request's protocol. May call `submit`,
-  // but not `read` or `prefetch`. If it has `bounced`, it never takes effect, nor does anything that its connection has
-  // submitted since.
+  // and `read`, which sees the state just after it and ends the outcome's views. But if it has `bounced`, it never
+  // takes effect, nor does anything that its connection has submitted since.
   virtual void on_applied(uint64_t ticket, View reply, const Outcome& outcome) = 0;
   // Its fate will never be known here: INDOUBT, if it was a write. Timeouts are the server's own business.
   virtual void on_lost(uint64_t ticket) = 0;
@@ -72,7 +72,7 @@ class Backend {
     kDone,
     kCold,      // nothing was written to `reply`; run it again when `hold` is ready
     kNeedsLog,  // nothing was written to `reply`; `submit` an empty request, and then run it as `timely`
-    kLong,      // the end of a trial that is not kDone or kCold
+    kLong,      // the end of a `brief` one that is not kDone or kCold
     // The next part of a long reply was written; go on as if it were cold. The request is no longer looked at.
     // Unless it ends as kDone, its parts are void.
     kPart,
@@ -105,17 +105,13 @@ class Backend {
   // The state as it is now, between two operations. Writes copy what they change for as long as it is held. It may be
   // dropped on any thread.
   virtual SnapshotPtr snapshot() { return nullptr; }
-  // Whether no operation after `since` has changed the keys with these hashes. Now and then it is wrongly false.
-  virtual bool is_unchanged(int /*database*/, std::span<const uint64_t> /*hashes*/, keyspace::Version /*since*/) {
-    return false;
-  }
+  // Whether a trial's reply is what its read would give now. Now and then it is wrongly false.
+  virtual bool confirm(const Sight& sight, bool timely) = 0;
   // As `read`, on a client thread (io::Socket::Handler::on_data_aside), for one command that arrived before `now`.
   // Returns false unless the node serves and the read is hot and short, and draws nothing.
   virtual bool read_aside(const Request& /*request*/, Instant /*now*/, resp::Reply& /*reply*/, size_t /*thread*/) {
     return false;
   }
-  // Starts the disk reads for a read further down a pipeline. It waits for nothing and holds nothing.
-  virtual void prefetch(const Request& request) = 0;
   // Keys with these hashes are about to be looked up: lets the processor fetch them side by side. Any thread.
   virtual void expect_keys(int /*database*/, std::span<const uint64_t> /*hashes*/, size_t /*thread*/) {}
 

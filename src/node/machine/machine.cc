@@ -11,7 +11,7 @@ constexpr keyspace::Version kOperationsPerCheckpointMax = 1'500'000;
 constexpr Duration kWorkPerCheckpointMax = 5s;
 constexpr int kReadWaitsMax = 16;
 constexpr cache::WorkLimit kPatienceAside{.units = 512, .bytes = 64 * kKiB};  // it holds up other clients
-constexpr cache::WorkLimit kPatienceOnTrial{.units = 2048, .bytes = kMiB};    // about what a round of the log takes
+constexpr cache::WorkLimit kBriefPatience{.units = 2048, .bytes = kMiB};      // about what a round of the log takes
 constexpr size_t kCacheBytesMin = 32 * kKiB;
 
 }  // namespace
@@ -84,14 +84,12 @@ Backend::Read Machine::read(const Request& request, UnixMs clock, resp::Reply& r
   auto* cold = static_cast<ColdRead*>(waiter.hold.get());
   cache::Hold* hold = cold != nullptr && cold->hold ? &*cold->hold : nullptr;
   if (!waiter.seed) waiter.seed = rng_();
-  // The log draws anew for a read that passes its trial, so the draw of one that fails it must not stand either.
-  const uint64_t seed = request.trial ? ~*waiter.seed : *waiter.seed;
   Runner::Run how = how_to_read(snapshot);
   if (snapshot == nullptr && !request.timely) how.set_clock(clock, clock_doubt_ms_);
-  how.seed = seed;
+  how.seed = *waiter.seed;
   how.hold = hold;
   how.traced = request.traced;
-  how.patience = request.trial ? kPatienceOnTrial : kUnslicedWork;
+  how.patience = request.brief ? kBriefPatience : kUnslicedWork;
   const bool is_long = (hold != nullptr && hold->waits() > kReadWaitsMax) || env_.chaos.sometimes("a read seems long");
   Runner& runner = runner_for(snapshot);
   const Runner::End end =
@@ -99,14 +97,11 @@ Backend::Read Machine::read(const Request& request, UnixMs clock, resp::Reply& r
               : runner.run(&request, how, reply, outcome, [&]() -> cache::Hold& { return *cold_read(waiter).hold; });
   reply.free_rewound();  // nobody counts a client's spare room, and any number of them may be waiting
   if (end != Runner::End::kDone && !is_long && LongReads::is_much(runner.txn())) waiter.has_read_much = true;
-  if (end == Runner::End::kCold) {
-    if (runner_.has_keys(request)) prefetcher_.note_deep_miss(request);
-    return Backend::Read::kCold;
-  }
+  if (end == Runner::End::kCold) return Backend::Read::kCold;
   waiter.hold.reset();
   if (end == Runner::End::kNeedsSweep) return await_sweep(waiter);
   if (end != Runner::End::kGaveUp) return end == Runner::End::kDone ? Backend::Read::kDone : Backend::Read::kNeedsLog;
-  if (request.trial) return Backend::Read::kLong;
+  if (request.brief) return Backend::Read::kLong;
   if (waiter.footing == Backend::Footing::kRehearsed && !could_keep_checkpoint()) return Backend::Read::kCrowded;
   long_reads_->begin(request, how, waiter);
   return Backend::Read::kCold;
@@ -130,6 +125,15 @@ bool Machine::is_unchanged(int database, std::span<const uint64_t> hashes, keysp
   const auto has_changed = [&](uint64_t hash) { return cache_.recent_changes().any_since(hash, since); };
   return since <= state_.version && state_.catalog.upheavals[database].swap <= since &&
          std::ranges::none_of(hashes, has_changed);
+}
+
+bool Machine::confirm(const Sight& sight, UnixMs latest_time) {
+  if (!sight.is_complete || std::max(latest_time, state_.time) > sight.valid_until ||
+      !(strikes(trials_always_stand_) || is_unchanged(sight.database, sight.keys, sight.version))) {
+    return false;
+  }
+  runner_.counts().add({sight.hits, sight.misses});
+  return true;
 }
 
 // Though all that it holds be replaced meanwhile.

@@ -6,7 +6,6 @@
 #include "node/machine/applier.h"
 #include "node/machine/backend.h"
 #include "node/machine/long_reads.h"
-#include "node/machine/prefetcher.h"
 #include "node/machine/publisher.h"
 #include "node/storage/cache/shared_snapshot.h"
 
@@ -50,7 +49,7 @@ class Machine final : private Applier::Listener {
   bool read_aside(const Request& request, const Aside& aside, resp::Reply& reply, Outcome& outcome);
   void expect_keys(int database, std::span<const uint64_t> hashes, size_t thread);
   void set_clock_doubt(int64_t ms) { clock_doubt_ms_ = ms; }  // see keyspace::Context
-  void prefetch(const Request& request) { prefetcher_.add(request); }
+  bool confirm(const Sight& sight, UnixMs latest_time);       // that log time may have reached
 
   // Made at once between entries, else when this one ends. `done` may be null.
   void checkpoint(Callback<void(SnapshotPtr)> done);
@@ -140,13 +139,13 @@ class Machine final : private Applier::Listener {
   std::optional<Admission> admission_;
   std::shared_ptr<LongReads> long_reads_;
   std::optional<Applier> applier_;
-  Prefetcher prefetcher_{ground()};
   bool (*allocated_much_)() = nullptr;
   int64_t clock_doubt_ms_ = 0;
   Rng rng_;
   ColdReads cold_reads_;
   ColdReads awaiting_sweep_;
   bool swept_ = false;
+  const bool trials_always_stand_ = env_.chaos.planted("trial-always-stands");
 
   std::vector<Callback<void(SnapshotPtr)>> checkpoint_waiters_;
   bool checkpoint_wanted_ = false;

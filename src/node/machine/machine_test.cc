@@ -33,7 +33,7 @@ TEST(Machine, AResentProposalIsAppliedOnceAlsoAcrossARestart) {
 }
 
 // The server runs a read again for many causes: it needs the time, writes overtake it, or its reply has no room.
-TEST(Machine, EveryTryAtAReadDrawsAlikeButItsTrialDoesNot) {
+TEST(Machine, EveryTryAtAReadDrawsAlike) {
   WrittenLog log;
   Words add = split("SADD set");
   for (int member = 0; member < 100; ++member) add.push_back(std::to_string(member));
@@ -52,8 +52,8 @@ TEST(Machine, EveryTryAtAReadDrawsAlikeButItsTrialDoesNot) {
   };
   const Bytes first = try_it();
   EXPECT_EQ(try_it(), first);
-  draw.request.trial = true;
-  EXPECT_NE(try_it(), first);
+  draw.request.trial = draw.request.brief = true;
+  EXPECT_EQ(try_it(), first);
 }
 
 TEST(Machine, AClientThreadKeepsNoDraw) {

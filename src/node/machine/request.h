@@ -59,7 +59,8 @@ struct Request {
   uint32_t connection = 0;  // requests with the same number, other than 0, keep their order
   Instant expires;          // it may be refused from then on, if it has had no effect
   uint64_t reply_room = 0;  // for its terms
-  bool trial = false;       // a read that is run only to learn whether it is hot and short
+  bool brief = false;       // a read that is given up unless it is short
+  bool trial = false;       // a read whose hits and misses count only if it is confirmed
   bool timely = false;      // a read that was sent before the last entry applied, whose time is therefore late enough
 };
 
@@ -109,6 +110,9 @@ struct Outcome {
   uint64_t reply_weight = 0;      // see resp::Reply; also of one that outgrew its room
   keyspace::Version version = 0;  // with `time`, the point that it saw: what WATCH remembers
   UnixMs time = 0;
+  UnixMs valid_until = 0;  // these three only of a read: see keyspace::Context
+  keyspace::KeyCounts counts;
+  uint64_t units = 0;
   std::optional<Once> once;   // the request's
   bool repeated = false;      // ONCE answered it, and nothing ran
   std::span<const Dud> duds;  // if they were asked for
@@ -122,6 +126,8 @@ class Observer {
   virtual bool wants_events() const = 0;
   virtual void on_events(std::span<const keyspace::Event> events) = 0;
   virtual void on_note(uint64_t origin, View note, const Outcome& outcome) = 0;  // before that request's events
+  // A request of this node is next to be applied. The observer may read, and take a snapshot.
+  virtual void before_apply(uint64_t /*ticket*/) {}
   virtual void on_contest(const Guard& /*guard*/, std::span<const uint64_t> /*holders*/) {}  // of this node's own
   virtual void on_discard(const Guard& /*guard*/, uint64_t /*watch*/) {}                     // likewise
 

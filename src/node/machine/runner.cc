@@ -281,8 +281,11 @@ Runner::End Runner::try_run(const Request* request, const Run& how, resp::Reply&
     if (catalog_->settings.work != setting) cache_.recent_changes().note_all(how.version);  // any read may now fail
     txn_.commit();
     fingerprint_ = fingerprint;
-    counts_.add(context.counts);
     if (how.effects != nullptr) how.effects->commit(how.version);
+    outcome.valid_until = context.valid_until;
+    outcome.counts = context.counts;
+    outcome.units = txn_.units();
+    if (request == nullptr || !request->trial) counts_.add(context.counts);
     return End::kDone;
   }
   reply.rewind(start);

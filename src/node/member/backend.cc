@@ -72,8 +72,10 @@ void Node::share_copy() {
   may_serve ? shared_copy_.offer({&copy_->machine(), lease_.terms()}) : shared_copy_.withdraw();
 }
 
-void Node::prefetch(const machine::Request& request) {
-  if (usable()) copy_->machine().prefetch(request);
+bool Node::confirm(const machine::Sight& sight, bool timely) {
+  const bool needs_clock = !timely && sight.valid_until != keyspace::kNever;
+  return usable() && !disputed() &&
+         copy_->machine().confirm(sight, needs_clock ? lease_.log_time(now_) + lease_.log_time_doubt_ms(now_) : 0);
 }
 
 void Node::expect_keys(int database, std::span<const uint64_t> hashes, size_t thread) {

@@ -33,11 +33,8 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   uint64_t times_out_of_service() const { return times_out_of_service_; }
   Read read(const machine::Request& request, resp::Reply& reply, Waiter& waiter, machine::Outcome& outcome) override;
   machine::SnapshotPtr snapshot() override { return copy_ ? copy_->machine().snapshot() : nullptr; }
-  bool is_unchanged(int database, std::span<const uint64_t> hashes, keyspace::Version since) override {
-    return usable() && !disputed() && copy_->machine().is_unchanged(database, hashes, since);
-  }
+  bool confirm(const machine::Sight& sight, bool timely) override;
   bool read_aside(const machine::Request& request, Instant now, resp::Reply& reply, size_t thread) override;
-  void prefetch(const machine::Request& request) override;
   void expect_keys(int database, std::span<const uint64_t> hashes, size_t thread) override;
   std::optional<machine::Refusal> refusal() override;
   View hindrance() const override;

@@ -69,7 +69,7 @@ void info(Call& call) {
   };
   add("server", "Server",
       fmt::format("redis_version:{}\r\nserver_name:lockstep\r\nredis_mode:standalone\r\nserver_time_usec:{}\r\n",
-                  kRedisVersion, call.context().clock * 1000));
+                  kRedisVersion, call.context().tell_time() * 1000));
   add("memory", "Memory", "maxmemory_policy:noeviction\r\n");
   add("persistence", "Persistence", "loading:0\r\n");
   add("replication", "Replication", "role:master\r\nconnected_slaves:0\r\n");

@@ -181,7 +181,7 @@ std::optional<Refusal> Clients::read_refusal() {
 std::optional<Refusal> Clients::write_refusal() {
   if (refusing_all_) return Refusal::kClusterDown;
   const std::optional<Refusal> cause = backend.refusal();
-  return !cause && in_flight.size() >= kInFlightMax ? Refusal::kTryAgain : cause;
+  return !cause && tickets_.size() >= kInFlightMax ? Refusal::kTryAgain : cause;
 }
 
 void Clients::wake(Connection& connection) {
@@ -254,29 +254,40 @@ void Clients::run_yielded() {
   if (!yielded_.empty() || !deferred_.empty()) yielded_alarm_->next_turn();
 }
 
+std::pair<Connection*, uint64_t> Clients::holder_of(uint64_t ticket) {
+  const Tickets::Holder holder = tickets_.holder_of(ticket);
+  return {find(holder.connection), holder.number};
+}
+
+void Clients::before_apply(uint64_t ticket) {
+  if (in_flight.tried_units == 0) return;
+  if (const auto [connection, number] = holder_of(ticket); connection != nullptr) connection->before_apply(number);
+}
+
 void Clients::on_applied(uint64_t ticket, View reply, const machine::Outcome& outcome) {
   tracker.set_author(0);
-  if (InFlight* request = in_flight.find(ticket)) request->connection->on_applied(*request, reply, outcome);
-  in_flight.release(ticket);
+  if (const auto [connection, number] = holder_of(ticket); connection != nullptr)
+    connection->on_applied(number, reply, outcome);
+  tickets_.release(ticket);
 }
 
 void Clients::on_lost(uint64_t ticket) {
-  if (InFlight* request = in_flight.find(ticket)) request->connection->on_lost(*request);
-  in_flight.release(ticket);
+  if (const auto [connection, number] = holder_of(ticket); connection != nullptr) connection->on_lost(number);
+  tickets_.release(ticket);
 }
 
 void Clients::release_room(uint64_t ticket) {
-  if (InFlight* request = in_flight.find(ticket)) request->connection->release_room(*request);
+  if (const auto [connection, number] = holder_of(ticket); connection != nullptr) connection->release_room(number);
 }
 
 std::optional<uint64_t> Clients::promise_room(uint64_t ticket, uint64_t needed) {
-  InFlight* request = in_flight.find(ticket);
-  return request != nullptr ? request->connection->promise_room(*request, needed) : 0;
+  const auto [connection, number] = holder_of(ticket);
+  return connection != nullptr ? connection->promise_room(number, needed) : 0;
 }
 
 Instant Clients::renewed_expiry(uint64_t ticket) {
-  const InFlight* request = in_flight.find(ticket);
-  return request != nullptr ? request->connection->renewed_expiry(*request) : Instant::min();
+  const auto [connection, number] = holder_of(ticket);
+  return connection != nullptr ? connection->renewed_expiry(number) : Instant::min();
 }
 
 void Clients::on_barrier(uint64_t number) {

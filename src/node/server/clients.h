@@ -21,6 +21,7 @@
 #include "node/server/routes.h"
 #include "node/server/routing/locator.h"
 #include "node/server/routing/sentinel_events.h"
+#include "node/server/tickets.h"
 #include "node/server/transactions/watch_keeper.h"
 #include "node/server/users.h"
 #include "node/server/waiters.h"
@@ -36,7 +37,10 @@ struct Counters {
   uint64_t writes = 0;  // applied and answered
   uint64_t write_wait_us = 0;
   uint64_t slow_writes = 0;
-  uint64_t logged_reads = 0;
+  uint64_t passed_reads = 0;    // behind a write in the log, which let later requests start
+  uint64_t repeated_reads = 0;  // of those: their trials did not stand
+  uint64_t snapshot_reads = 0;  // of those: they were unanswered when the next write was applied
+  uint64_t reads_in_doubt = 0;
   uint64_t unplaced_subscriptions = 0;  // taken without the log
   uint64_t in_doubt = 0;
   uint64_t evicted = 0;  // connections closed for not reading
@@ -61,7 +65,7 @@ class Clients final : private machine::Submitter, private machine::Observer {
   Counters counters;
   ClientMemory memory;
   Routes routes;
-  InFlightTable in_flight;
+  InFlightTotals in_flight;
   Users users;
   PubSub pubsub;
   Delivery delivery;
@@ -83,7 +87,6 @@ class Clients final : private machine::Submitter, private machine::Observer {
 
   // Scratch space, which only the connection that is running uses.
   resp::Arguments arguments;
-  resp::Arguments arguments_ahead;
   Bytes discarded;
 
   const std::map<uint64_t, Connection>& connections() const { return connections_; }
@@ -102,6 +105,10 @@ class Clients final : private machine::Submitter, private machine::Observer {
   bool defaults_to_strict(const Session& session) const;  // by the cluster's setting
   std::optional<machine::Refusal> read_refusal();
   std::optional<machine::Refusal> write_refusal();
+  void submit(const machine::Request& request, Tickets::Holder holder) {
+    backend.submit(request, tickets_.add(holder));
+  }
+  size_t requests_in_flight() const { return tickets_.size(); }
   uint64_t barrier_passed() const { return barrier_passed_; }
   bool draining() const { return draining_since_.has_value(); }
   bool refuses_all() const { return refusing_all_; }  // since it has been draining for a while
@@ -125,6 +132,7 @@ class Clients final : private machine::Submitter, private machine::Observer {
 
   void on_applied(uint64_t ticket, View reply, const machine::Outcome& outcome) override;
   void on_lost(uint64_t ticket) override;
+  void before_apply(uint64_t ticket) override;
   void release_room(uint64_t ticket) override;
   std::optional<uint64_t> promise_room(uint64_t ticket, uint64_t needed) override;
   Instant renewed_expiry(uint64_t ticket) override;
@@ -140,6 +148,7 @@ class Clients final : private machine::Submitter, private machine::Observer {
   }
   void on_discard(const machine::Guard& guard, uint64_t watch) override { watch_keeper.on_discard(guard, watch); }
 
+  std::pair<Connection*, uint64_t> holder_of(uint64_t ticket);  // null if it has gone, and the request's number
   void accept(std::unique_ptr<io::Socket> socket, Port port);
   bool drop_anonymous();
   void review_logins();
@@ -166,6 +175,7 @@ class Clients final : private machine::Submitter, private machine::Observer {
   Queue awaiting_unpause_;
   ConnectionList<SweepHook> followed_;
 
+  Tickets tickets_;
   uint64_t barrier_passed_ = 0;
   Instant coarse_now_;
   bool sweeping_often_ = false;

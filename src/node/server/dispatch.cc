@@ -100,8 +100,8 @@ bool is_strict_look(const Call& call, const Handler& handler) {
 // These take milliseconds, so a crowd of them has to end at its deadline, as reads do.
 bool is_long_report(View name) { return name == "client|list" || name == "config|get" || name.starts_with("command"); }
 
-Flow route(Call& call) {
-  call.command = commands::lookup(call.args);
+Flow route(Call& call, const commands::Command* command) {
+  call.command = command;
   if (call.command == nullptr) return reject_unknown(call);
   Route& route = call.clients.routes.of(*call.command);
   const Handler& handler = route.handler;
@@ -145,7 +145,7 @@ Flow route(Call& call) {
 Flow strict(Call& call) {
   call.strict = true;
   while (call.args.size() > 1 && commands::is_word(call.args[0], "strict")) call.args = call.args.subspan(1);
-  return route(call);
+  return route(call, commands::lookup(call.args));
 }
 
 Flow once(Call& call) {
@@ -160,7 +160,7 @@ Flow once(Call& call) {
     call.once->user = {hash64(call.session.user), call.session.rules != nullptr};
   }
   call.args = call.args.subspan(3);
-  return route(call);
+  return route(call, commands::lookup(call.args));
 }
 
 void consistency(Call& call) {
@@ -173,11 +173,11 @@ void consistency(Call& call) {
 
 }  // namespace
 
-Flow dispatch(Connection& connection, resp::Args args) {
+Flow dispatch(Connection& connection, const commands::Command* command, resp::Args args) {
   if (connection.awaits_answer()) return connection.wait(Wait::kReplies);
   Call call{connection, connection.clients(), connection.session(), args};
   try {
-    return route(call);
+    return route(call, command);
   } catch (const CommandError& error) {
     call.clients.count_error(error.text, call.session.tally);
     connection.reply().error(error.text);

@@ -1,6 +1,6 @@
 #include "node/server/notes.h"
 
-#include "node/server/connection/in_flight.h"
+#include "node/server/tickets.h"
 
 namespace lockstep::server {
 
@@ -10,9 +10,7 @@ bool Announcer::post(const Note& note) {
   return true;
 }
 
-void Announcer::post_while_loading(const Note& note) {
-  backend_.submit({.note = serialize(note)}, InFlightTable::kNoTicket);
-}
+void Announcer::post_while_loading(const Note& note) { backend_.submit({.note = serialize(note)}, Tickets::kNone); }
 
 void Announcer::depart(uint64_t waiter) {
   departure_.waiters.push_back(waiter);

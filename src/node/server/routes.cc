@@ -18,8 +18,6 @@ Handler usual_handler(const commands::Command& command) {
   if (command.has(commands::kLocal) && command.name.ends_with("|help")) return {command.name, run_help};
   if (command.has(commands::kBlocking) && !command.has(commands::kLocal))
     return {command.name, run_blocking, kEager | kTakesOnce};
-  // It waits for the writes ahead of it, since a read that rides on a write cannot stream.
-  if (command.name == "keys") return {command.name, +[](Call& call) { return call.pass_on(); }};
   return {};
 }
 

@@ -33,7 +33,7 @@ struct Context {
   cache::Txn& txn;
   Catalog& catalog;
   UnixMs now = 0;  // log time: it alone decides what has expired
-  // For TTL and TIME. Equal to `now` in the log; in a local read it is this node's estimate, and may be ahead.
+  // For `tell_time`. Equal to `now` in the log; in a local read it is this node's estimate, and may be ahead.
   UnixMs clock = 0;
   int64_t clock_doubt_ms = 0;  // how far the true log time may be ahead of `clock`
   Version version = 0;         // of this operation; in a local read, of the last one applied
@@ -60,6 +60,8 @@ struct Context {
   // Set by a local DBSIZE or RANDOMKEY that has too many overdue keys to pass over. It is run again after a later
   // sweep.
   bool needs_sweep = false;
+  // The last log time at which the same data gives the same reply. 0 if the reply tells of the time itself.
+  UnixMs valid_until = kNever;
   Events* events = nullptr;    // null when nobody here listens
   Effects* effects = nullptr;  // null but in a follower of the log
   Stretch* stretch = nullptr;  // only for a local read of one command and no script, since it differs between nodes
@@ -68,6 +70,10 @@ struct Context {
   Callback<size_t(View key)>* followers = nullptr;
   KeyCounts counts;
 
+  UnixMs tell_time() {  // for a reply such as that of TTL or TIME
+    valid_until = 0;
+    return clock;
+  }
   UnixMs latest_time() const { return std::max(now, clock + clock_doubt_ms); }  // that log time may have reached
   bool is_backdated() const { return writable && clock_doubt_ms > 0; }          // see machine::Runner::run
   bool exceeds(Space space, Share share) const {

@@ -86,6 +86,8 @@ Object Database::find(View key) {
 }
 
 void Database::note_doubt(const Header& header) {
+  if (const UnixMs first = header.type == Type::kHash ? header.indexed : header.deadline; first != kNoDeadline)
+    context_->valid_until = std::min(context_->valid_until, first);
   if (header.expired(context_->latest_time()) && !header.expired(context_->now)) context_->needs_time = true;
   // Only the commands that read a hash look at its fields' deadlines for this.
   if (context_->is_backdated() && may_be_emptied(header)) context_->needs_time = true;

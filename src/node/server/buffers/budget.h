@@ -25,10 +25,10 @@ class Budget {
   // half of the total, which keeps the other half for one request or reply of the largest size.
   size_t allowance() const { return std::max(kLeastBytes, 4 * (total_ / 2 - std::min(used_, total_ / 2))); }
 
-  // For what can wait: a read's reply.
-  bool admits(size_t bytes) const {
+  // For what can wait: a read's reply. It is no use waiting for the input behind that read to go.
+  bool admits(size_t bytes, size_t own_input_bytes = 0) const {
     if (bytes <= kSmallBytes) return bytes <= kLeastBytes || !exhausted();
-    return calm() || !crowded(bytes);
+    return used_ <= total_ / 4 + own_input_bytes || !crowded(bytes);
   }
   // For what cannot: a published message.
   bool fits(size_t bytes) const { return bytes <= kLeastBytes || calm() || used_ + bytes <= total_; }

@@ -123,7 +123,9 @@ TEST_F(Memory, SuchAPipelineMayBeFarLargerThanTheBuffers) {
   ASSERT_TRUE(run_until([&] { return client.replies.size() == 20'003; }, 5s));
   for (int number = 0; number < 10'000; ++number) {
     ASSERT_EQ(client.receive(2), fmt::format(R"(OK; "{}")", text(number)));
-    if (number % 4000 == 0) ASSERT_TRUE(client.receive() == '"' + large_ + '"');
+    if (number % 4000 != 0) continue;
+    const Bytes reply = client.receive();
+    ASSERT_TRUE(reply == '"' + large_ + '"') << number << ": " << reply.substr(0, 100);
   }
   run_for(100ms);
   EXPECT_EQ(front_.node().figure("mem_clients_normal"), 0);

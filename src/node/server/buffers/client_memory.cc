@@ -89,7 +89,9 @@ void ClientMemory::share() {
   size_t promised = 0;
   for (auto next = waiting_.begin(); next != waiting_.end();) {
     Connection& connection = *next++;
-    if (!budget().admits(promised + connection.needed_bytes()) || promised > budget().total() / 2) continue;
+    if (!budget().admits(promised + connection.needed_bytes(), connection.input_bytes()) ||
+        promised > budget().total() / 2)
+      continue;
     promised += connection.needed_bytes();
     connection.wake();
   }

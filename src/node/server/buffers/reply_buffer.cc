@@ -28,7 +28,7 @@ void ReplyBuffer::recount() {
 }
 
 // A command that has only asked makes its own reply from this one, so the rest is late.
-bool ReplyBuffer::complete(InFlight& request, View reply) {
+bool ReplyBuffer::complete(Started& request, View reply) {
   const bool crowded = pool_.budget().crowded(reply.size());
   const size_t bytes = unsent() + reply.size() + request.held_back.size();
   const bool large = !request.asked && bytes > (crowded ? Budget::kSmallBytes : unsent_bytes_max());
@@ -113,7 +113,7 @@ void ReplyBuffer::release_late_pushes() {
 // they are, so they follow that too.
 void ReplyBuffer::send_invalidations() {
   outgoing().append(invalidations_);
-  if (!unanswered_.empty() && unanswered_.first().tracked_keys) {
+  if (!unanswered_.empty() && unanswered_.first().is_cached) {
     next().append(invalidations_);
     recount();
   }

@@ -38,7 +38,7 @@ class ReplyBuffer {
   void recount();                                                                            // after that
   // Gives the reply to what has been the first request in flight, and what was held back behind it. Returns whether
   // they should be spooled.
-  bool complete(InFlight& request, View reply);
+  bool complete(Started& request, View reply);
   // Moves the end of `bytes` to the queue, if that is the socket's buffer.
   void queue_reply(Bytes& bytes, size_t start);
 

@@ -27,10 +27,10 @@ class Buffers : public ::testing::Test, private ReplyBuffer::Owner {
     return std::exchange(socket.taken, {});
   }
   void complete_first(View reply) {
-    InFlight& request = unanswered.first();
-    unanswered.remove_first();
-    replies.complete(request, reply);
+    unanswered.settle(unanswered.first());
+    replies.complete(*unanswered.take_first(), reply);
   }
+  InFlight& submit() { return unanswered.add(std::make_unique<InFlight>()); }
   void reply(View bytes) {
     replies.next().append(bytes);
     replies.recount();
@@ -40,16 +40,16 @@ class Buffers : public ::testing::Test, private ReplyBuffer::Owner {
   io::Env& env = world.add_machine("node").env();
   BufferPool pool{env, kMiB, "/spool", 16 * kMiB};
   SlowSocket socket;
-  InFlightTable table;
-  Unanswered unanswered{table};
+  InFlightTotals totals;
+  Unanswered unanswered{totals};
   ReplyBuffer replies{*this, socket, pool, unanswered};
 };
 
 TEST_F(Buffers, RepliesWaitBehindARequestInFlightAndInvalidationsDoNot) {
   reply("a");
-  unanswered.add({});
+  submit();
   reply("c");
-  unanswered.add({.muted = true});
+  submit().muted = true;
   reply("d");
   replies.add_invalidation("!");
   EXPECT_EQ(replies.bytes(), 4);
@@ -61,7 +61,7 @@ TEST_F(Buffers, RepliesWaitBehindARequestInFlightAndInvalidationsDoNot) {
 }
 
 TEST_F(Buffers, AnInvalidationCanAlsoFollowAReplyThatMayBeOlder) {
-  unanswered.add({.tracked_keys = std::make_unique<TrackedKeys>()});
+  submit().is_cached = true;
   replies.add_invalidation("!");
   replies.release_invalidations();
   complete_first("a");
@@ -70,7 +70,7 @@ TEST_F(Buffers, AnInvalidationCanAlsoFollowAReplyThatMayBeOlder) {
 
 TEST_F(Buffers, LatePushesFollowTheReplyThatIsBeingMade) {
   Broadcast message(Bytes("?shared"));
-  unanswered.add({.asked = true});
+  submit().asked = true;
   reply("1");
   complete_first("only for the command");
   replies.add_push('>', "2", {.is_late = true});

@@ -12,108 +12,171 @@ constexpr View kNoTurn =
     "this command is waiting for its turn, for its data to be read, or for room for its reply; send it again";
 constexpr View kWriteInDoubt =
     "INDOUBT the write was sent to the log and its fate is unknown: it takes effect once or not at all";
-constexpr View kReadInDoubt = "INDOUBT this read waited for a write whose fate is unknown; it had no effect";
+
+// A script that has run may reply with an error of its own that looks like a refusal.
+bool is_headway(View reply, const machine::Outcome* outcome) {
+  return server::is_headway(reply) ||
+         (outcome != nullptr && outcome->failed && !outcome->turned_down && !outcome->refused_as_full);
+}
 
 }  // namespace
 
-void Pipeline::on_applied(InFlight& request, View reply, const machine::Outcome& outcome) {
-  while (request.connection != nullptr && &unanswered_.first() != &request) on_lost(unanswered_.first());  // skipped
-  if (request.connection == nullptr) return;
-  if (outcome.bounced) {
-    for (InFlight* at = &request; at != nullptr; at = unanswered_.after(*at)) {
-      if (at->writes) refusals_.on_write_without_effect();
-    }
-    const bool watched = holds_watched_exec();
-    while (!unanswered_.empty()) fail_first(refusal_reply(Refusal::kTryAgain, kNoTurn, watched));
-    return;
+void Pipeline::on_applied(uint64_t number, View reply, const machine::Outcome& outcome) {
+  give_up_logged_before(number);  // they were skipped
+  if (InFlight* request = unanswered_.find(number))
+    outcome.bounced ? refuse_from(*request) : complete(*request, reply, outcome);
+  go_on_after_replies();
+}
+
+void Pipeline::on_lost(uint64_t number) {
+  give_up_logged_before(number + 1);
+  go_on_after_replies();
+}
+
+void Pipeline::end_overdue(Instant now) {
+  if (has_due_read()) {
+    // The time does not run while the client keeps it waiting, nor for a huge read.
+    const machine::ReadHold* hold = static_cast<TriedRead&>(unanswered_.first()).waiter.hold.get();
+    if (wait_ == Wait::kDrain || (hold != nullptr && hold->is_huge())) note_headway(now);
   }
+  while (!unanswered_.empty() && start_of(unanswered_.first()) + unanswered_.first().patience <= now) {
+    has_due_read() ? give_up_first_read() : give_up_logged_before(unanswered_.in_log().front()->number + 1);
+    go_on_after_replies();
+  }
+}
+
+void Pipeline::complete(InFlight& request, View reply, const machine::Outcome& outcome) {
+  current_until_ = request.received;
+  Bytes receivers;
   if (request.tells_time) {
-    timely_until_ = time_asked_until_;
-    clients_.in_flight.last_applied = clients_.loop.now();
-    return complete_first({}, {});
+    timely_until_ = request.received;
+  } else {
+    note_applied(request, outcome);
+    if (request.receivers && reply.starts_with(':')) reply = receivers = fmt::format(":{}\r\n", *request.receivers);
   }
+  Started* next = unanswered_.after(request);
+  const std::unique_ptr<TrackedKeys> tracked = std::move(request.tracked_keys);
+  settle(request, reply, &outcome);
+  if (outcome.trace != nullptr) follow_scripts(*outcome.trace, tracked.get());
+  if (tracked) clients_.tracker.on_reply(session_.id, *tracked);
+  settle_reads_from(next);
+}
+
+void Pipeline::note_applied(const InFlight& request, const machine::Outcome& outcome) {
   const Duration waited = clients_.diagnostics.note_applied(connection_, request, outcome.blocked.has_value());
-  clients_.in_flight.last_applied = request.arrival + waited;
   Counters& counters = clients_.counters;
   if (request.writes) {
     ++counters.writes;
     counters.write_wait_us += waited.count();
     counters.slow_writes += waited > kSlowWrite ? 1 : 0;
-  } else if (!request.asked) {
-    ++counters.logged_reads;
   }
   if (request.writes && request.asked && outcome.blocked) refusals_.on_write_without_effect();
   reply_room_.on_reply(outcome.reply_weight, clients_.coarse_now());
-  if (request.receivers && reply.starts_with(':')) {
-    complete_first(fmt::format(":{}\r\n", *request.receivers), outcome);
-  } else {
-    complete_first(reply, outcome);
+}
+
+// It has bounced for good, so nothing behind it takes effect either.
+void Pipeline::refuse_from(InFlight& request) {
+  bool watched = false;
+  for (const InFlight* at : unanswered_.in_log()) {
+    if (at->writes) refusals_.on_write_without_effect();
+    watched = watched || at->watched;
+  }
+  for (Started* next = &request; next != nullptr;) {
+    Started& refused = *std::exchange(next, unanswered_.after(*next));
+    fail(refused, refusal_reply(Refusal::kTryAgain, kNoTurn, watched));
   }
 }
 
-bool Pipeline::holds_watched_exec() {
-  InFlight* at = &unanswered_.first();
-  while (at != nullptr && !at->watched) at = unanswered_.after(*at);
-  return at != nullptr;
-}
-
-// A read is given up only when the write behind it has to be answered.
-void Pipeline::end_overdue(Instant now) {
-  const auto is_overdue = [&](const InFlight& request) { return start_of(request) + request.patience <= now; };
-  while (!unanswered_.empty() && is_overdue(unanswered_.first())) {
-    const InFlight* write = unanswered_.next_write(unanswered_.first());
-    if (write != nullptr && !is_overdue(*write)) return;
-    on_lost(unanswered_.first());
+// The reads on either side of such a request can no longer be placed before or after it.
+void Pipeline::give_up_logged_before(uint64_t number) {
+  while (!unanswered_.in_log().empty() && unanswered_.in_log().front()->number < number) {
+    InFlight& lost = *unanswered_.in_log().front();
+    give_up(start_of_reads_before(lost), unanswered_.has_write_behind(lost) ? unanswered_.in_log()[1] : nullptr);
   }
 }
 
-// Ends the request, and those before it, without the command's own reply. A refusal speaks for all that is behind it.
-// So a read shares the doubt of the next write, and takes that along; or if there is none, all the reads behind it.
-void Pipeline::on_lost(InFlight& request) {
-  const InFlight* write = unanswered_.next_write(request);
-  const InFlight& last = write != nullptr ? *write : unanswered_.last();
+void Pipeline::give_up_first_read() {
+  Started& read = unanswered_.first();
+  give_up(read, unanswered_.has_write_behind(read) ? unanswered_.after(read) : nullptr);
+}
+
+// Ends these requests without their commands' own replies. One with no write behind it is refused, and since a refusal
+// speaks for all that is behind it, `end` must then be null.
+void Pipeline::give_up(Started& start, const Started* end) {
   const Refusal cause = clients_.write_refusal().value_or(Refusal::kTryAgain);
-  while (last.connection != nullptr) {
-    InFlight& first = unanswered_.first();
-    if (first.writes) {
+  for (Started* next = &start; next != end;) {
+    Started& request = *std::exchange(next, unanswered_.after(*next));
+    if (request.is_settled) continue;
+    if (request.is_logged && static_cast<InFlight&>(request).writes) {
       refusals_.cover(cause, inbox_.received());  // it cannot be placed before or after this write any more
       doubted_ = true;
       ++clients_.counters.in_doubt;
       clients_.watch_keeper.on_doubt(connection_);
-      fail_first(error_reply(kWriteInDoubt));
+      fail(request, error_reply(kWriteInDoubt));
+    } else if (unanswered_.has_write_behind(request)) {
+      ++clients_.counters.reads_in_doubt;
+      fail(request, error_reply(kReadInDoubt));
     } else {
-      fail_first(unanswered_.next_write(first) != nullptr ? error_reply(kReadInDoubt) : refusal_reply(cause, {}));
+      fail(request, refusal_reply(cause, {}));
     }
   }
 }
 
-void Pipeline::fail_first(View error) {
-  const InFlight& request = unanswered_.first();
-  if (request.muted) close();                               // nothing else would tell its client
-  complete_first(request.tells_time ? View() : error, {});  // its read is refused in its turn
+void Pipeline::fail(Started& request, View error) {
+  if (request.muted) close();  // nothing else would tell its client
+  if (!request.is_logged && &request == &unanswered_.first()) {
+    replies_.drop_draft();
+    first_.needed_bytes = 0;
+    wake();
+  }
+  // What has asked for the time is refused in its turn.
+  settle(request, request.is_logged && static_cast<InFlight&>(request).tells_time ? View() : error);
 }
 
-void Pipeline::complete_first(View reply, const machine::Outcome& outcome) {
-  InFlight& request = unanswered_.first();
-  unanswered_.remove_first();
-  if (!request.asked && !request.tells_time && is_headway(reply)) note_headway(clients_.loop.now());
+// If it is the first, its reply leaves at once, and it is destroyed.
+void Pipeline::settle(Started& request, View reply, const machine::Outcome* outcome) {
+  unanswered_.settle(request);
+  request.is_headway = is_headway(reply, outcome);
   if (reply.starts_with('-')) clients_.count_error(reply.substr(1), request.tally);
-  if (request.asked) keep_answer(Bytes(reply), outcome);
-  const bool should_spool = replies_.complete(request, reply);
-  if (outcome.trace != nullptr) follow_scripts(outcome, request.tracked_keys.get());
-  if (request.tracked_keys) clients_.tracker.on_reply(session_.id, *std::exchange(request.tracked_keys, nullptr));
-  if (should_spool) replies_.spool();
+  if (&request == &unanswered_.first()) return send_first(reply, outcome);
+  if (!request.is_logged) static_cast<TriedRead&>(request).waiter = {};
+  if (reply.data() != request.reply.data()) request.reply = reply;
+  unanswered_.recount(request);
   if (reply.size() > Budget::kLeastBytes) account();
+}
+
+void Pipeline::send_first(View reply, const machine::Outcome* outcome) {
+  const std::unique_ptr<Started> request = unanswered_.take_first();
+  const bool is_silent = request->asked || (request->is_logged && static_cast<InFlight&>(*request).tells_time);
+  if (!is_silent && request->is_headway) made_headway_ = true;
+  if (request->asked) keep_answer(Bytes(reply), outcome != nullptr ? *outcome : machine::Outcome());
+  if (replies_.complete(*request, reply)) replies_.spool();
+  if (reply.size() > request->counted_bytes + Budget::kLeastBytes) account();
+}
+
+// A reply that has waited may be older than an invalidation that has left meanwhile.
+void Pipeline::send_settled() {
+  bool may_be_stale = false;
+  while (!unanswered_.empty() && unanswered_.first().is_settled) {
+    may_be_stale = may_be_stale || unanswered_.first().is_cached;
+    send_first(unanswered_.first().reply, nullptr);
+  }
+  if (may_be_stale && session_.tracking) clients_.tracker.invalidate_for(session_.id);
+  if (std::exchange(made_headway_, false)) note_headway(clients_.loop.now());
+}
+
+void Pipeline::go_on_after_replies() {
+  send_settled();
   if (wait_ == Wait::kReplies || wait_ == Wait::kInput || refusals_.covering(inbox_.offset())) wake();
 }
 
-void Pipeline::follow_scripts(const machine::Outcome& outcome, const TrackedKeys* cached) {
-  if (clients_.diagnostics.monitored()) clients_.diagnostics.show(connection_, *outcome.trace);
-  if (cached != nullptr) clients_.tracker.remember(session_.id, *outcome.trace, cached->read);
+void Pipeline::follow_scripts(const commands::ScriptTrace& trace, const TrackedKeys* cached) {
+  if (clients_.diagnostics.monitored()) clients_.diagnostics.show(connection_, trace);
+  if (cached != nullptr) clients_.tracker.remember(session_.id, trace, cached->read);
 }
 
 void Pipeline::keep_answer(Bytes reply, const machine::Outcome& outcome) {
-  first_.set_back = !is_headway(reply);
+  first_.set_back = !is_headway(reply, &outcome);
   first_.answer = std::make_unique<Answer>(Answer{.reply = std::move(reply),
                                                   .step_ends = {outcome.step_ends.begin(), outcome.step_ends.end()},
                                                   .blocked = outcome.blocked,

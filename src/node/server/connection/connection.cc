@@ -66,10 +66,11 @@ void Connection::advance() {
 }
 
 void Connection::run_requests() {
-  if (inbox().rest().empty()) return;
+  if (inbox().rest().empty() && !has_due_read()) return;
   if (clients().turn_is_over()) return void(wait(was_quick_ ? Wait::kNextTurn : Wait::kTurn));
   const Instant started = now();
-  for (unsigned count = 1; !inbox().rest().empty(); ++count) {
+  const bool may_start = run_due_reads(cornered_);
+  for (unsigned count = 1; may_start && !inbox().rest().empty(); ++count) {
     if (phase_ == Phase::kDead || (phase_ == Phase::kClosing && !has_answer() && !leaving_)) break;
     if (!may_produce() || !run_next() || inbox().rest().empty()) break;
     if (count == kSliceRequests || now() - started > kSlice) {
@@ -78,6 +79,7 @@ void Connection::run_requests() {
     }
     if (count % kRequestsPerLeaseCheck == 0) recheck_lease();
   }
+  if (!inbox().rest().empty()) look_ahead();
   const Duration took = clients().loop.now() - started;
   was_quick_ = took <= kSlice;
   clients().spend(took);
@@ -94,6 +96,7 @@ bool Connection::may_produce() {
                            : Budget::kLeastBytes;
   if (output_bytes() > usual) replies_.flush();
   if (output_bytes() <= usual) return true;
+  if (unanswered().reserved_bytes() > 0 && replies_.unsent() <= usual && window_takes(0)) return true;
   if (cornered_ && replies_.pack_refusals()) return true;
   // What its socket holds and cannot spool may fill its allowance, and it will not be closed.
   if (was_jammed_ && replies_.spool_keeps_up() && owes_write()) {

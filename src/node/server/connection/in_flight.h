@@ -1,56 +1,55 @@
-// The requests that this node has submitted to the log and not yet answered, by ticket.
+// The requests that a connection has started and not yet answered.
 #pragma once
 
-#include <deque>
+#include <boost/intrusive/list_hook.hpp>
 
+#include "node/server/connection/pending_writes.h"
 #include "node/server/diagnostics.h"
 #include "node/server/pubsub/tracker.h"
 
 namespace lockstep::server {
 
-class Connection;
+// One place in the order of a connection's replies: an InFlight, or a TriedRead.
+struct Started : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::normal_link>> {
+  explicit Started(bool goes_to_log) : is_logged(goes_to_log) {}
+  virtual ~Started() = default;
 
-struct InFlight {
-  Connection* connection = nullptr;  // null once it is answered, or its client has gone
-  uint64_t ticket = 0;
-  uint64_t next_ticket = 0;  // of the same connection
+  const bool is_logged;
+  bool is_settled = false;     // its `reply` is final, and waits only for those before it
+  bool is_headway = false;     // that reply: see ReplyClock
+  bool asked = false;          // its command makes a reply of its own from this one
+  bool muted = false;          // by CLIENT REPLY
+  bool is_cached = false;      // its client keeps the reply until it is invalidated
+  uint32_t counted_bytes = 0;  // of `reply` and `held_back`
+  uint64_t place = 0;          // counts up
   Tally* tally = nullptr;
   Instant arrival;    // or the headway before it, if it was waiting by then
   Duration patience;  // from then, or from later headway
+  Bytes reply;
+  Bytes held_back;  // replies that are ready, and have to follow this one
+};
+
+// A request that has been submitted to the log.
+struct InFlight final : Started {
+  InFlight() : Started(true) {}
+
+  uint64_t number = 0;    // counts its connection's requests to the log
+  uint64_t received = 0;  // of its connection's input, when it was submitted
   std::optional<uint32_t> receivers;
   bool writes = false;
-  bool asked = false;
-  bool muted = false;
-  bool watched = false;        // an EXEC after a plain WATCH
-  bool tells_time = false;     // it only finds the log's time, for the read that is first in the inbox
-  uint32_t counted_bytes = 0;  // of `held_back`
-  size_t promised_bytes = 0;   // of room for its reply
-  Bytes held_back;             // replies that are ready, and have to follow this one
+  bool watched = false;       // an EXEC after a plain WATCH
+  bool tells_time = false;    // it does nothing, but reads that were sent before it are timely once it is applied
+  size_t promised_bytes = 0;  // of room for its reply
+  PendingWrites::Effect effect;
   Brief brief;
   std::unique_ptr<TrackedKeys> tracked_keys;
 };
 
-class InFlightTable {
- public:
-  static constexpr uint64_t kNoTicket = 0;
-
-  uint64_t add(InFlight request);
-  InFlight& at(uint64_t ticket) { return *requests_[ticket - first_ticket_]; }
-  // Null unless a client still waits for it.
-  InFlight* find(uint64_t ticket) {
-    return ticket != kNoTicket && at(ticket).connection != nullptr ? &at(ticket) : nullptr;
-  }
-  void release(uint64_t ticket);  // the backend is done with it. They come back in any order
-  size_t size() const { return size_; }
-
-  Instant last_applied = Instant::min();
+// Over all connections of the node.
+struct InFlightTotals {
   size_t shut_out = 0;        // connections that have nothing in flight, and wait for the others to make way
-  size_t promised_bytes = 0;  // to all of them, beyond what each connection's socket takes at once
-
- private:
-  std::deque<std::unique_ptr<InFlight>> requests_;  // null: released
-  size_t size_ = 0;                                 // at most kInFlightMax
-  uint64_t first_ticket_ = kNoTicket + 1;
+  size_t promised_bytes = 0;  // for replies, beyond what each connection's socket takes at once
+  uint64_t tried_units = 0;   // of the reads between writes, which apply may have to run again
 };
 
 }  // namespace lockstep::server

@@ -2,7 +2,7 @@
 // from one try to the next.
 #pragma once
 
-#include "node/machine/backend.h"
+#include "node/server/connection/tried_read.h"
 #include "node/server/limits.h"
 
 namespace lockstep::server {
@@ -40,7 +40,9 @@ struct Answer {
 };
 
 struct PendingRequest {
-  size_t held_bytes() const { return (job ? job->held_bytes() : 0) + (answer ? answer->reply.size() : 0); }
+  size_t held_bytes() const {
+    return (job ? job->held_bytes() : 0) + (answer ? answer->reply.size() : 0) + (trial ? trial->reply.size() : 0);
+  }
   void clear();  // for the next request
 
   uint32_t bytes = 0;  // of input; 0 until it is whole
@@ -54,7 +56,8 @@ struct PendingRequest {
   std::unique_ptr<Answer> answer;
 
   // If it is a read.
-  bool runs_alone = false;    // it has proved too long for the log
+  std::unique_ptr<TriedRead> trial;
+  bool is_unbounded = false;  // see PendingWrites
   bool parts_failed = false;  // so its reply is made in one piece
   bool mid_reply = false;     // a part of its reply has been written
   uint8_t times_overtaken = 0;
@@ -65,13 +68,14 @@ struct PendingRequest {
 inline void PendingRequest::clear() {
   bytes = 0;
   first_try = true;
-  set_back = runs_alone = parts_failed = mid_reply = false;
+  set_back = is_unbounded = parts_failed = mid_reply = false;
   times_overtaken = 0;
   needed_bytes = 0;
   waiter.footing = machine::Backend::Footing::kSnapshot;
   waiter.has_read_much = false;
   waiter.seed.reset();
   waiter.hold.reset();
+  trial.reset();
   job.reset();
   answer.reset();
 }

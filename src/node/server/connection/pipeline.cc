@@ -1,12 +1,8 @@
 // What a connection may run when, and what it says when it cannot.
 //
-// Writes go to the log without waiting for each other. A read behind them waits for their replies and then runs here,
-// and nothing passes it. That costs a round of the log for each change from writes to reads. So where more writes are
-// waiting, a read that proves hot and short is logged like a write: every node runs it, and if it has become too
-// costly by then, every node holds back what is behind it. No write ever takes effect behind a read that has no answer.
-//
-// What is in the log cannot be called back, so nothing before it can be refused any more. A write therefore does wait
-// behind a read while the log is silent, since that read would have to be refused.
+// Writes go to the log without waiting for each other. A read behind them is tried at once (trials.cc). If it proves
+// short, the requests behind it may *pass* it: they start, and it is answered once the writes ahead of it have been
+// applied (reruns.cc). Any other read waits for its turn, and all behind it waits too, where it can still be refused.
 #include "node/server/connection/pipeline.h"
 
 #include "node/commands/arguments.h"
@@ -16,21 +12,11 @@ namespace lockstep::server {
 namespace {
 
 using machine::Refusal;
-using Read = machine::Backend::Read;
-
-// If no request of this node has come back from the log for this long, the log may have stopped.
-constexpr Duration kLogSilence = 50ms;
-constexpr Duration kHoldUpMax = 20ms;  // of fewer writes than Preview counts
 
 constexpr uint32_t kConnectionNumbers = 2'000'000;  // short in the log. Two that share one only wait for each other
 constexpr View kBarred = "an earlier command on this connection was refused; send this one again";
 constexpr View kBarredWhileWatching =
     "an earlier command on this connection was refused; end the transaction by EXEC or UNWATCH, and begin it again";
-
-// A logged read waits for as long as the next write may. An earlier write's refusal must not wait with it.
-bool holds_back_an_error(const InFlight& request) {
-  return !request.writes && (request.held_back.starts_with('-') || request.held_back.find("\n-") != Bytes::npos);
-}
 
 }  // namespace
 
@@ -44,36 +30,9 @@ Flow Pipeline::execute(const machine::Request& request, const Intent& intent) {
   if (const auto cause = refusals_.covering(inbox_.offset())) return refuse(*cause);
   if (intent.writes || intent.logged) {
     if (const std::optional<Flow> flow = hold_back(intent)) return *flow;
-    // The reads behind a WATCH need a barrier, which can be on its way meanwhile.
-    if (intent.logged && intent.strict && inbox_.rest().size() > first_.bytes) strict_barrier_passed();
     return submit(request, intent);
   }
-  if (unanswered_.empty()) return read(request, intent);
-  if (!first_.runs_alone && holds_up_writes()) return log_read(request, intent);
-  if (intent.strict) strict_barrier_passed();  // asked for now, so that the two waits overlap
-  return wait(Wait::kReplies);
-}
-
-bool Pipeline::holds_up_writes() {
-  if (now() >= clients_.in_flight.last_applied + kLogSilence || read_refusal()) return false;
-  const size_t writes = preview_.writes_behind();
-  return writes == Preview::kWritesCounted || (writes > 0 && now() - clock_start() >= kHoldUpMax);
-}
-
-// The trial spares the other nodes most reads that are cold or long. Nothing else rests on it.
-Flow Pipeline::log_read(const machine::Request& request, const Intent& intent) {
-  if (const std::optional<Flow> flow = hold_back(intent)) return *flow;
-  machine::Request trial = request;
-  trial.trial = trial.timely = true;
-  resp::Reply unwritten(nullptr, nullptr);
-  machine::Outcome outcome;
-  const bool waits = first_.waiter.hold && first_.waiter.hold->waiting();
-  const Read result = waits ? Read::kCold : clients_.backend.read(trial, unwritten, first_.waiter, outcome);
-  if (result == Read::kDone) return submit(request, intent);
-  first_.runs_alone = result != Read::kCold;
-  if (first_.runs_alone) return wait(Wait::kReplies);
-  preview_.prefetch(session_);
-  return wait_in_time(Wait::kDisk, kSlowDisk);
+  return unanswered_.empty() ? read(request, intent) : read_behind_writes(request, intent);
 }
 
 // Only the log can say whether a deadline has passed. One answer serves all that had arrived when it was asked for.
@@ -81,8 +40,6 @@ Flow Pipeline::learn_time(const machine::Request& request) {
   const Intent intent{.logged = true, .tells_time = true};
   if (const std::optional<Flow> flow = hold_back(intent)) return *flow;
   submit({.database = request.database, .privilege = request.privilege}, intent);
-  time_asked_until_ = inbox_.received();
-  first_.runs_alone = true;
   return wait(Wait::kReplies);
 }
 
@@ -115,7 +72,7 @@ bool Pipeline::can_be_held() {
 
 // One barrier serves all that had arrived when it was asked for.
 bool Pipeline::strict_barrier_passed() {
-  if (inbox_.offset() + first_.bytes > barrier_until_) {
+  if (end_of_first() > barrier_until_) {
     barrier_ = clients_.backend.request_barrier();
     barrier_until_ = inbox_.received();
   }
@@ -124,8 +81,7 @@ bool Pipeline::strict_barrier_passed() {
 
 // Waits or refuses, unless the first request may go to the log now.
 std::optional<Flow> Pipeline::hold_back(const Intent& intent) {
-  if (unanswered_.size() >= kInFlightPerConnectionMax) return wait(Wait::kReplies);
-  if (!unanswered_.empty() && holds_back_an_error(unanswered_.last())) return wait(Wait::kReplies);
+  if (unanswered_.in_log().size() >= kInFlightPerConnectionMax) return wait(Wait::kReplies);
   const std::optional<Refusal> cause = clients_.write_refusal();
   if (cause && *cause != Refusal::kTryAgain) return refuse(*cause);
   if (intent.writes && refusals_.bars_writes()) return turn_away();
@@ -143,7 +99,7 @@ std::optional<Flow> Pipeline::hold_back(const Intent& intent) {
 
 // A long pipeline would take all the room that its own replies free, so it lets those go first who have nothing there.
 bool Pipeline::must_make_way() {
-  if (unanswered_.size() < kInFlightWhileCrowded && first_.bytes <= kRequestBytesWhileCrowded) return false;
+  if (unanswered_.in_log().size() < kInFlightWhileCrowded && first_.bytes <= kRequestBytesWhileCrowded) return false;
   return (!unanswered_.empty() && clients_.in_flight.shut_out > 0) || clients_.backend.crowded();
 }
 
@@ -158,38 +114,51 @@ std::optional<size_t> Pipeline::room_for_reply(size_t needed) {
                              .promised = unanswered_.promised_bytes(),
                              .unsent = output_bytes(),
                              .free = memory.reply_room(),
-                             .in_flight = clients_.in_flight.size(),
+                             .in_flight = clients_.requests_in_flight(),
                              .calm = memory.budget().calm()},
                             clients_.coarse_now());
 }
 
-std::optional<uint64_t> Pipeline::promise_room(InFlight& request, size_t needed) {
+std::optional<uint64_t> Pipeline::promise_room(uint64_t number, size_t needed) {
+  InFlight* request = unanswered_.find(number);
+  if (request == nullptr) return 0;
   reply_room_.on_reply(needed, clients_.coarse_now());
   const std::optional<size_t> bytes = room_for_reply(needed);
-  unanswered_.promise(request, bytes.value_or(0));
+  unanswered_.promise(*request, bytes.value_or(0));
   return bytes;
 }
 
+void Pipeline::release_room(uint64_t number) {
+  if (InFlight* request = unanswered_.find(number)) unanswered_.promise(*request, 0);
+}
+
+Instant Pipeline::renewed_expiry(uint64_t number) const {
+  const InFlight* request = unanswered_.find(number);
+  return request != nullptr ? start_of(*request) + kWriteWaitMax : Instant::min();
+}
+
 Flow Pipeline::submit(const machine::Request& request, const Intent& intent) {
-  const Instant arrival = clock_start();
-  const uint64_t ticket = unanswered_.add({.connection = &connection_,
-                                           .tally = session_.tally,
-                                           .arrival = arrival,
-                                           .patience = intent.patience,
-                                           .receivers = intent.receivers,
-                                           .writes = intent.writes,
-                                           .asked = first_.asking && !intent.tells_time,
-                                           .muted = session_.reply_mode != ReplyMode::kOn,
-                                           .watched = request.transaction && session_.is_watching(),
-                                           .tells_time = intent.tells_time,
-                                           .brief = Brief(request, clients_.diagnostics.notes_fast_commands())});
+  auto logged = std::make_unique<InFlight>();
+  logged->asked = first_.asking && !intent.tells_time;
+  logged->muted = session_.reply_mode != ReplyMode::kOn;
+  logged->tally = session_.tally;
+  logged->arrival = clock_start();
+  logged->patience = intent.patience;
+  logged->received = inbox_.received();
+  logged->receivers = intent.receivers;
+  logged->writes = intent.writes;
+  logged->watched = request.transaction && session_.is_watching();
+  logged->tells_time = intent.tells_time;
+  logged->effect = PendingWrites::effect_of(request);
+  logged->brief = Brief(request, clients_.diagnostics.notes_fast_commands());
+  InFlight& submitted = unanswered_.add(std::move(logged));
   if (intent.writes) refusals_.on_write_logged(clients_.note_write());
   wrote_ = wrote_ || intent.writes;
   machine::Request own = request;
-  own.reply_room = promise_room(unanswered_.last(), 0).value_or(Budget::kLeastBytes);
+  own.reply_room = promise_room(submitted.number, 0).value_or(Budget::kLeastBytes);
   own.connection = 1 + session_.id % kConnectionNumbers;
-  own.expires = arrival + kWriteWaitMax;
-  session_.tracking ? submit_tracked(own, ticket) : clients_.backend.submit(own, ticket);
+  own.expires = submitted.arrival + kWriteWaitMax;
+  session_.tracking ? submit_tracked(own, submitted) : clients_.submit(own, {session_.id, submitted.number});
   return Flow::kDone;
 }
 
@@ -202,14 +171,14 @@ Flow Pipeline::turn_away() {
 }
 
 // Its keys are remembered now, in case the request itself changes them, and again once it has run.
-void Pipeline::submit_tracked(machine::Request request, uint64_t ticket) {
+void Pipeline::submit_tracked(machine::Request request, InFlight& submitted) {
   Tracker& tracker = clients_.tracker;
-  InFlight& submitted = clients_.in_flight.at(ticket);
-  if (tracker.caches(session_.id))
+  submitted.is_cached = tracker.caches(session_.id);
+  if (submitted.is_cached)
     submitted.tracked_keys = std::make_unique<TrackedKeys>(tracker.on_submit(session_.id, request));
   const Bytes author = serialize(Note(Author{session_.id}));
   if (submitted.writes && request.note.empty() && tracker.find(session_.id)->ignores_own_writes) request.note = author;
-  clients_.backend.submit(request, ticket);
+  clients_.submit(request, {session_.id, submitted.number});
 }
 
 Duration Pipeline::waited() { return clients_.loop.now() - clock_start(); }

@@ -3,7 +3,8 @@
 //
 // Requests are started strictly in order. The first one in the inbox either gets going or stays there, and is
 // dispatched again when what it waits for has changed. requests.cc takes them one by one, pipeline.cc holds the rules
-// on what may run when, reads.cc runs reads, and answers.cc takes what comes back from the log.
+// on what may run when, reads.cc runs a read in its turn, trials.cc ahead of it, reruns.cc answers one that lies
+// between two writes, and answers.cc takes what comes back from the log.
 #pragma once
 
 #include "node/server/buffers/reply_buffer.h"
@@ -22,6 +23,8 @@ class Clients;
 
 constexpr View kNoMemory = "the node's client buffers are full";
 constexpr View kSlowDisk = "the node's disk is slow to answer";
+constexpr View kReadInDoubt =
+    "INDOUBT this read had no effect, and could not be answered before the writes behind it; see their replies";
 
 enum class Flow : uint8_t { kDone, kLater };
 
@@ -43,6 +46,8 @@ enum class Wait : uint8_t {
 
 class Pipeline {
  public:
+  static constexpr uint64_t kUnitsAtOneGo = 8192;  // of trials, or of reruns at one point: a millisecond or two
+
   Pipeline(const Pipeline&) = delete;
   Pipeline& operator=(const Pipeline&) = delete;
   virtual ~Pipeline() { set_shut_out(false); }
@@ -107,11 +112,14 @@ class Pipeline {
 
   // For Clients.
 
-  void on_applied(InFlight& request, View reply, const machine::Outcome& outcome);
-  void on_lost(InFlight& request);
-  Instant renewed_expiry(const InFlight& request) const { return start_of(request) + kWriteWaitMax; }
-  void release_room(InFlight& request) { unanswered_.promise(request, 0); }
-  std::optional<uint64_t> promise_room(InFlight& request, size_t needed);
+  // These take the number of an InFlight, which may have been given up since.
+  void before_apply(uint64_t number);
+  void on_applied(uint64_t number, View reply, const machine::Outcome& outcome);
+  void on_lost(uint64_t number);
+  Instant renewed_expiry(uint64_t number) const;
+  void release_room(uint64_t number);
+  std::optional<uint64_t> promise_room(uint64_t number, size_t needed);
+
   uint64_t barrier() const { return barrier_; }
   size_t needed_bytes() const { return first_.needed_bytes; }
 
@@ -126,13 +134,22 @@ class Pipeline {
   void set_now(std::optional<Instant> now) { now_ = now; }
 
   void receive(View bytes, bool filled_buffer);  // they are only borrowed, until `keep_input`
-  void keep_input() { inbox_.keep(parser_.awaited_bytes()); }
+  void keep_input() {
+    inbox_.keep(parser_.awaited_bytes());
+    preview_.shrink();
+  }
   size_t answer_aside(View bytes, Bytes& replies, size_t thread);  // see io::Socket::Handler::on_data_aside
   void on_reading_resumed(bool input_was_left);
   void abandon_upload();  // refuses the request that is still arriving
 
   void end_wait(bool can_read_on);
-  bool run_next();  // returns whether the one behind it may follow
+  // Of those between writes, before anything else. Returns whether more requests may be started. `is_cornered`: no more
+  // replies may wait for the client.
+  bool run_due_reads(bool is_cornered);
+  bool has_due_read() const { return !unanswered_.empty() && !unanswered_.first().is_logged; }
+  void look_ahead();                      // once it has to wait
+  bool window_takes(size_t bytes) const;  // more of what is held behind requests in the log
+  bool run_next();                        // returns whether the one behind it may follow
   void recheck_lease() { serving_ = false; }
   void refuse_received() { refusals_.cover(machine::Refusal::kTryAgain, inbox_.received()); }
   void drop_first() { first_.clear(); }
@@ -164,38 +181,70 @@ class Pipeline {
   Instant read_clock();
   Instant clock_start();
   void note_headway(Instant now);
+  resp::RequestParser::Result parse_first(const commands::Command*& command);
   void reject_unparsed(resp::RequestParser::Found found);
   void finish_request();
 
   // reads.cc
   Flow read(const machine::Request& request, const Intent& intent);
   std::optional<Flow> run_read(const machine::Request& request);
-  bool is_timely() const { return inbox_.offset() + first_.bytes <= timely_until_; }
+  void end_read(const machine::Request& request, const machine::Outcome& outcome, Bytes& bytes, size_t start,
+                bool was_long);
+  uint64_t end_of_first() const { return inbox_.offset() + first_.bytes; }
+  bool is_timely() const { return end_of_first() <= timely_until_; }
   Flow begin_again(machine::Backend::Read cause, const machine::Request& request);
   Flow continue_reply();
+  bool client_keeps_up();
   void note_read(const machine::Request& request, const machine::Outcome& outcome, bool is_long);
+  bool has_room_for(size_t reply_bytes) const;
   bool admit_reply(Bytes& out, size_t start);
+
+  // trials.cc
+  size_t window_bytes() const;
+  void warm_next_keys();
+  machine::Backend::Read run_briefly(machine::Request& request, TriedRead& read, View& reply,
+                                     machine::Outcome& outcome);
+  void run_trial(machine::Request request, Tally& tally, std::unique_ptr<TriedRead>& trial);
+  bool has_short_trial(const machine::Request& request) const;
+  bool use_trial(const machine::Request& request);
+  Flow read_behind_writes(const machine::Request& request, const Intent& intent);
+  bool let_pass(const machine::Request& request, bool is_timely, bool is_strict);
+
+  // reruns.cc
+  Started& start_of_reads_before(InFlight& request);
+  void settle_reads_from(Started* start);
+  bool settle_here(TriedRead& read, uint64_t& units);
+  void answer(TriedRead& read, View reply, const commands::ScriptTrace* trace, bool is_late);
+  Flow make_point();
+  Flow rerun(TriedRead& read, bool is_cornered);
+  Flow rerun_afresh(TriedRead& read, machine::Backend::Read cause, bool was_long);
 
   // pipeline.cc
   bool is_late();
   bool must_make_way();
   void set_shut_out(bool shut_out);
-  bool holds_up_writes();
-  Flow log_read(const machine::Request& request, const Intent& intent);
   Flow learn_time(const machine::Request& request);
   std::optional<Flow> hold_back(const Intent& intent);
   std::optional<size_t> room_for_reply(size_t needed);
   Flow submit(const machine::Request& request, const Intent& intent);
-  void submit_tracked(machine::Request request, uint64_t ticket);
+  void submit_tracked(machine::Request request, InFlight& submitted);
   Bytes refusal_reply(machine::Refusal cause, View text, bool watched = false);
   static Bytes error_reply(View text);
 
   // answers.cc
-  bool holds_watched_exec();  // among those in flight
-  Instant start_of(const InFlight& request) const { return clock_.renewed(request.arrival); }
-  void fail_first(View error);
-  void complete_first(View reply, const machine::Outcome& outcome);
-  void follow_scripts(const machine::Outcome& outcome, const TrackedKeys* cached);
+  Instant start_of(const Started& request) const { return clock_.renewed(request.arrival); }
+  void complete(InFlight& request, View reply, const machine::Outcome& outcome);
+  void note_applied(const InFlight& request, const machine::Outcome& outcome);
+  void refuse_from(InFlight& request);
+  void give_up_logged_before(uint64_t number);
+  void give_up_first_read();
+  void give_up(Started& start, const Started* end);
+  void fail(Started& request, View error);
+  void settle(Started& request, View reply, const machine::Outcome* outcome = nullptr);
+  void send_first(View reply, const machine::Outcome* outcome);
+  void send_settled();
+  void go_on_after_replies();
+  void follow_scripts(const commands::ScriptTrace& trace, const TrackedKeys* cached);
   void keep_answer(Bytes reply, const machine::Outcome& outcome);
 
   Clients& clients_;
@@ -208,18 +257,19 @@ class Pipeline {
   Wait wait_ = Wait::kInput;
   bool serving_ = false;  // the backend has said so, since `recheck_lease`
   bool doubted_ = false;
-  bool shut_out_ = false;    // see InFlightTable
-  bool wrote_ = false;       // or tried to, in a pipeline that may not be over, or not have left
-  bool was_let_in_ = false;  // it has been logged in, at some time
+  bool made_headway_ = false;  // which the clock has yet to be told
+  bool shut_out_ = false;      // see InFlightTable
+  bool wrote_ = false;         // or tried to, in a pipeline that may not be over, or not have left
+  bool was_let_in_ = false;    // it has been logged in, at some time
   ReplyClock clock_;
   Refusals refusals_;
   Session session_;
   uint64_t barrier_ = 0;
-  uint64_t barrier_until_ = 0;     // an offset in the inbox
-  uint64_t time_asked_until_ = 0;  // likewise
+  uint64_t barrier_until_ = 0;  // an offset in the inbox
+  uint64_t current_until_ = 0;  // likewise: it was sent before a request that has been applied, which is as good
   uint64_t timely_until_ = 0;
   ReplyRoom reply_room_;
-  Preview preview_{clients_, inbox_, first_.bytes};
+  Preview preview_{inbox_, first_.bytes};
   std::optional<Instant> now_;
 };
 

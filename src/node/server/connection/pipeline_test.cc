@@ -44,24 +44,24 @@ TEST_F(Pipelines, WritesDoNotWaitForEachOther) {
   front_.world.run_for(10ms);
   client_.send("MULTI; INCR n; EXEC; INCR n; DEL x; DEL x");
   front_.world.run_for(10ms);
-  EXPECT_EQ(node_.submitted, 7);
+  EXPECT_EQ(node_.submitted, 6);
   front_.stall_log(false);
   EXPECT_EQ(client_.receive(8), R"(1; "1"; OK; QUEUED; [2]; 3; 0; 0)");
 }
 
-// With so many behind it, a read is logged.
 const Bytes kMoreWrites = "; DEL x; DEL x; DEL x; DEL x";
 
-TEST_F(Pipelines, LoggedReadsKeepTheirPlacesAndTheirCounts) {
+TEST_F(Pipelines, ReadsBetweenWritesKeepTheirPlacesAndTheirCounts) {
   client_("DEL n; CONFIG RESETSTAT");
   EXPECT_EQ(client_("INCR n; GET n; STRLEN n; GET x; PING; GET n; EXISTS n; INCR n; GET n; GET n" + kMoreWrites),
             R"(1; "1"; 1; nil; PONG; "1"; 1; 2; "2"; "2"; 0; 0; 0; 0)");
   EXPECT_THAT(client_("INFO commandstats"), ::testing::HasSubstr("cmdstat_get:calls=5,"));
-  EXPECT_EQ(node_.figure("logged_reads"), 7);
+  EXPECT_EQ(node_.figure("passed_reads"), 7);
+  EXPECT_EQ(node_.submitted, 7) << "no read needs the log";
   EXPECT_EQ(node_.figure("requests_in_flight"), 0);
 }
 
-TEST_F(Pipelines, ALoggedReadSharesTheDoubtOfTheWriteBehindIt) {
+TEST_F(Pipelines, AReadBetweenWritesSharesTheDoubtOfTheWriteBehindIt) {
   client_("SET n 0");
   front_.stall_log();
   EXPECT_EQ(codes("INCR n; GET n; GET a" + kMoreWrites + "; GET n", 1990ms),
@@ -72,20 +72,20 @@ TEST_F(Pipelines, ALoggedReadSharesTheDoubtOfTheWriteBehindIt) {
   EXPECT_EQ(node_.figure("requests_in_flight"), 0);
 }
 
-TEST_F(Pipelines, ARefusalBehindALoggedReadDoesNotWaitForALaterWrite) {
+TEST_F(Pipelines, ARefusalBehindAPassedReadDoesNotWaitForALaterWrite) {
   client_("DEL n");
   front_.stall_log();
-  node_.unreachable_after = node_.submitted + 2;
+  node_.unreachable_after = node_.submitted + 1;
   client_.send("INCR n; GET n" + kMoreWrites);
   front_.world.run_for(1s);
   node_.unreachable_after = UINT64_MAX;
-  EXPECT_EQ(codes(client_.send("INCR n") + 6, 990ms), "INDOUBT NOTRUN NOTRUN NOTRUN NOTRUN NOTRUN NOTRUN");
+  EXPECT_EQ(codes(client_.send("INCR n") + 6, 990ms), "INDOUBT INDOUBT NOTRUN NOTRUN NOTRUN NOTRUN");
 }
 
-TEST_F(Pipelines, ALoggedReadThatBouncesForGoodIsRefusedWithAllBehindIt) {
+TEST_F(Pipelines, AWriteThatBouncesForGoodIsRefusedWithAllBehindIt) {
   client_("DEL n");
   front_.stall_log();
-  client_.send("INCR n; GET n" + kMoreWrites);
+  client_.send("INCR n; DEL x; GET n; DEL x; DEL x; GET n");
   front_.world.run_for(10ms);
   node_.answer(0, ":1\r\n");
   node_.answer(1, {}, {.bounced = true});
@@ -122,12 +122,12 @@ TEST_F(Pipelines, AReadThatHasWaitedDoesNotTakeAWriteIntoASilentLog) {
 }
 
 TEST_F(Pipelines, NothingPassesAColdReadButLaterOnesAreFetched) {
-  node_.cold = {"a"};
+  node_.cold = {"a", "b", "c"};
   client_.send("GET a; GET b; SET a 1; HGET c f");
   EXPECT_EQ(codes(1, 100ms), "");
   EXPECT_EQ(node_.submitted, 0);
-  EXPECT_THAT(node_.prefetched, ElementsAre("b", "c"));
-  node_.warm("a");
+  EXPECT_THAT(node_.fetched, ElementsAre("a", "b", "c"));
+  for (const View key : {"c", "a", "b"}) node_.warm(key);
   EXPECT_EQ(codes(4), "nil nil OK nil");
 }
 
@@ -155,35 +155,22 @@ TEST_F(Pipelines, StrictReadsThatArriveTogetherShareABarrier) {
 
 TEST_F(Pipelines, AWriteThatIsNotAppliedInTimeIsInDoubtAndWhatFollowsIsNotRun) {
   front_.stall_log();
-  EXPECT_EQ(codes("INCR n; INCR n; GET n; INCR n; GET n", 1990ms), "INDOUBT INDOUBT NOTRUN NOTRUN NOTRUN");
+  EXPECT_EQ(codes("INCR n; INCR n; KEYS *; INCR n; GET n", 1990ms), "INDOUBT INDOUBT NOTRUN NOTRUN NOTRUN");
   front_.stall_log(false);
   EXPECT_EQ(codes("WAITAOF 1 1 0; GET n"), R"([1, 1] "2")");
 }
 
-TEST_F(Pipelines, AfterASilenceOnlyTheFirstReadHoldsUpTheWritesBehindIt) {
+TEST_F(Pipelines, NoReadHoldsUpTheWritesBehindIt) {
   const Duration start = front_.world.now();
   for (int pair = 0; pair < 200; ++pair) client_.send("INCR n; GET n");
   EXPECT_THAT(codes(400), ::testing::EndsWith(R"(200 "200")"));
   EXPECT_LT(front_.world.now() - start, 10ms) << "a round of the log takes 1 ms";
 }
 
-TEST_F(Pipelines, AShortPipelineHasOnlyWritesInDoubt) {
+TEST_F(Pipelines, OnlyAReadWithAWriteBehindItCanBeInDoubt) {
   client_("DEL n");
   front_.stall_log();
-  EXPECT_EQ(codes("INCR n; GET n; INCR n; GET n", 1990ms), "INDOUBT NOTRUN NOTRUN NOTRUN");
-}
-
-TEST_F(Pipelines, AReadWaitsForAsLongAsTheWriteBehindItMay) {
-  client_("DEL n");
-  front_.stall_log();
-  client_.send("INCR n; GET n");
-  front_.world.run_for(990ms);
-  front_.connect().send("DEL other");
-  front_.world.run_for(10ms);
-  node_.answer(1, ":0\r\n");  // so the log is not silent, and the read may be logged
-  EXPECT_EQ(codes("INCR n", 1200ms), "INDOUBT");
-  front_.stall_log(false);
-  EXPECT_EQ(codes(2), R"("1" 2)");
+  EXPECT_EQ(codes("INCR n; GET n; INCR n; GET n", 1990ms), "INDOUBT INDOUBT INDOUBT NOTRUN");
 }
 
 TEST_F(Pipelines, AReplyGivesTheWritesBehindItTheirTimeAfresh) {

@@ -1,79 +1,163 @@
 #include "node/server/connection/preview.h"
 
-#include "node/server/clients.h"
+#include "common/base/hash.h"
+#include "node/server/buffers/budget.h"
+#include "node/server/limits.h"
 
 namespace lockstep::server {
 namespace {
 
 constexpr size_t kWarmedTogether = 16;
-constexpr uint16_t kPrefetchedMax = 256;
+constexpr size_t kQueuedMax = 256;
+
+// The arguments last until the next call on this thread. There are none, and no bytes, unless the request is whole.
+struct Ahead {
+  size_t bytes = 0;
+  resp::Args args;
+};
+Ahead parse_ahead(View input) {
+  thread_local resp::Arguments arguments;
+  const auto [found, consumed] = resp::RequestParser().parse(input, kRequestLimits, arguments);
+  return found == resp::RequestParser::Found::kRequest ? Ahead{consumed, arguments.views} : Ahead();
+}
+
+bool can_be_tried(const commands::Command* command) {
+  constexpr uint32_t kBarring = commands::kWrite | commands::kHidden | commands::kLocal | commands::kBlocking;
+  return command != nullptr && command->has(commands::kRead) && (command->flags & kBarring) == 0 &&
+         command->keys.first > 0;
+}
+
+size_t bytes_of(const std::unique_ptr<TriedRead>& trial) { return trial ? sizeof *trial + trial->reply.size() : 0; }
 
 }  // namespace
 
-// Visits the whole requests behind the first one and behind `offset`, which it moves, while `visit` says so.
-void Preview::visit_from(uint64_t& offset, Visitor<bool(const commands::Command*, resp::Args)> visit) {
-  offset = std::max(offset, start());
-  resp::Arguments& ahead = clients_.arguments_ahead;
-  for (bool more = true; more && offset < inbox_.received();) {
-    const View window = inbox_.rest().substr(offset - inbox_.offset(), 2 * Inbox::kChunkBytes);
-    const auto [found, consumed] = resp::RequestParser().parse(window, kRequestLimits, ahead);
-    if (found != resp::RequestParser::Found::kRequest) return;
-    offset += consumed;
-    if (!ahead.views.empty()) more = visit(commands::lookup(ahead.views), ahead.views);
-  }
+View Preview::input_at(uint64_t offset) const {
+  return inbox_.rest().substr(offset - inbox_.offset(), 2 * Inbox::kChunkBytes);
 }
 
-size_t Preview::writes_behind() {
-  const auto has_enough = [&] { return write_ends_.back() > start(); };
-  if (has_enough()) return kWritesCounted;
-  visit_from(searched_until_, [&](const commands::Command* command, resp::Args args) {
-    while (command != nullptr && command->name == "strict") command = commands::lookup(args = args.subspan(1));
-    if (command != nullptr && command->has(commands::kWrite)) {
-      std::shift_right(write_ends_.begin(), write_ends_.end(), 1);
-      write_ends_.front() = searched_until_;
-    }
-    return !has_enough();
-  });
-  return std::ranges::count_if(write_ends_, [&](uint64_t end) { return end > start(); });
+Preview::Parsed& Preview::take_next() {
+  Parsed& parsed = queue_->parsed[queue_->first++];
+  CHECK(parsed.offset == inbox_.offset());
+  queue_->trial_bytes -= bytes_of(parsed.trial);
+  return parsed;
+}
+
+void Preview::arguments_of(const Parsed& parsed, resp::Arguments& arguments) const {
+  const View input = input_at(parsed.offset);
+  if (parsed.arguments == 0) return void(resp::RequestParser().parse(input, kRequestLimits, arguments));
+  arguments.views.clear();
+  for (const auto [start, bytes] : std::span(parsed.spans).first(parsed.arguments))
+    arguments.views.emplace_back(input.data() + start, bytes);
+}
+
+void Preview::shrink() {
+  if (queue_ && queue_->first == queue_->parsed.size()) queue_.reset();
+}
+
+bool Preview::parse_one() {
+  const size_t queued = queue_ ? queue_->parsed.size() - queue_->first : 0;
+  const uint64_t offset = queued > 0 ? queue_->parsed.back().offset + queue_->parsed.back().bytes : start();
+  if (first_bytes_ == 0 || queued == kQueuedMax || offset == inbox_.received()) return false;
+  const View input = input_at(offset);
+  const auto [bytes, args] = parse_ahead(input);
+  if (bytes == 0) return false;
+  if (!queue_) {
+    queue_ = std::make_unique<Queue>();
+    queue_->parsed.reserve(2 * kWarmedTogether);
+  }
+  if (queue_->first > 4 * queued || queue_->first >= kQueuedMax) drop_taken();
+  Parsed& parsed = queue_->parsed.emplace_back();
+  parsed.command = commands::lookup(args);
+  parsed.offset = offset;
+  parsed.bytes = bytes;
+  if (args.size() <= parsed.spans.size() && input.front() == '*') {
+    for (const View arg : args)
+      parsed.spans[parsed.arguments++] = {static_cast<uint32_t>(arg.data() - input.data()),
+                                          static_cast<uint32_t>(arg.size())};
+  }
+  note(parsed.command, args, offset + bytes);
+  return true;
+}
+
+void Preview::drop_taken() {
+  Queue& queue = *queue_;
+  const size_t count = std::exchange(queue.first, 0);
+  queue.parsed.erase(queue.parsed.begin(), queue.parsed.begin() + static_cast<ptrdiff_t>(count));
+  queue.first_unwarmed -= std::min(queue.first_unwarmed, count);
+  queue.first_untried -= std::min(queue.first_untried, count);
+  std::erase_if(queue.cold, [&](size_t place) { return place < count; });
+  for (size_t& place : queue.cold) place -= count;
+}
+
+void Preview::note(const commands::Command* command, resp::Args args, uint64_t end) {
+  if (end <= searched_until_) return;
+  searched_until_ = end;
+  while (command != nullptr && command->has(commands::kLocal) && command->name == "strict")
+    command = commands::lookup(args = args.subspan(1));
+  if (command != nullptr && command->has(commands::kWrite)) last_write_end_ = end;
+}
+
+bool Preview::write_follows() {
+  while (last_write_end_ <= start() && parse_one()) continue;
+  for (searched_until_ = std::max(searched_until_, start());
+       last_write_end_ <= start() && searched_until_ < inbox_.received();) {
+    const auto [bytes, args] = parse_ahead(input_at(searched_until_));
+    if (bytes == 0) break;
+    note(commands::lookup(args), args, searched_until_ + bytes);
+  }
+  return last_write_end_ > start();
 }
 
 bool Preview::write_may_follow() {
-  return writes_behind() > 0 || searched_until_ + Budget::kLeastBytes <= inbox_.received();
+  return write_follows() || searched_until_ + Budget::kLeastBytes <= inbox_.received();
 }
 
-bool Preview::begins_with_slow_local() {
-  bool slow = false;
-  uint64_t offset = 0;
-  visit_from(offset, [&](const commands::Command* command, resp::Args /*args*/) {
-    slow = command != nullptr && command->has(commands::kLocal) && !command->has(commands::kFast);
-    return false;
-  });
-  return slow;
+bool Preview::begins_with_slow_local() const {
+  const commands::Command* command = commands::lookup(parse_ahead(input_at(start())).args);
+  return command != nullptr && command->has(commands::kLocal) && !command->has(commands::kFast);
 }
 
-void Preview::warm(const Session& session) {
-  if (warmed_until_ > start()) return;
+void Preview::visit_next_keys(Visitor<void(std::span<const uint64_t>)> visit) {
+  if (queue_ ? queue_->first_unwarmed > queue_->first : !parse_one()) return;
+  Queue& queue = *queue_;
   std::array<uint64_t, kWarmedTogether> hashes;  // NOLINT(cppcoreguidelines-pro-type-member-init)
   size_t count = 0;
-  visit_from(warmed_until_, [&](const commands::Command* command, resp::Args args) {
-    if (command == nullptr || command->keys.first != 1 || args.size() < 2 || command->has(commands::kWrite))
-      return false;
-    hashes[count++] = hash64(args[1]);
-    return count < hashes.size();
-  });
-  if (count > 1) clients_.backend.expect_keys(session.database, std::span(hashes).first(count), 0);
+  queue.first_unwarmed = queue.first;
+  while (queue.first_unwarmed < queue.first + hashes.size() &&
+         (queue.first_unwarmed < queue.parsed.size() || parse_one())) {
+    const Parsed& parsed = queue.parsed[queue.first_unwarmed++];
+    if (!can_be_tried(parsed.command) || parsed.arguments < 2 || parsed.trial) continue;
+    hashes[count++] = hash64(input_at(parsed.offset).substr(parsed.spans[1].start, parsed.spans[1].bytes));
+  }
+  if (count > 1) visit(std::span(hashes).first(count));
 }
 
-void Preview::prefetch(const Session& session) {
-  if (prefetched_ >= kPrefetchedMax) return;
-  visit_from(prefetched_until_, [&](const commands::Command* command, resp::Args args) {
-    if (command != nullptr && command->has(commands::kRead) && !command->has(commands::kWrite) &&
-        command->keys.first > 0) {
-      const machine::Step step{command, args};
-      clients_.backend.prefetch({.steps = {&step, 1}, .database = session.database, .privilege = session.privilege});
-    }
-    return ++prefetched_ < kPrefetchedMax;
-  });
+void Preview::try_reads(Visitor<bool(const machine::Step&, std::unique_ptr<TriedRead>&)> run) {
+  if (!queue_ && !parse_one()) return;
+  Queue& queue = *queue_;
+  thread_local resp::Arguments arguments;
+  bool goes_on = true;
+  const auto stays_cold = [&](Parsed& parsed) {
+    if (parsed.trial && parsed.trial->waits()) return true;
+    arguments_of(parsed, arguments);
+    queue.trial_bytes -= bytes_of(parsed.trial);
+    goes_on = run({parsed.command, arguments.views}, parsed.trial) && goes_on;
+    queue.trial_bytes += bytes_of(parsed.trial);
+    return parsed.trial && parsed.trial->verdict == TriedRead::Verdict::kOpen;
+  };
+  std::erase_if(queue.cold, [&](size_t place) { return place < queue.first || !stays_cold(queue.parsed[place]); });
+  queue.first_untried = std::max(queue.first_untried, queue.first);
+  while (goes_on && (queue.first_untried < queue.parsed.size() || parse_one())) {
+    const size_t place = queue.first_untried++;
+    if (can_be_tried(queue.parsed[place].command) && stays_cold(queue.parsed[place])) queue.cold.push_back(place);
+  }
+}
+
+void Preview::drop_trials() {
+  if (!queue_ || queue_->trial_bytes == 0) return;
+  for (Parsed& parsed : queue_->parsed) parsed.trial.reset();
+  queue_->cold.clear();
+  queue_->first_untried = queue_->trial_bytes = 0;
 }
 
 }  // namespace lockstep::server

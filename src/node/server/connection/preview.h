@@ -1,45 +1,73 @@
-// Looks at the requests that wait behind a connection's first one. Each question goes on from where it last stopped, so
-// a long pipeline is parsed once for each.
+// The requests that wait behind a connection's first one. The next few hundred are parsed once, into a queue, where
+// each read may have its trial. The rest are only searched for a write.
 #pragma once
 
-#include <array>
-
+#include "node/resp/request_parser.h"
 #include "node/server/connection/inbox.h"
-#include "node/server/session.h"
+#include "node/server/connection/tried_read.h"
 
 namespace lockstep::server {
 
-class Clients;
-
 class Preview {
  public:
-  // `first_bytes` is the length of the first request in the inbox.
-  Preview(Clients& clients, const Inbox& inbox, const uint32_t& first_bytes)
-      : clients_(clients), inbox_(inbox), first_bytes_(first_bytes) {}
+  // `first_bytes` is the length of the first request in the inbox, or 0 until that is known.
+  Preview(const Inbox& inbox, const uint32_t& first_bytes) : inbox_(inbox), first_bytes_(first_bytes) {}
 
-  static constexpr size_t kWritesCounted = 4;
-  size_t writes_behind();   // up to that many
+  struct Parsed {
+    const commands::Command* command = nullptr;
+    std::unique_ptr<TriedRead> trial;
+    uint64_t offset = 0;  // in the inbox
+    uint32_t bytes = 0;
+    uint32_t arguments = 0;  // 0 if it is inline or has many, and so has to be parsed again
+    struct Span {
+      uint32_t start;
+      uint32_t bytes;
+    };
+    std::array<Span, 6> spans;
+  };
+  // The request that has just become the first, if it is in the queue. The caller takes its trial.
+  Parsed* next() { return queue_ && queue_->first < queue_->parsed.size() ? &take_next() : nullptr; }
+  void arguments_of(const Parsed& parsed, resp::Arguments& arguments) const;
+  void shrink();  // frees an empty queue
+
+  bool write_follows();     // for certain
   bool write_may_follow();  // also in a request that is too long to be seen whole
   // One for the node itself, which may take long. Before the first is parsed.
-  bool begins_with_slow_local();
+  bool begins_with_slow_local() const;
 
-  void warm(const Session& session);      // has the processor fetch the keys of the next reads
-  void prefetch(const Session& session);  // starts their disk reads
-  void on_request_done() { prefetched_ -= prefetched_ > 0 ? 1 : 0; }
+  // The hashes of the keys of the next few reads, unless they have been given before.
+  void visit_next_keys(Visitor<void(std::span<const uint64_t>)> visit);
+
+  // `run` makes or continues a trial, for each read that has had none and each whose cold records have come. It may
+  // drop one. Once it has returned false, it is given no new reads.
+  void try_reads(Visitor<bool(const machine::Step&, std::unique_ptr<TriedRead>&)> run);
+  void drop_trials();
+  size_t held_bytes() const { return queue_ ? queue_->trial_bytes + queue_->parsed.size() * sizeof(Parsed) : 0; }
 
  private:
-  uint64_t start() const { return inbox_.offset() + first_bytes_; }
-  void visit_from(uint64_t& offset, Visitor<bool(const commands::Command*, resp::Args)> visit);
+  struct Queue {
+    std::vector<Parsed> parsed;
+    // Places in that.
+    size_t first = 0;
+    size_t first_unwarmed = 0;
+    size_t first_untried = 0;
+    std::vector<size_t> cold;
+    size_t trial_bytes = 0;
+  };
 
-  Clients& clients_;
+  uint64_t start() const { return inbox_.offset() + first_bytes_; }
+  View input_at(uint64_t offset) const;
+  Parsed& take_next();
+  bool parse_one();
+  void drop_taken();
+  void note(const commands::Command* command, resp::Args args, uint64_t end);
+
   const Inbox& inbox_;
   const uint32_t& first_bytes_;
+  std::unique_ptr<Queue> queue_;
   // Offsets in the inbox.
-  uint64_t warmed_until_ = 0;
-  uint64_t prefetched_until_ = 0;
-  uint64_t searched_until_ = 0;                        // for writes
-  std::array<uint64_t, kWritesCounted> write_ends_{};  // of the last ones found, the latest first
-  uint16_t prefetched_ = 0;                            // requests
+  uint64_t searched_until_ = 0;
+  uint64_t last_write_end_ = 0;
 };
 
 }  // namespace lockstep::server

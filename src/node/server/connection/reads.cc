@@ -25,8 +25,10 @@ constexpr View kNoRoomForCheckpoint =
 Flow Pipeline::read(const machine::Request& request, const Intent& intent) {
   if (const auto cause = read_refusal()) return refuse(*cause);
   if (first_.first_try && now() - clock_start() >= kWriteWaitMax && is_late()) return refuse(Refusal::kTryAgain);
-  if (intent.strict && !strict_barrier_passed())
+  const bool is_current = end_of_first() <= current_until_ && !request.steps.empty();
+  if (intent.strict && !is_current && !strict_barrier_passed())
     return wait_in_time(Wait::kBarrier, "the log's leader is slow to answer");
+  if (first_.trial && use_trial(request)) return Flow::kDone;
   if (replies_.has_draft() && !replies_.find_room_for_draft()) {
     // Once a part has left, the write could be neither refused nor, if this read failed, answered.
     if (preview_.write_may_follow()) return refuse(Refusal::kTryAgain, kNoRoomForDraft);
@@ -34,19 +36,17 @@ Flow Pipeline::read(const machine::Request& request, const Intent& intent) {
     return begin_again(Read::kPart, request);
   }
   if (first_.waiter.is_long()) first_.needed_bytes = first_.waiter.hold->ready_bytes();
-  if (first_.needed_bytes > 0 && !clients_.memory.budget().admits(first_.needed_bytes))
-    return wait_in_time(Wait::kMemory, kNoMemory);
+  if (first_.needed_bytes > 0 && !has_room_for(first_.needed_bytes)) return wait_in_time(Wait::kMemory, kNoMemory);
   if (!first_.waiter.hold || !first_.waiter.hold->waiting()) {
     if (const std::optional<Flow> flow = run_read(request)) return *flow;
   }
-  preview_.prefetch(session_);
   return wait_in_time(Wait::kDisk,
                       first_.waiter.is_long() ? "this long read, or the others on its node, take too long" : kSlowDisk);
 }
 
 // Returns nothing if it has to wait for its hold.
 std::optional<Flow> Pipeline::run_read(const machine::Request& request) {
-  if (inbox_.rest().size() > first_.bytes) preview_.warm(session_);
+  warm_next_keys();
   Bytes answer;
   Bytes& bytes = first_.asking ? answer : replies_.has_draft() ? replies_.draft() : out();
   const size_t start = bytes.size();
@@ -71,9 +71,18 @@ std::optional<Flow> Pipeline::run_read(const machine::Request& request) {
     return wait_in_time(Wait::kMemory, kNoMemory);
   if (!first_.first_try && !first_.asking) stopwatch.count_wait_since(clock_start());
   if (!outcome.blocked) stopwatch.stop(connection_, request);
+  end_read(request, outcome, bytes, start, was_long);
+  return Flow::kDone;
+}
+
+// Its reply is the end of `bytes`.
+void Pipeline::end_read(const machine::Request& request, const machine::Outcome& outcome, Bytes& bytes, size_t start,
+                        bool was_long) {
+  if (first_.is_unbounded)
+    unanswered_.pending_writes().on_unbounded_read(!was_long && bytes.size() - start <= Budget::kSmallBytes);
   if (!replies_.has_draft() && bytes[start] == '-') clients_.count_error(View(bytes).substr(start + 1), session_.tally);
   if (first_.asking) {
-    keep_answer(std::move(answer), outcome);
+    keep_answer(std::move(bytes), outcome);
   } else if (replies_.has_draft()) {
     replies_.send_draft();
   } else if (bytes.size() - start > (clients_.memory.budget().calm() ? kQueuedReplyBytes : Budget::kSmallBytes) &&
@@ -82,7 +91,6 @@ std::optional<Flow> Pipeline::run_read(const machine::Request& request) {
     replies_.queue_reply(bytes, start);
   }
   note_read(request, outcome, was_long);
-  return Flow::kDone;
 }
 
 Flow Pipeline::begin_again(Read cause, const machine::Request& request) {
@@ -99,17 +107,21 @@ Flow Pipeline::begin_again(Read cause, const machine::Request& request) {
   return wait(Wait::kTurn);
 }
 
+// Or else it reads nothing until it has sent more, and what it is owed can go to the spool.
+bool Pipeline::client_keeps_up() {
+  replies_.flush();
+  if (replies_.unsent() <= Budget::kSmallBytes) return true;
+  if (!is_jammed()) return false;
+  replies_.start_queue();
+  return replies_.queue_has_room();
+}
+
 // Nothing but the rest of the reply may follow its first part, so it is never refused.
 Flow Pipeline::continue_reply() {
   if (first_.waiter.hold->waiting()) return wait(Wait::kDisk);
-  replies_.flush();
-  if (replies_.unsent() > Budget::kSmallBytes) {
-    if (!is_jammed()) return wait(Wait::kDrain);
-    replies_.start_queue();
-    if (!replies_.queue_has_room()) return wait(Wait::kDrain);
-  }
+  if (!client_keeps_up()) return wait(Wait::kDrain);
   first_.needed_bytes = first_.waiter.hold->ready_bytes();
-  if (!clients_.memory.budget().admits(first_.needed_bytes)) return wait(Wait::kMemory);
+  if (!has_room_for(first_.needed_bytes)) return wait(Wait::kMemory);
   resp::Reply writer(out(), session_.protocol);
   machine::Outcome outcome;
   const Read result = clients_.backend.read({}, writer, first_.waiter, outcome);
@@ -123,18 +135,22 @@ Flow Pipeline::continue_reply() {
 
 void Pipeline::note_read(const machine::Request& request, const machine::Outcome& outcome, bool is_long) {
   Tracker& tracker = clients_.tracker;
-  if (session_.tracking) tracker.remember(session_.id, tracker.keys_read(session_.id, request));
-  if (outcome.trace == nullptr) return;
   const bool cached = session_.tracking && tracker.caches(session_.id);
+  if (cached) tracker.remember(session_.id, Tracker::keys_of(request));
+  if (outcome.trace == nullptr) return;
   const TrackedKeys none;  // nothing in it writes
-  follow_scripts(outcome, cached ? &none : nullptr);
+  follow_scripts(*outcome.trace, cached ? &none : nullptr);
   if (cached && is_long) tracker.invalidate_for(session_.id);  // what its scripts read may have changed meanwhile
+}
+
+bool Pipeline::has_room_for(size_t reply_bytes) const {
+  return clients_.memory.budget().admits(reply_bytes, input_bytes());
 }
 
 // A reply's size is known only once it is there. If memory is short it is dropped, and made again when there is room.
 bool Pipeline::admit_reply(Bytes& out, size_t start) {
   first_.needed_bytes = out.size() - start;
-  if (clients_.memory.budget().admits(first_.needed_bytes)) return true;
+  if (has_room_for(first_.needed_bytes)) return true;
   out.resize(start);
   out.shrink_to_fit();
   first_.waiter.hold.reset();

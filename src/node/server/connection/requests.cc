@@ -51,7 +51,8 @@ void Pipeline::end_wait(bool can_read_on) {
 }
 
 size_t Pipeline::request_held_bytes() const {
-  return inbox_.held_bytes() + first_.held_bytes() + (session_.transaction ? session_.transaction->held_bytes() : 0);
+  return inbox_.held_bytes() + first_.held_bytes() + preview_.held_bytes() + unanswered_.reserved_bytes() +
+         (session_.transaction ? session_.transaction->held_bytes() : 0);
 }
 
 Instant Pipeline::read_clock() { return now_.emplace(clients_.loop.now()); }
@@ -74,12 +75,27 @@ bool Pipeline::is_pressed() {
   return preview_.write_may_follow() || (age >= kReplyMax && !preview_.begins_with_slow_local());
 }
 
-bool Pipeline::run_next() {
+resp::RequestParser::Result Pipeline::parse_first(const commands::Command*& command) {
   // One that has been found whole may be in the log by now, so it is not held to limits that have fallen since.
   const resp::RequestLimits& limits = first_.bytes > 0     ? kRequestLimits
                                       : session_.logged_in ? clients_.options.request_limits
                                                            : kAnonymousLimits;
-  const auto [found, consumed] = parser_.parse(inbox_.rest(), limits, clients_.arguments);
+  if (Preview::Parsed* parsed = first_.bytes == 0 && !parser_.skipping() ? preview_.next() : nullptr) {
+    first_.trial = std::move(parsed->trial);
+    if (parsed->arguments > 0 && parsed->bytes + parsed->arguments * resp::kArgumentOverheadBytes <= limits.bytes) {
+      preview_.arguments_of(*parsed, clients_.arguments);
+      command = parsed->command;
+      return {Found::kRequest, parsed->bytes};
+    }
+  }
+  const resp::RequestParser::Result result = parser_.parse(inbox_.rest(), limits, clients_.arguments);
+  result.found == Found::kRequest ? void(command = commands::lookup(clients_.arguments.views)) : first_.trial.reset();
+  return result;
+}
+
+bool Pipeline::run_next() {
+  const commands::Command* command = nullptr;
+  const auto [found, consumed] = parse_first(command);
   if (found != Found::kRequest) {
     inbox_.take(consumed);
     reject_unparsed(found);
@@ -94,7 +110,7 @@ bool Pipeline::run_next() {
   was_let_in_ = was_let_in_ || session_.logged_in;
   const bool hands_over = first_.answer && replies_.unsent() + first_.answer->reply.size() > kUnsentBytes;
   if (hands_over) replies_.start_queue();
-  const Flow flow = first_.mid_reply ? continue_reply() : dispatch(connection_, clients_.arguments.views);
+  const Flow flow = first_.mid_reply ? continue_reply() : dispatch(connection_, command, clients_.arguments.views);
   first_.first_try = flow == Flow::kDone || wait_ == Wait::kPause;
   if (flow == Flow::kDone) finish_request();
   if (!defers_pushes()) replies_.release_late_pushes();
@@ -125,7 +141,6 @@ void Pipeline::finish_request() {
   ++clients_.counters.commands;
   clients_.memory.end_upload(connection_);
   replies_.drop_draft();
-  preview_.on_request_done();
   first_.clear();
   // CLIENT CACHING holds for the next command, or the next transaction.
   if (session_.tracking && !session_.in_multi() && !session_.last_command->name.starts_with("client|")) {

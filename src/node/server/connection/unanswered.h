@@ -1,43 +1,70 @@
-// One connection's requests in flight, in the order in which their replies must leave.
+// One connection's requests that have been started, in the order in which their replies must leave.
 #pragma once
 
-#include "node/server/connection/in_flight.h"
+#include <boost/intrusive/list.hpp>
+
+#include "node/server/connection/tried_read.h"
 
 namespace lockstep::server {
 
 class Unanswered {
  public:
-  explicit Unanswered(InFlightTable& table) : table_(table) {}
+  explicit Unanswered(InFlightTotals& totals) : totals_(totals) {}
   Unanswered(const Unanswered&) = delete;
   Unanswered& operator=(const Unanswered&) = delete;
   ~Unanswered();  // nobody waits for them any more
 
-  size_t size() const { return size_; }
-  bool empty() const { return size_ == 0; }
-  InFlight& first() const { return table_.at(first_ticket_); }
-  InFlight& last() const { return table_.at(last_ticket_); }
-  InFlight* after(const InFlight& request) const {
-    return request.next_ticket == InFlightTable::kNoTicket ? nullptr : &table_.at(request.next_ticket);
-  }
-  InFlight* next_write(InFlight& request) const;  // itself or the first behind it, if there is any
+  size_t size() const { return all_.size(); }
+  bool empty() const { return all_.empty(); }
+  Started& first() { return all_.front(); }
+  const Started& first() const { return all_.front(); }
+  Started& last() { return all_.back(); }
+  const Started& last() const { return all_.back(); }
+  Started* after(Started& request) { return &request == &last() ? nullptr : &*++all_.iterator_to(request); }
+  Started* before(Started& request) { return &request == &first() ? nullptr : &*--all_.iterator_to(request); }
+  bool has_write_behind(const Started& request) const { return last_write_place_ > request.place; }
 
-  uint64_t add(InFlight request);  // returns its ticket
-  void remove_first();
+  InFlight& add(std::unique_ptr<InFlight> request);
+  void add(std::unique_ptr<TriedRead> read);
+  void settle(Started& request);          // it is back from the log or given up, or it has run for the last time
+  std::unique_ptr<Started> take_first();  // which is settled
+
+  // Of those that are not settled.
+  std::span<InFlight* const> in_log() const { return std::span(logged_).subspan(first_in_log_); }
+  InFlight* find(uint64_t number) const {
+    const uint64_t from_end = logged_count_ - number;
+    return from_end < in_log().size() ? logged_[logged_.size() - 1 - from_end] : nullptr;
+  }
+  size_t unbounded_reads() const { return unbounded_reads_; }
+  PendingWrites& pending_writes();
+
+  uint64_t units_behind_last_logged() const { return units_behind_last_logged_; }
 
   size_t promised_bytes() const { return promised_bytes_; }
   void promise(InFlight& request, size_t bytes);  // in place of what it had
 
-  size_t held_back_bytes() const { return held_back_bytes_; }
-  void recount(InFlight& request) {  // after its `held_back` has changed
-    held_back_bytes_ += request.held_back.size() - std::exchange(request.counted_bytes, request.held_back.size());
+  size_t held_back_bytes() const { return held_back_bytes_; }  // of replies
+  size_t reserved_bytes() const { return reserved_bytes_; }    // by tried reads, besides those
+  void recount(Started& request) {                             // after its `reply` or `held_back` has changed
+    const size_t bytes = request.reply.size() + request.held_back.size();
+    held_back_bytes_ += bytes - std::exchange(request.counted_bytes, bytes);
   }
 
  private:
-  InFlightTable& table_;
-  uint64_t first_ticket_ = InFlightTable::kNoTicket;
-  uint64_t last_ticket_ = InFlightTable::kNoTicket;
-  size_t size_ = 0;
+  void append(Started& request);
+
+  InFlightTotals& totals_;
+  boost::intrusive::list<Started> all_;  // it owns them
+  std::vector<InFlight*> logged_;        // those before `first_in_log_` are gone
+  uint64_t logged_count_ = 0;
+  PendingWrites pending_writes_;
+  uint64_t places_ = 0;
+  uint64_t last_write_place_ = 0;
+  uint32_t first_in_log_ = 0;
+  uint32_t unbounded_reads_ = 0;
+  uint64_t units_behind_last_logged_ = 0;
   size_t held_back_bytes_ = 0;
+  size_t reserved_bytes_ = 0;
   size_t promised_bytes_ = 0;
 };
 

@@ -63,9 +63,8 @@ bool Tracker::caches(uint64_t id) const {
          (client.mode != Mode::kBroadcast && client.exception == (client.mode == Mode::kOptIn));
 }
 
-std::vector<Bytes> Tracker::keys_read(uint64_t id, const machine::Request& request) {
+std::vector<Bytes> Tracker::keys_of(const machine::Request& request) {
   std::vector<Bytes> keys;
-  if (!caches(id)) return keys;
   for (const auto& [command, args] : request.steps) {
     if (command->has(commands::kWrite) || runs_script(*command)) continue;  // a script's trace will tell
     commands::for_each_key(*command, args, [&keys, all = args](size_t index) { keys.emplace_back(all[index]); });
@@ -103,7 +102,7 @@ void Tracker::remember(uint64_t id, const commands::ScriptTrace& trace, std::spa
 
 // The table cannot tell of a transaction's own changes: an earlier write may take the key out of it meanwhile.
 TrackedKeys Tracker::on_submit(uint64_t id, const machine::Request& request) {
-  TrackedKeys keys{keys_read(id, request)};
+  TrackedKeys keys{keys_of(request)};
   std::set<View> read;
   bool follows_script = false;
   for (const machine::Step& step : request.steps) {

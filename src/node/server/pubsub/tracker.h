@@ -41,8 +41,8 @@ class Tracker {
   void add_prefix(uint64_t id, View prefix);
   bool has_room_for_prefixes(resp::Args prefixes) const;
 
-  bool caches(uint64_t id) const;                                              // the reply to its next request
-  std::vector<Bytes> keys_read(uint64_t id, const machine::Request& request);  // those that this client would cache
+  bool caches(uint64_t id) const;                                      // the reply to its next request
+  static std::vector<Bytes> keys_of(const machine::Request& request);  // those that a client would cache
   void remember(uint64_t id, const std::vector<Bytes>& keys);
   void remember(uint64_t id, const commands::ScriptTrace& trace, std::span<const Bytes> read_by_steps = {});
   TrackedKeys on_submit(uint64_t id, const machine::Request& request);

@@ -322,7 +322,7 @@ void WatchKeeper::leave_unknown(const WatchTable& table) {
 // A node that has no way to the log joins anew, which leaves all its watches behind.
 void WatchKeeper::send_news() {
   news_alarm_->cancel();
-  clients_.backend.submit({.note = machine::bytes_of_note(std::exchange(news_, {}))}, InFlightTable::kNoTicket);
+  clients_.backend.submit({.note = machine::bytes_of_note(std::exchange(news_, {}))}, Tickets::kNone);
 }
 
 }  // namespace lockstep::server

@@ -2,7 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "common/base/logging.h"
-#include "node/server/connection/in_flight.h"
+#include "node/server/tickets.h"
 #include "sim/cluster/connection.h"
 #include "sim/cluster/seeds.h"
 #include "testing/machine_rig.h"
@@ -320,7 +320,7 @@ TEST_F(WatchLeftBehind, IsNotOneOnAWholeConnectionAndAPipelineBesideItKeepsItsOr
 
 TEST_F(WatchLeftBehind, AFullTableRefusesWatchAndItsTransaction) {
   const auto tell = [&](const machine::WatchNote& note) {
-    cluster.node(2).node()->submit({.note = machine::bytes_of_note(note)}, InFlightTable::kNoTicket);
+    cluster.node(2).node()->submit({.note = machine::bytes_of_note(note)}, Tickets::kNone);
   };
   machine::WatchNews all_end;
   for (uint64_t id = 1; id <= WatchTable::kWatchesMax; ++id) {

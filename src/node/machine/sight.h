@@ -1,0 +1,41 @@
+// What a read has seen, by which the node can later tell whether it would give the same reply again.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include "common/base/hash.h"
+#include "node/machine/request.h"
+
+namespace lockstep::machine {
+
+using KeyHashes = absl::InlinedVector<uint64_t, 2>;
+
+struct Sight {
+  KeyHashes keys;
+  keyspace::Version version = 0;
+  UnixMs valid_until = 0;  // see keyspace::Context
+  uint32_t hits = 0;
+  uint32_t misses = 0;
+  int database = 0;
+  bool is_complete = false;  // its reply depends on nothing but those keys
+};
+
+inline void add_key_hashes(const Step& step, KeyHashes& hashes) {
+  commands::for_each_key(*step.command, step.args, [&](size_t index) { hashes.push_back(hash64(step.args[index])); });
+}
+
+inline void note_sight(const Request& read, const Outcome& outcome, Sight& sight) {
+  sight = {.version = outcome.version,
+           .valid_until = outcome.valid_until,
+           .hits = static_cast<uint32_t>(outcome.counts.hits),
+           .misses = static_cast<uint32_t>(outcome.counts.misses),
+           .database = read.database,
+           .is_complete = read.watches.empty()};
+  for (const Step& step : read.steps) {
+    const size_t keys_before = sight.keys.size();
+    add_key_hashes(step, sight.keys);
+    if (sight.keys.size() == keys_before || step.command->has(commands::kHidden)) sight.is_complete = false;
+  }
+}
+
+}  // namespace lockstep::machine

@@ -1,0 +1,188 @@
+// How a read that lies between two requests in the log gets its answer, on this node alone.
+//
+// It may take effect anywhere between the two, and apply offers it two *points*: just after the first, and just before
+// the second. At a point its trial's reply stands if nothing that it has seen has changed, and else it is run again at
+// once. If that proves cold or long, the connection runs it in its own time, and starts nothing else meanwhile. Should
+// the second point come first, the read is given a snapshot, so apply never waits. If it still cannot be answered in
+// time or in memory it is in doubt, since the write behind it cannot be called back.
+#include "common/base/codec.h"
+#include "node/machine/operation.h"
+#include "node/server/clients.h"
+#include "node/server/connection/pipeline.h"
+
+namespace lockstep::server {
+namespace {
+
+using machine::Refusal;
+using Read = machine::Backend::Read;
+using Footing = machine::Backend::Footing;
+
+constexpr Duration kSlice = 500us;
+
+TriedRead* as_open_read(Started* request) {
+  return request != nullptr && !request->is_logged && !request->is_settled ? static_cast<TriedRead*>(request) : nullptr;
+}
+
+// It lasts until the next call on this thread, and no longer than the read.
+machine::Request& request_of(const TriedRead& read) {
+  thread_local machine::Operation operation;
+  CHECK(operation.decode(Decoder(View(read.request.data(), read.request.size())).string()));
+  operation.request.protocol = read.protocol;
+  operation.request.traced = read.traced;
+  operation.request.timely = read.is_timely;
+  return operation.request;
+}
+
+}  // namespace
+
+// The first of the reads just ahead of it that depend on the live state. If there are none, itself.
+Started& Pipeline::start_of_reads_before(InFlight& request) {
+  Started* start = &request;
+  while (TriedRead* read = as_open_read(unanswered_.before(*start))) {
+    if (read->waiter.snapshot) break;
+    start = read;
+  }
+  return *start;
+}
+
+// No read may see an earlier state than the one before it, so this ends at the first that has to wait.
+void Pipeline::settle_reads_from(Started* start) {
+  uint64_t units = 0;
+  while (TriedRead* read = as_open_read(start)) {
+    start = unanswered_.after(*read);
+    if (read->awaits_point || !settle_here(*read, units)) return wake();
+  }
+}
+
+void Pipeline::before_apply(uint64_t number) {
+  if (!has_due_read() || unanswered_.in_log().empty() || unanswered_.in_log().front()->number != number) return;
+  InFlight& request = *unanswered_.in_log().front();
+  const bool is_passed = request.writes || &request != &unanswered_.last();
+  machine::SnapshotPtr snapshot;
+  uint64_t units = 0;
+  for (Started* next = &start_of_reads_before(request); TriedRead* read = as_open_read(next);) {
+    next = unanswered_.after(*read);
+    read->is_timely = true;
+    read->awaits_point = false;
+    if (!is_passed || (!read->waiter.hold && settle_here(*read, units))) continue;
+    if (!snapshot) snapshot = clients_.backend.snapshot();
+    read->waiter.snapshot = snapshot;
+    read->waiter.footing = Footing::kSnapshot;
+    ++clients_.counters.snapshot_reads;
+    if (!snapshot) fail(*read, error_reply(kReadInDoubt));
+  }
+  send_settled();
+  wake();
+}
+
+// At a point, inside apply. `units` counts the work that is done there.
+bool Pipeline::settle_here(TriedRead& read, uint64_t& units) {
+  if (clients_.backend.confirm(read.sight, read.is_timely)) {
+    answer(read, read.reply, nullptr, false);
+    return true;
+  }
+  if (units >= kUnitsAtOneGo) return false;
+  View reply;
+  machine::Outcome outcome;
+  const Read result = run_briefly(request_of(read), read, reply, outcome);
+  read.waiter.hold.reset();  // it may be long until it is run again
+  units += result == Read::kLong ? kUnitsAtOneGo : outcome.units + 1 + reply.size() / kKiB;
+  // By this node's clock it might tell a later time than the requests behind it.
+  const bool tells_time = result == Read::kDone && outcome.valid_until == 0 && !read.is_timely;
+  read.awaits_point = result == Read::kNeedsLog || tells_time;
+  if (result != Read::kDone || tells_time) return false;
+  if (const size_t room = read.reply.size() + read.growth_bytes;
+      reply.size() > room && !window_takes(reply.size() - room)) {
+    return false;
+  }
+  ++clients_.counters.repeated_reads;
+  answer(read, reply, outcome.trace, false);
+  return true;
+}
+
+// `is_late`: writes may have been applied since the state that it has seen.
+void Pipeline::answer(TriedRead& read, View reply, const commands::ScriptTrace* trace, bool is_late) {
+  const bool is_cached = read.is_cached && session_.tracking;
+  const TrackedKeys none;  // nothing in it writes
+  if (read.is_unbounded)
+    unanswered_.pending_writes().on_unbounded_read(!is_late && reply.size() <= Budget::kSmallBytes);
+  std::vector<Bytes> keys;
+  if (is_cached) keys = Tracker::keys_of(request_of(read));
+  const std::unique_ptr<machine::ReadHold> owner_of_trace = std::move(read.waiter.hold);
+  settle(read, reply);
+  if (is_cached) clients_.tracker.remember(session_.id, keys);
+  if (trace != nullptr) follow_scripts(*trace, is_cached ? &none : nullptr);
+  if (is_cached && is_late) clients_.tracker.invalidate_for(session_.id);
+}
+
+bool Pipeline::run_due_reads(bool is_cornered) {
+  const Instant start = now();
+  while (has_due_read()) {
+    auto& read = static_cast<TriedRead&>(unanswered_.first());
+    if (read.awaits_point && !unanswered_.in_log().empty()) return true;
+    const Flow flow = clients_.loop.now() - start > kSlice ? wait(Wait::kTurn)
+                      : read.awaits_point                  ? make_point()
+                                                           : rerun(read, is_cornered);
+    if (flow == Flow::kLater) return false;
+    send_settled();
+  }
+  return true;
+}
+
+// The write that was expected to give the read its point has not gone to the log.
+Flow Pipeline::make_point() {
+  const std::optional<Refusal> cause = clients_.write_refusal();
+  if (cause == Refusal::kTryAgain) return wait(Wait::kProgress);
+  if (!cause) return submit({}, {.logged = true, .tells_time = true});
+  give_up_first_read();
+  return Flow::kDone;
+}
+
+Flow Pipeline::rerun(TriedRead& read, bool is_cornered) {
+  if (is_cornered || clients_.backend.state() != feed::NodeState::kServing ||
+      (replies_.has_draft() && !replies_.find_room_for_draft())) {
+    give_up_first_read();
+    return Flow::kDone;
+  }
+  if (read.waits()) return wait(Wait::kDisk);
+  const bool was_long = read.waiter.is_long();
+  if (!was_long && !client_keeps_up()) return wait(Wait::kDrain);
+  if (was_long) first_.needed_bytes = read.waiter.hold->ready_bytes();
+  if (!has_room_for(first_.needed_bytes)) return wait(Wait::kMemory);
+  first_.needed_bytes = 0;
+
+  Bytes reply;
+  resp::Reply writer(replies_.has_draft() ? replies_.draft() : reply, read.protocol);
+  machine::Outcome outcome;
+  read.waiter.takes_parts = !read.parts_failed;
+  const Read result = clients_.backend.read(request_of(read), writer, read.waiter, outcome);
+  if (result == Read::kPart && !replies_.has_draft()) replies_.begin_draft(reply, 0);
+  if (result == Read::kPart || result == Read::kCold) return wait(Wait::kDisk);
+  if (result != Read::kDone) return rerun_afresh(read, result, was_long);
+  if (!was_long && !has_room_for(reply.size())) {
+    first_.needed_bytes = reply.size();
+    return wait(Wait::kMemory);
+  }
+  if (replies_.has_draft()) replies_.send_draft();
+  ++clients_.counters.repeated_reads;
+  answer(read, reply, outcome.trace, was_long || read.waiter.snapshot);
+  return Flow::kDone;
+}
+
+Flow Pipeline::rerun_afresh(TriedRead& read, Read cause, bool was_long) {
+  replies_.drop_draft();
+  read.waiter.hold.reset();
+  if (cause == Read::kNeedsLog) {
+    read.awaits_point = !read.is_timely;
+  } else if (cause == Read::kBroken && !read.parts_failed) {
+    read.parts_failed = true;
+  } else if (cause == Read::kOvertaken && was_long && read.waiter.footing == Footing::kSnapshot) {
+    // A checkpoint is of a later state, so it will do only if nothing can pass the read.
+    if (!read.waiter.snapshot && unanswered_.in_log().empty()) read.waiter.footing = Footing::kCheckpoint;
+  } else {
+    give_up_first_read();
+  }
+  return Flow::kDone;
+}
+
+}  // namespace lockstep::server

@@ -1,0 +1,170 @@
+// How a connection runs reads before their turn, so that neither their disk reads nor the writes behind them wait.
+#include "node/machine/operation.h"
+#include "node/server/clients.h"
+#include "node/server/connection/pipeline.h"
+
+namespace lockstep::server {
+namespace {
+
+using Read = machine::Backend::Read;
+using Verdict = TriedRead::Verdict;
+
+// If a connection has waited this long for the log, the log may have stopped.
+constexpr Duration kLogSilence = 250ms;
+constexpr size_t kWindowShare = 16;  // of the client buffers
+// These bound the work that apply may be given, in one place and in all.
+constexpr uint64_t kUnitsBetweenWritesMax = Pipeline::kUnitsAtOneGo / 2;
+constexpr uint64_t kTriedUnitsMax = 256 * 1024;
+
+}  // namespace
+
+// For the replies that are made ahead of their turn.
+size_t Pipeline::window_bytes() const {
+  const Budget& budget = clients_.memory.budget();
+  return std::min(budget.allowance(), budget.total() / kWindowShare);
+}
+
+bool Pipeline::window_takes(size_t bytes) const {
+  return unanswered_.held_back_bytes() + unanswered_.reserved_bytes() + bytes <= window_bytes();
+}
+
+void Pipeline::warm_next_keys() {
+  if (inbox_.rest().size() == first_.bytes) return;
+  preview_.visit_next_keys([&](auto hashes) { clients_.backend.expect_keys(session_.database, hashes, 0); });
+}
+
+// The reply lasts until the next call on this thread.
+Read Pipeline::run_briefly(machine::Request& request, TriedRead& read, View& reply, machine::Outcome& outcome) {
+  thread_local Bytes bytes;
+  if (bytes.capacity() > kUnsentBytes) Bytes().swap(bytes);
+  bytes.clear();
+  resp::Reply writer(bytes, request.protocol);
+  request.brief = true;
+  const Read result = clients_.backend.read(request, writer, read.waiter, outcome);
+  reply = bytes;
+  return result;
+}
+
+void Pipeline::run_trial(machine::Request request, Tally& tally, std::unique_ptr<TriedRead>& trial) {
+  if (!trial) {
+    trial = std::make_unique<TriedRead>();
+    trial->waiter.wake = first_.waiter.wake;
+    trial->waiter.owner = this;
+    if (&trial == &first_.trial) trial->waiter.seed = first_.waiter.seed;
+  }
+  Diagnostics::Stopwatch stopwatch(clients_.diagnostics, tally,
+                                   request.steps.size() == 1 && request.steps[0].command->has(commands::kFast));
+  request.trial = true;
+  request.timely = true;  // its sight says for how long that is right
+  View reply;
+  machine::Outcome outcome;
+  const Read result = run_briefly(request, *trial, reply, outcome);
+  if (result == Read::kCold) return;
+  const bool fits = reply.size() <= Budget::kLeastBytes || preview_.held_bytes() + reply.size() <= window_bytes();
+  trial->verdict = result == Read::kDone && fits ? Verdict::kShort : Verdict::kLong;
+  trial->waiter.hold.reset();
+  if (trial->verdict == Verdict::kLong) return;
+  stopwatch.stop(connection_, request);
+  trial->reply = reply;
+  trial->protocol = request.protocol;
+  trial->privilege = request.privilege;
+  trial->units = outcome.units + 1;
+  machine::note_sight(request, outcome, trial->sight);
+}
+
+// Trials keep memory, in the cache too, so they are only for a connection that will soon go on.
+void Pipeline::look_ahead() {
+  const bool goes_on_soon = wait_ == Wait::kReplies || wait_ == Wait::kDisk || wait_ == Wait::kBarrier ||
+                            wait_ == Wait::kRoom || wait_ == Wait::kTurn;
+  // The slow log would show them out of order.
+  if (!goes_on_soon || !session_.logged_in || clients_.diagnostics.notes_fast_commands() || read_refusal())
+    return preview_.drop_trials();
+  if (wait_ == Wait::kTurn) return;
+  uint64_t units = 0;
+  preview_.try_reads([&](const machine::Step& step, std::unique_ptr<TriedRead>& trial) {
+    const auto may_go_on = [&] { return units < kUnitsAtOneGo && preview_.held_bytes() < window_bytes() / 2; };
+    if (!may_go_on()) {
+      trial.reset();
+      return false;
+    }
+    run_trial({.steps = {&step, 1},
+               .database = session_.database,
+               .privilege = session_.privilege,
+               .protocol = session_.protocol},
+              clients_.routes.of(*step.command).tally, trial);
+    units += trial->verdict == Verdict::kLong ? kUnitsAtOneGo / 2 : trial->units + step.args.size();
+    return may_go_on();
+  });
+}
+
+// One that was made further back in the queue had to guess what the commands ahead of it would do to the session.
+bool Pipeline::has_short_trial(const machine::Request& request) const {
+  const TriedRead* trial = first_.trial.get();
+  return trial != nullptr && trial->verdict == Verdict::kShort && trial->sight.database == request.database &&
+         trial->protocol == request.protocol && trial->privilege == request.privilege;
+}
+
+// For a read whose turn has come. Returns whether its trial's reply stands, and has been given.
+bool Pipeline::use_trial(const machine::Request& request) {
+  const bool is_short = has_short_trial(request) && !first_.asking;
+  const std::unique_ptr<TriedRead> trial = std::move(first_.trial);
+  if (!is_short || !clients_.backend.confirm(trial->sight, is_timely())) {
+    first_.waiter.hold = std::move(trial->waiter.hold);
+    first_.waiter.seed = trial->waiter.seed;
+    return false;
+  }
+  Bytes& bytes = out();
+  const size_t start = bytes.size();
+  bytes.append(trial->reply);
+  end_read(request, {}, bytes, start, false);
+  return true;
+}
+
+Flow Pipeline::read_behind_writes(const machine::Request& request, const Intent& intent) {
+  if (read_refusal()) return wait(Wait::kReplies);
+  if (session_.reply_mode != ReplyMode::kOn) return Flow::kDone;  // nobody could tell whether it has run
+  const TriedRead* trial = first_.trial.get();
+  if (trial == nullptr || (trial->verdict != Verdict::kLong && !trial->waits() && !has_short_trial(request))) {
+    warm_next_keys();
+    run_trial(request, *session_.tally, first_.trial);
+  }
+  const bool is_timely = end_of_first() <= unanswered_.in_log().back()->received;
+  if (let_pass(request, is_timely, intent.strict)) return Flow::kDone;
+  if (intent.strict && !is_timely) strict_barrier_passed();  // asked for now, so that the two waits overlap
+  return wait(Wait::kReplies);
+}
+
+// Puts the first request among the unanswered, if that helps a write, and if it can surely be answered there.
+bool Pipeline::let_pass(const machine::Request& request, bool is_timely, bool is_strict) {
+  if (!has_short_trial(request) || !request.watches.empty() || !preview_.write_follows()) return false;
+  TriedRead& read = *first_.trial;
+  if (clients_.coarse_now() - start_of(unanswered_.first()) >= kLogSilence ||
+      unanswered_.units_behind_last_logged() + read.units > kUnitsBetweenWritesMax ||
+      clients_.in_flight.tried_units + read.units > kTriedUnitsMax) {
+    return false;
+  }
+  const PendingWrites& writes = unanswered_.pending_writes();
+  const std::optional<size_t> growth = writes.growth_of(request, read.sight, read.reply);
+  first_.is_unbounded = !growth;
+  if (!growth && unanswered_.unbounded_reads() >= writes.unbounded_reads_max()) return false;
+  read.growth_bytes = growth.value_or(Budget::kLeastBytes);
+  if (!window_takes(read.reserved_bytes() + write_bytes() + read.reply.size())) return false;
+
+  thread_local Bytes encoded;
+  machine::encode_request(request, encoded);
+  read.request.assign(encoded.begin(), encoded.end());
+  encoded.size() > kUnsentBytes ? Bytes().swap(encoded) : encoded.clear();
+  read.is_cached = session_.tracking && clients_.tracker.caches(session_.id);
+  read.tally = session_.tally;
+  read.arrival = clock_start();
+  read.patience = kWriteReplyMax;
+  read.is_timely = is_timely;
+  read.awaits_point = is_strict && !is_timely;
+  read.is_unbounded = !growth;
+  read.traced = request.traced;
+  unanswered_.add(std::move(first_.trial));
+  ++clients_.counters.passed_reads;
+  return true;
+}
+
+}  // namespace lockstep::server

@@ -1,0 +1,39 @@
+// A read that is run before its turn. This *trial* fetches its cold records and shows what it costs, and its reply
+// stands if nothing that it has seen has changed when its turn comes.
+#pragma once
+
+#include "node/machine/backend.h"
+#include "node/server/connection/in_flight.h"
+
+namespace lockstep::server {
+
+struct TriedRead final : Started {
+  enum class Verdict : uint8_t {
+    kOpen,   // it has not run, or it was cold
+    kShort,  // `reply` and `sight` are its trial's
+    kLong,   // or large. Nothing may pass it
+  };
+
+  TriedRead() : Started(false) {}
+
+  bool waits() const { return waiter.hold && waiter.hold->waiting(); }
+  size_t reserved_bytes() const { return sizeof *this + request.size() + growth_bytes; }  // besides its reply
+
+  Verdict verdict = Verdict::kOpen;
+  resp::Protocol protocol = resp::Protocol::kResp2;
+  commands::Privilege privilege = commands::Privilege::kReadOnly;
+  uint32_t units = 0;
+  machine::Sight sight;
+  machine::Backend::Waiter waiter;
+
+  // Once the requests behind it may pass it.
+  bool is_timely = false;     // it was sent before the request ahead of it went to the log, or before a later one ran
+  bool awaits_point = false;  // it is not timely, and has to be
+  bool is_unbounded = false;  // see PendingWrites
+  bool traced = false;
+  bool parts_failed = false;
+  uint32_t growth_bytes = 0;
+  absl::InlinedVector<char, 56> request;  // encoded as for the log
+};
+
+}  // namespace lockstep::server
