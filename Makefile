@@ -15,7 +15,7 @@ each = printf '%s\n' $(1) | xargs -r
 configure = cmake --preset $(1) --log-level=WARNING >/dev/null
 compile = $(call configure,$(1)) && cmake --build build/$(1) -j $(JOBS) --target $(2)
 
-.PHONY: run build profile quick-build install uninstall deb test lint format unit-test simulate sanitized-test thread-test fuzz system-test valkey-test releases clean packages test-packages
+.PHONY: run build profile quick-build install uninstall deb test lint format unit-test simulate sanitized-test thread-test fuzz system-test valkey-test chart-test releases clean packages test-packages
 .NOTPARALLEL:
 
 run: quick-build
@@ -43,7 +43,7 @@ uninstall:
 deb: build
 	packaging/make-deb build/lockstep build
 
-test: unit-test simulate system-test valkey-test sanitized-test thread-test fuzz lint
+test: unit-test simulate system-test valkey-test chart-test sanitized-test thread-test fuzz lint
 	@echo "All tests passed."
 
 unit-test: test-packages
@@ -90,6 +90,17 @@ ifeq ($(shell command -v micromamba),)
 else
 	[ -x $(VALKEY) ] || micromamba create -y -q -p $(CURDIR)/build/valkey -c conda-forge 'valkey-server=9.1'
 	REDIS_SERVER=$(VALKEY) $(pytest) tests/test_differential.py tests/test_migration.py tests/test_following.py -k deadlines_on_fields
+	REDIS_SERVER=$(VALKEY) $(pytest) tests/test_change_feed.py
+endif
+
+# Nor has it Helm.
+HELM := $(CURDIR)/build/helm/bin/helm
+chart-test: build test-packages
+ifeq ($(shell command -v micromamba),)
+	@echo "Left out: the tests of the Helm chart need micromamba."
+else
+	[ -x $(HELM) ] || micromamba create -y -q -p $(CURDIR)/build/helm -c conda-forge kubernetes-helm
+	HELM=$(HELM) $(pytest) tests/test_chart.py
 endif
 
 # Earlier programs, as far as this checkout has their history. The last runs beside this one in a rolling upgrade, and

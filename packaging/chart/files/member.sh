@@ -1,0 +1,33 @@
+#!/bin/sh
+# What the chart's containers run: `member.sh start log|node`, `member.sh form` or `member.sh leave`.
+set -eu
+config=/etc/lockstep/config/lockstep.conf
+account=/var/run/secrets/kubernetes.io/serviceaccount
+
+ask_kubernetes() {  # PATH JQ-ARGUMENT...
+  answer=$(curl -fsS --max-time 5 --retry 2 --cacert "$account/ca.crt" -H "Authorization: Bearer $(cat "$account/token")" \
+    "https://kubernetes.default.svc$1")
+  shift
+  printf '%s' "$answer" | jq -r "$@"
+}
+
+case $1 in
+  start)
+    zone=
+    if [ -n "$ZONE_LABEL" ]; then
+      zone=$(ask_kubernetes "/api/v1/nodes/$MACHINE" '.metadata.labels[env.ZONE_LABEL] // ""')
+    fi
+    exec lockstep "$2" --config "$config" --advertise "$POD.$DOMAIN" ${zone:+--zone "$zone"}
+    ;;
+  form)
+    # `init` changes nothing unless every replica is empty.
+    until lockstep status --config "$config" >/dev/null 2>&1 || lockstep init --config "$config"; do sleep 2; done
+    ;;
+  leave)
+    # A node that only restarts stays a member, and so do all if the cluster is stopped by scaling it to nothing.
+    wanted=$(ask_kubernetes "/apis/apps/v1/namespaces/$NAMESPACE/statefulsets/${POD%-*}/scale" '.spec.replicas // 0')
+    if [ "$wanted" -gt 0 ] && [ "${POD##*-}" -ge "$wanted" ]; then
+      exec lockstep remove-node "$POD.$DOMAIN:7100" --config "$config"
+    fi
+    ;;
+esac

@@ -1,0 +1,17 @@
+{{- if .Release.IsInstall }}
+# No hook, since `helm install --wait` runs those only once the members are ready, which they need this for.
+apiVersion: batch/v1
+kind: Job
+metadata:
+  name: {{ .Release.Name }}-form
+spec:
+  template:
+    spec:
+      {{- include "lockstep.pod" . | nindent 6 }}
+      automountServiceAccountToken: false
+      restartPolicy: OnFailure
+      containers:
+        - name: form
+          {{- include "lockstep.container" . | nindent 10 }}
+          command: [sh, /etc/lockstep/config/member.sh, form]
+{{- end }}

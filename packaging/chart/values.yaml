@@ -1,0 +1,39 @@
+# Built from the Containerfile, and pushed to where your cluster pulls from.
+image: lockstep:0.5.0
+imagePullSecrets: []
+
+# A Secret with the keys `secret` and `passwords`. By default one is made, with random contents.
+existingSecret: ""
+# A Secret of type kubernetes.io/tls, which makes the client ports speak TLS.
+tlsSecret: ""
+
+# Members are spread over the values of this label of the machines, and told theirs. That takes a ClusterRole which may
+# get nodes. Leave it empty if you have one zone.
+zoneLabel: topology.kubernetes.io/zone
+
+log:
+  # Three or five. Do not change it after the install.
+  count: 3
+  cpu: 2
+  memoryMb: 256
+  # Room for the log, which grows to 20 GB at most.
+  volumeGb: 40
+  storageClass: ""
+  # Two on one machine would fail together.
+  onePerMachine: true
+  nodeSelector: {}
+  tolerations: []
+  # More lines for the configuration file, as in `retain: 10gb`.
+  settings: {}
+
+node:
+  count: 3
+  cpu: 2
+  memoryMb: 4096
+  # Nine tenths of it become --disk.
+  volumeGb: 100
+  storageClass: ""
+  onePerMachine: true
+  nodeSelector: {}
+  tolerations: []
+  settings: {}

@@ -1,0 +1,1 @@
+"""Runs the Helm chart's pods without Kubernetes."""
