@@ -17,7 +17,7 @@ constexpr size_t kInsistingMax = 32;
 }  // namespace
 
 Branches::Child::Child(Branches& owner, std::unique_ptr<wire::Link> link)
-    : parent(owner), channel(std::move(link), *this), heard(owner.loop_.now()) {}
+    : parent(owner), number(++owner.children_seen_), channel(std::move(link), *this), heard(owner.loop_.now()) {}
 
 void Branches::Child::on_message(View head, Slice bulk) {
   heard = parent.loop_.now();
@@ -143,7 +143,7 @@ void Branches::on_up(Child& child, const Up& up, Slice runs) {
     child.asks.push_back({up.ask, ticket, child.heard});
   }
   if (runs.bytes.empty()) return;
-  for_proposals_->submit(std::move(runs));
+  for_proposals_->submit(std::move(runs), {child.number, up.sent_by});
   if (long_sender_ != nullptr || for_proposals_->congested()) update_pauses();
 }
 

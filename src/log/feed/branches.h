@@ -46,6 +46,7 @@ class Branches {
     bool takes_entries() const { return place && !place->up_only; }
 
     Branches& parent;
+    uint64_t number;
     Channel channel;
     std::optional<Attach> place;  // with its current `next` and `weight`
     Instant heard;
@@ -76,6 +77,7 @@ class Branches {
   const raft::Tail& tail_;
   Duration stranded_after_;
   std::list<Child> children_;
+  uint64_t children_seen_ = 0;
   std::unique_ptr<io::Alarm> tick_;
 
   Upward* upward_ = nullptr;

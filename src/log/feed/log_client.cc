@@ -19,7 +19,7 @@ namespace lockstep::feed {
 namespace {
 
 constexpr Duration kIdleBarrierInterval = 250ms;
-constexpr Duration kBusyBarrierInterval = 100ms;  // while proposals wait, or the parent is in doubt
+constexpr Duration kBusyBarrierInterval = 100ms;  // while the node writes, or the parent is in doubt
 constexpr Duration kWatchInterval = 100ms;
 constexpr Duration kUnreachableAfter = 1200ms;  // longer than a failover
 constexpr Duration kStrandedAfter = 600ms;
@@ -327,10 +327,11 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
     } else {
       improve_place(now);
     }
-    const bool stuck = std::exchange(settled_before_, outbox_.settled()) == outbox_.settled() && !outbox_.empty();
+    const bool settling = std::exchange(settled_before_, outbox_.settled()) != outbox_.settled();
+    const bool stuck = !settling && !outbox_.empty();
     shortcut_.watch(stuck);
     resend_if(stuck, now);
-    const bool wary = !outbox_.empty() || (uplink_->depth() > 1 && uplink_->lately_slow());
+    const bool wary = settling || stuck || (uplink_->depth() > 1 && uplink_->lately_slow());
     const Duration interval = wary ? kBusyBarrierInterval : kIdleBarrierInterval;
     if (now - reported_at_ >= interval) ask_with_vitals();
     watch_->after(!wary && !lag_ && asks_.empty() ? reported_at_ + interval - now : kWatchInterval);

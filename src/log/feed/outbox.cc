@@ -6,9 +6,10 @@ namespace lockstep::feed {
 namespace {
 
 constexpr size_t kRunBytesEnough = 64 * kKiB;
-// A proposal leaves at once if no other is in flight. Otherwise it waits for company, for a third of the time that
+// A proposal leaves at once if no other is in flight. Otherwise it waits for company, for a fifth of the time that
 // writes now take: each message costs system calls at every hop, and a longer wait would show.
-constexpr int kSendsPerRoundTrip = 3;
+constexpr int kSendsPerRoundTrip = 5;
+constexpr Duration kOverlapAfterMin = 200us;
 
 }  // namespace
 
@@ -62,7 +63,8 @@ void Outbox::flush() {
   const Instant now = loop_.now();
   // Sending much more often than the leader makes entries gains little, and it may be sparing.
   const Duration least = std::clamp(entry_gap_ * 3 / 4, entry_spacing(members_, false), entry_spacing(members_, true));
-  const Duration spacing = std::clamp(round_trip_ / kSendsPerRoundTrip, least, kEntrySpacingMax);
+  const Duration spacing =
+      std::clamp(round_trip_ / kSendsPerRoundTrip, std::max(least, kOverlapAfterMin), kEntrySpacingMax);
   const Instant due = runs_.empty() ? now : runs_.back().sealed_at + spacing;
   if (now < due) return flush_->after(due - now);
   seal();
@@ -78,7 +80,7 @@ void Outbox::settle(uint64_t sequence) {
   for (; !runs_.empty() && runs_.front().last_sequence <= sequence; runs_.pop_front()) {
     bytes_ -= runs_.front().plain_bytes;
     round_trip_ +=
-        (std::min(loop_.now() - runs_.front().sealed_at, 4 * kSendsPerRoundTrip * kEntrySpacingMax) - round_trip_) / 8;
+        (std::min(loop_.now() - runs_.front().sealed_at, 2 * kSendsPerRoundTrip * kEntrySpacingMax) - round_trip_) / 8;
   }
   if (runs_.empty() && open_count_ > 0) flush_->this_turn();
 }

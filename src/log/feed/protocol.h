@@ -44,7 +44,8 @@ struct Up {
   uint32_t weight = 1;
   std::vector<Vitals> vitals;
   std::vector<Register> registrations;
-  FIELDS(ask, urgent, sluggish, suspect, weight, vitals, registrations)
+  Added<UnixMs> sent_by;  // the latest that the time can be. Only for a leader on another machine
+  FIELDS(ask, urgent, sluggish, suspect, weight, vitals, registrations, sent_by)
 };
 using ToParent = std::variant<Attach, Up>;
 

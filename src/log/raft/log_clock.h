@@ -3,12 +3,13 @@
 //
 // - It is at least what a majority has reached, and at most `kTimeLeadMax` past that. The leader's own clock only
 //   places it between the two.
-// - A write is stamped once log time is within `kTimeLagMax` of what a majority, asked after it arrived, has said that
-//   it is at the latest. Every write waits for that: a machine that stood still with its clocks has no sign of it.
+// - A write is stamped once log time is within `kTimeLagMax` of the latest that it can have been sent. A machine that
+//   stood still with its clocks has no sign of it, so the leader needs a witness for that. It is the machine that the
+//   write came from, if that is another, and otherwise a majority that is asked after the write has arrived.
 //
 // A machine has two clocks, its wall clock and its reckoning, and a sound machine's are both right. So it has reached
-// the later of them, and says that it is no later than the earlier. Only replicas have a say: nothing tells whether a
-// data node's clocks are also some replica's.
+// the later of them, and says that it is no later than the earlier. Only replicas move log time. A witness whose
+// clocks are ahead only makes the leader ask a majority.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -65,6 +66,8 @@ class LogClock {
   // The clocks that can be heard are so far apart that no write would be stamped in time.
   bool disputed() const;
 
+  // Of a write that comes now, and that another machine says was sent by then. One of the two machines is right.
+  Arrival witnessed(UnixMs sent_by) const { return {now_.steady, std::max(sent_by, no_later_than())}; }
   // Lowers the time of an arrival to what a majority has said since. False until one has.
   bool narrow(Arrival& arrival, const std::vector<Address>& replicas) const;
   bool may_stamp(const Arrival& arrival) const { return arrival.latest <= floor_ + (kTimeLagMax / 1ms); }

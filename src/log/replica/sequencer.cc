@@ -9,9 +9,11 @@ namespace {
 constexpr size_t kEntryBytesEnough = 256 * kKiB;
 constexpr size_t kGatheredBytesMax = 2 * kMiB;  // past it, the children are not read
 constexpr size_t kBacklogBytesMax = 8 * kMiB;   // past it, proposals gather
-// While a batch is uncommitted the next waits for about the time that a commit takes, and at least this. But far
-// replicas need several in flight, so never for longer than `kEntrySpacingMax`.
-constexpr Duration kOverlapAfterMin = 1ms;
+// While a batch is uncommitted the next waits for a third of the time that a commit takes, and at least this. Each
+// entry costs every node a packet, and every replica a sync and half a block of padding.
+constexpr int kEntriesPerCommit = 3;
+constexpr Duration kOverlapAfterMin = 700us;
+constexpr Duration kCommitTimeMax = 2 * kEntriesPerCommit * feed::kEntrySpacingMax;  // a stall counts as no more
 constexpr Duration kSlowDiskAfter = 300ms;
 constexpr Duration kUncalledAfter = 2s;
 
@@ -24,15 +26,16 @@ Sequencer::Sequencer(raft::Core& core, const Storage& storage, Census& census, c
       term_(core.state().term()),
       member_manager_(core, storage, census, options) {}
 
-void Sequencer::submit(raft::Slice runs) {
+void Sequencer::submit(raft::Slice runs, feed::Source source) {
   dropped_ |= closed();
   const std::optional<size_t> count = feed::count_proposals(runs.bytes);
   if (dropped_ || !count) return;
   proposals_ += *count;
   gathered_bytes_ += runs.bytes.size();
-  unsealed_bytes_ += runs.bytes.size();
-  gathered_.push_back({std::move(runs), {}});
-  wake_();
+  open_bytes_ += runs.bytes.size();
+  wake_();  // which reads the clocks
+  open_.push_back({std::move(runs), source.child, {}});
+  if (source.sent_by) open_.back().arrival = core_.clock().witnessed(*source.sent_by);
 }
 
 uint64_t Sequencer::ask(bool urgent) {
@@ -61,40 +64,59 @@ void Sequencer::heed_dispute() {
       "the clocks of the replicas that answer disagree, so writes are refused until a majority agrees. Start the "
       "replicas that are down, or set the clock right that `lockstep status` names");
   dropped_ = true;
-  gathered_.clear();
-  gathered_bytes_ = unsealed_bytes_ = sealed_runs_ = narrowed_runs_ = ready_runs_ = 0;
+  open_.clear();
+  held_.clear();
+  ready_.clear();
+  held_from_.clear();
+  gathered_bytes_ = open_bytes_ = narrowed_ = 0;
 }
 
 // One round serves a whole batch, so the leader sends no more rounds than entries.
 void Sequencer::seal() {
-  crowded_ = gathered_.size() - sealed_runs_ > 1;
-  for (; sealed_runs_ < gathered_.size(); ++sealed_runs_)
-    gathered_[sealed_runs_].arrival = {leader()->next_round_start()};
-  unsealed_bytes_ = 0;
+  crowded_ = open_.size() > 1;
+  const size_t held_before = held_.size();
+  for (Gathered& gathered : open_) {
+    if (core_.clock().may_stamp(gathered.arrival) && !held_from_.contains(gathered.child)) {
+      ready_.push_back(std::move(gathered.runs));
+    } else {
+      gathered.arrival.at = leader()->next_round_start();
+      ++held_from_[gathered.child];
+      held_.push_back(std::move(gathered));
+    }
+  }
+  const size_t newly_held = held_.size() - held_before;
+  witnessed_ = newly_held < open_.size();
+  if (newly_held > 0 && core_.state().majority() > 1) leader()->request_round(true);
+  open_.clear();
+  open_bytes_ = 0;
   sealed_at_ = core_.state().now.steady;
-  if (core_.state().majority() > 1) leader()->request_round(true);
 }
 
-void Sequencer::wait_for_clock() {
+// The first answers after an arrival say the most, so those that queue take them too.
+void Sequencer::narrow_held() {
+  while (narrowed_ < held_.size() && core_.clock().narrow(held_[narrowed_].arrival, core_.state().replicas()))
+    ++narrowed_;
+}
+
+void Sequencer::release_held() {
   const raft::LogClock& clock = core_.clock();
-  const std::vector<raft::Address>& replicas = core_.state().replicas();
-  for (; ready_runs_ < sealed_runs_; ++ready_runs_) {
-    raft::LogClock::Arrival& arrival = gathered_[ready_runs_].arrival;
-    if (!clock.may_stamp(arrival)) clock.narrow(arrival, replicas);
-    if (!clock.may_stamp(arrival)) break;
+  for (; !held_.empty(); held_.pop_front()) {
+    Gathered& oldest = held_.front();
+    if (!clock.may_stamp(oldest.arrival)) clock.narrow(oldest.arrival, core_.state().replicas());
+    if (!clock.may_stamp(oldest.arrival)) return;
+    ready_.push_back(std::move(oldest.runs));
+    if (--held_from_[oldest.child] == 0) held_from_.erase(oldest.child);
+    if (narrowed_ > 0) --narrowed_;
   }
-  // The first answers after an arrival say the most, so those that queue take them too.
-  narrowed_runs_ = std::max(narrowed_runs_, ready_runs_);
-  while (narrowed_runs_ < sealed_runs_ && clock.narrow(gathered_[narrowed_runs_].arrival, replicas)) ++narrowed_runs_;
 }
 
 void Sequencer::append_entry() {
   std::vector<raft::Slice> body;
   size_t bytes = 0;
-  for (; ready_runs_ > 0 && (body.empty() || bytes + gathered_.front().runs.bytes.size() <= 2 * kEntryBytesEnough);
-       gathered_.pop_front(), --ready_runs_, --narrowed_runs_, --sealed_runs_) {
-    bytes += gathered_.front().runs.bytes.size();
-    body.push_back(std::move(gathered_.front().runs));
+  for (; !ready_.empty() && (body.empty() || bytes + ready_.front().bytes.size() <= 2 * kEntryBytesEnough);
+       ready_.pop_front()) {
+    bytes += ready_.front().bytes.size();
+    body.push_back(std::move(ready_.front()));
   }
   gathered_bytes_ -= bytes;
   appended_ = leader()->append(body);
@@ -103,15 +125,15 @@ void Sequencer::append_entry() {
 
 bool Sequencer::may_append() const { return !leader()->handing_over() && leader()->backlog_bytes() < kBacklogBytesMax; }
 
-Instant Sequencer::deadline() const { return ready_runs_ > 0 && may_append() ? Instant() : seal_at(); }
+Instant Sequencer::deadline() const { return !ready_.empty() && may_append() ? Instant() : seal_at(); }
 
 Instant Sequencer::seal_at() const {
-  const size_t unsealed = gathered_.size() - sealed_runs_;
-  if (unsealed == 0) return Instant::max();
-  if (unsealed_bytes_ >= kEntryBytesEnough) return Instant();
-  Duration spacing = crowded_ || unsealed > 1 ? feed::entry_spacing(member_manager_.outlook().members, sparing_) : 0us;
-  if (sealed_runs_ > 0 || appended_ > core_.log().commit())
-    spacing = std::max({spacing, commit_time_, kOverlapAfterMin});
+  if (open_.empty()) return Instant::max();
+  if (open_bytes_ >= kEntryBytesEnough) return Instant();
+  Duration spacing =
+      crowded_ || open_.size() > 1 ? feed::entry_spacing(member_manager_.outlook().members, sparing_) : 0us;
+  if (!held_.empty() || !ready_.empty() || appended_ > core_.log().commit())
+    spacing = std::max({spacing, commit_time_ / kEntriesPerCommit, kOverlapAfterMin});
   return sealed_at_ + std::min(spacing, feed::kEntrySpacingMax);
 }
 
@@ -123,13 +145,15 @@ void Sequencer::work() {
     reopened_ = true;
   }
   if (timed_ && timed_->first <= core_.log().commit()) {
-    commit_time_ +=
-        (std::min(core_.state().now.steady - timed_->second, 2 * feed::kEntrySpacingMax) - commit_time_) / 8;
+    commit_time_ += (std::min(core_.state().now.steady - timed_->second, kCommitTimeMax) - commit_time_) / 8;
     timed_.reset();
   }
-  if (seal_at() <= core_.state().now.steady) seal();
-  wait_for_clock();
-  while (ready_runs_ > 0 && may_append()) append_entry();
+  const bool sealing = seal_at() <= core_.state().now.steady;
+  if (sealing) seal();
+  narrow_held();
+  // Held runs share the next batch's entry if there will be one, since every entry costs every node.
+  if (sealing || open_.empty() || !witnessed_) release_held();
+  while (!ready_.empty() && may_append()) append_entry();
   yield_if_disk_is_slow();
   yield_if_out_of_reach();
   if (!std::exchange(yielding_, leader()->yields_for_limping()) && yielding_)

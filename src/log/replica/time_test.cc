@@ -12,6 +12,36 @@ class Time : public lockstep::testing::LogStory {
     EXPECT_NEAR(cluster().ledger().history.back().time, truth(), 250);
     EXPECT_LT(cluster().ledger().time_lead_max, 150);
   }
+  // From now on that node runs on that replica's machine. The test must move their clocks together.
+  void move_in(size_t node, size_t host) {
+    cluster().node_machine(node).loop().set_machine_id(replica(host).loop().machine_id());
+    cluster().node_machine(node).restart();
+    ASSERT_TRUE(cluster().settles_within(2s));
+  }
+  // Those machines stand still with their clocks, and the first node writes as they wake.
+  void expect_stamp_on_time_after_standstill(const std::vector<sim::Machine*>& frozen, Duration length) {
+    world().run_for(1500ms);  // for the node to have its shortcut, and the time from it
+    const size_t first = leader();
+    // No follower is heard until well after they wake.
+    for (const size_t other : {first + 1, first + 2})
+      world().network().stall(replica(other).name(), replica(first).name(), length + 20ms);
+    for (sim::Machine* machine : frozen) machine->pause();
+    world().run_for(length);
+    for (sim::Machine* machine : frozen) {
+      machine->loop().step_clocks(-length);
+      machine->resume();
+    }
+    const UnixMs sent = truth();
+    size_t written = cluster().ledger().history.size();
+    ASSERT_TRUE(cluster().node(0)->write(10));
+    ASSERT_TRUE(cluster().poll_until([&] { return cluster().node(0)->idle(); }, 3s));
+    while (!cluster().ledger().history.at(written).has_writes) ++written;  // past a change of members
+    EXPECT_GT(cluster().ledger().history.at(written).time, sent - 125);
+  }
+  void set_hops(Duration delay) {
+    world().network().timing().delay = {delay, delay};
+    world().network().timing().split_chance = 0;
+  }
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, Time, ::testing::Range<uint64_t>(1, 4));
 
@@ -32,27 +62,51 @@ TEST_P(Time, AMachineWithAReplicaAndEveryNodeHasOneVote) {
 TEST_P(Time, AWriteThatWaitedWhileTheLeadersMachineStoodStillIsStampedOnTime) {
   for (const auto& [third_down, length] : {std::pair(false, 300ms), {true, 300ms}, {true, 900ms}}) {
     begin();
-    const size_t first = leader();
-    if (third_down) replica(first + 2).kill();
+    move_in(0, leader());
+    if (third_down) replica(leader() + 2).kill();
     ASSERT_TRUE(cluster().settles_within(2s));
-    // No follower is heard until well after it wakes.
-    for (const size_t other : {first + 1, first + 2})
-      world().network().stall(replica(other).name(), replica(first).name(), length + 20ms);
-    const std::array frozen{&replica(first), &cluster().node_machine(0)};
-    for (sim::Machine* machine : frozen) machine->pause();
-    world().run_for(length);
-    for (sim::Machine* machine : frozen) {
-      machine->loop().step_clocks(-length);
-      machine->resume();
-    }
-    const UnixMs sent = truth();
-    const size_t before = cluster().ledger().history.size();
-    ASSERT_TRUE(cluster().node(0)->write(10));
-    ASSERT_TRUE(cluster().poll_until([&] { return cluster().node(0)->idle(); }, 3s));
-    size_t written = before;
-    while (!cluster().ledger().history.at(written).has_writes) ++written;  // past a change of members
-    EXPECT_GT(cluster().ledger().history.at(written).time, sent - 125);
+    expect_stamp_on_time_after_standstill({&replica(leader()), &cluster().node_machine(0)}, length);
   }
+}
+
+TEST_P(Time, ANodeElsewhereWitnessesTheLeadersStandstillWhateverItsWallClockSays) {
+  for (const Duration error : {Duration(0s), Duration(-250ms), Duration(-1h), Duration(1h)}) {
+    begin();
+    cluster().node_machine(0).loop().set_wall_error(error);
+    replica(leader() + 2).kill();  // or another would lead
+    ASSERT_TRUE(cluster().settles_within(2s));
+    expect_stamp_on_time_after_standstill({&replica(leader())}, 200ms);
+  }
+}
+
+TEST_P(Time, OnlyTheWritesFromTheLeadersMachineWaitForARound) {
+  begin();
+  move_in(0, leader());
+  cluster().node_machine(1).loop().set_wall_error(1h);
+  set_hops(10ms);
+  world().run_for(3s);
+  for (size_t i = 0; i < 3; ++i) cluster().node(i)->take_slowest_write();
+  cluster().load(1ms, 10);
+  world().run_for(1s);
+  EXPECT_GT(cluster().node(0)->take_slowest_write(), 50ms);
+  EXPECT_LT(cluster().node(1)->take_slowest_write(), 40ms);
+  EXPECT_LT(cluster().node(2)->take_slowest_write(), 40ms);
+}
+
+// One that overtook another would not count, and would be sent again only after seconds.
+TEST_P(Time, ANodesWritesStayInOrderWhileSomeWaitForARound) {
+  begin();
+  set_hops(10ms);
+  world().run_for(2s);
+  cluster().node(0)->take_slowest_write();
+  cluster().load(1ms, 10);
+  for (int step = 1; step <= 200; ++step) {
+    cluster().node_machine(0).loop().set_wall_error(step % 2 * 1s);
+    world().run_for(7ms);
+  }
+  cluster().load(0ms, 0);
+  ASSERT_TRUE(cluster().settles_within(2s));
+  EXPECT_THAT(cluster().node(0)->take_slowest_write(), ::testing::AllOf(::testing::Gt(50ms), ::testing::Lt(65ms)));
 }
 
 TEST_P(Time, AJumpThatWasPutRightDoesNotSecondTheNextWrongClock) {
@@ -117,6 +171,7 @@ TEST_P(Time, TwoClocksThatDriftApartStampNothingWrongAndKeepLeases) {
   for (const size_t slow : {0, 1}) {
     begin();
     const size_t first = leader();
+    for (size_t i = 0; i < 3; ++i) move_in(i, first + slow);
     replica(first + 2).kill();
     replica(first + slow).loop().set_drift(-0.2);
     for (size_t i = 0; i < 3; ++i) cluster().node_machine(i).loop().set_drift(-0.2);
