@@ -129,6 +129,13 @@ uint64_t Frame::checksum() const {
 
 size_t Frame::bytes() const { return whole_blocks(sizeof(FrameHeader) + record_bytes(records)); }
 
+// The count follows the records in their last sector, so that no crash keeps them without it.
+bool Frame::can_overlap() const {
+  constexpr size_t kSectorBytes = 512;
+  const size_t used = (sizeof(FrameHeader) + record_bytes(records)) % kSectorBytes;
+  return used != 0 && used + sizeof unsynced_bytes <= kSectorBytes;
+}
+
 Status write_frame(io::File& file, uint64_t offset, const Frame& frame, const Blocks& buffer) {
   const std::span<char> room = buffer.span();
   size_t filled = 0;
@@ -147,6 +154,7 @@ Status write_frame(io::File& file, uint64_t offset, const Frame& frame, const Bl
   RETURN_IF_ERROR(put(bytes_of(FrameHeader{kFrameMagic, kFormatVersion, frame.cluster, frame.segment, frame.previous,
                                            record_bytes(frame.records), frame.checksum()})));
   for (const raft::LogRecord& record : frame.records) RETURN_IF_ERROR(put(record.whole.bytes));
+  if (frame.unsynced_bytes != 0) RETURN_IF_ERROR(put(bytes_of(frame.unsynced_bytes)));
   std::memset(room.data() + filled, 0, whole_blocks(filled) - filled);
   return file.write(offset, {room.data(), whole_blocks(filled)});
 }
@@ -162,6 +170,7 @@ std::optional<Frame> parse_frame(const raft::Slice& bytes, ClusterId cluster, ui
   if (!records || records->empty()) return std::nullopt;
   Frame frame{cluster, segment, header.previous, std::move(*records)};
   if (frame.checksum() != header.checksum || frame.bytes() > bytes.bytes.size()) return std::nullopt;
+  if (frame.can_overlap()) frame.unsynced_bytes = in.fixed<uint32_t>();
   return frame;
 }
 

@@ -65,7 +65,11 @@ struct Frame {
   uint64_t segment = 0;   // tells it from what a recycled file held before
   uint64_t previous = 0;  // the checksum of the frame before, so that none can go missing unnoticed
   raft::Records records;
+  // So much of the segment just before it was not known to be synced when it was written, and may be missing after a
+  // crash. It must be 0 unless the frame `can_overlap`.
+  uint32_t unsynced_bytes = 0;
 
+  bool can_overlap() const;  // it has room to say so
   uint64_t checksum() const;
   size_t bytes() const;  // on disk
 };

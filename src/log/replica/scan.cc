@@ -11,15 +11,18 @@ class Scanner {
  public:
   Scanner(Contents& contents, Visitor<void(const raft::LogRecord&)> visit) : contents_(contents), visit_(visit) {}
 
-  // Takes the frames that continue the log. Any other good frame proves that something before it was lost.
+  // Takes the frames that continue the log. Any other good frame proves that something before it was lost, unless
+  // that was still being written.
   void read(ClusterId cluster, uint64_t segment, const raft::Slice& bytes, size_t offset) {
     for (size_t expected = offset; offset < bytes.bytes.size();) {
       const auto frame = parse_frame({bytes.owner, bytes.bytes.substr(offset)}, cluster, segment);
-      if (frame && contents_.damage.empty() && (offset != expected || !continues_log(*frame))) {
+      const bool straggler = frame && offset > expected && offset <= expected + frame->unsynced_bytes;
+      contents_.stragglers |= straggler;
+      if (frame && !straggler && contents_.damage.empty() && (offset != expected || !continues_log(*frame))) {
         contents_.damage = fmt::format("what follows position {} in segment {} is damaged",
                                        contents_.log.last().position, contents_.end.segment);
       }
-      if (frame && contents_.damage.empty()) {
+      if (frame && !straggler && contents_.damage.empty()) {
         take(*frame, offset);
         expected = offset + frame->bytes();
       } else if (frame) {

@@ -37,7 +37,8 @@ struct Contents {
   std::vector<uint64_t> unused;    // trimmed, prepared ahead, or beyond damage
   Place end;                       // of the last good frame
   uint64_t last_checksum = 0;
-  // What was found besides a torn last write, which is expected after a crash. The log ends before it.
+  bool stragglers = false;  // whole frames lie beyond a torn one, with which they were in flight
+  // What was found besides torn last writes, which are expected after a crash. The log ends before it.
   Bytes damage;
   raft::Stamp reached =
       raft::kAnyStamp;  // with damage: the log reached no further, as what is readable beyond it shows

@@ -8,9 +8,11 @@ namespace lockstep::log {
 namespace {
 
 constexpr size_t kFrameBytesEnough = 2 * kMiB;
+constexpr size_t kLanes = 4;  // one more than the entries that the leader makes in the time of a commit
 constexpr size_t kBufferBytes = 1 * kMiB;
-constexpr size_t kZerosBytes = 256 * kKiB;       // a segment may be this short, if no more fits
-constexpr size_t kReserveBytesMax = 256 * kKiB;  // for the base of 1,000 nodes
+constexpr size_t kOverlapBufferBytes = 256 * kKiB;  // of each lane but the first
+constexpr size_t kZerosBytes = 256 * kKiB;          // a segment may be this short, if no more fits
+constexpr size_t kReserveBytesMax = 256 * kKiB;     // for the base of 1,000 nodes
 constexpr Duration kPrepareRetry = 1s;
 constexpr Duration kWriteRetry = 100ms;
 constexpr int kWriteTriesMax = 100;
@@ -50,14 +52,14 @@ Storage::Storage(io::Env& env, Bytes directory, size_t segment_bytes, Callback<v
       directory_(std::move(directory)),
       segment_bytes_(segment_bytes / io::kBlockBytes * io::kBlockBytes),
       on_synced_(std::move(on_synced)),
-      retry_(env.loop.alarm([this] {
-        writing_ = false;
-        write_next();
-      })),
-      buffer_(std::min(kBufferBytes, segment_bytes_)),
-      writer_(env.loop.worker("log-write", io::Urgency::kPrompt)),
+      retry_(env.loop.alarm([this] { retry_flights(); })),
       reader_(env.loop.worker("log-read", io::Urgency::kPrompt)),
-      keeper_(env.loop.worker("log-segments", io::Urgency::kPrompt)) {}
+      keeper_(env.loop.worker("log-segments", io::Urgency::kPrompt)) {
+  for (size_t i = 0; i < kLanes; ++i) {
+    lanes_.push_back({.buffer = Blocks(std::min(i == 0 ? kBufferBytes : kOverlapBufferBytes, segment_bytes_)),
+                      .worker = env.loop.worker("log-write", io::Urgency::kPrompt)});
+  }
+}
 
 Status Storage::remove_segments(std::span<const uint64_t> numbers) {
   for (const uint64_t number : numbers) RETURN_IF_ERROR(env_.disk.remove(segment_path(directory_, number)));
@@ -101,7 +103,7 @@ Status Storage::adopt(Contents& contents) {
   last_checksum_ = contents.last_checksum;
   extents_ = std::move(contents.extents);
   Segment& last = segments_.back();
-  if (damaged) RETURN_IF_ERROR(last.file->resize(last.size = offset_));
+  if (damaged || contents.stragglers) RETURN_IF_ERROR(last.file->resize(last.size = offset_));
   RETURN_IF_ERROR(last.file->sync());  // the process before may have died between its write and its fsync
   highest_number_ = std::max(last.number, contents.unused.empty() ? 0 : contents.unused.back());
   if (!damaged && !contents.unused.empty()) {
@@ -151,68 +153,123 @@ void Storage::write(std::vector<raft::Write> writes) {
 }
 
 void Storage::write_next() {
-  if (writing_ || queue_.empty()) return;
+  if (writing_) return;
+  while (!queue_.empty() && std::holds_alternative<raft::LogRecord>(queue_.front())) {
+    if (!begin_frame()) return;
+  }
+  if (queue_.empty() || !flights_.empty()) return;
   writing_ = true;
   writing_since_ = env_.loop.now();
-  if (std::holds_alternative<raft::LogRecord>(queue_.front())) return write_records();
   const raft::Write write = std::move(queue_.front());
   queue_.pop_front();
   if (const auto* hard_state = std::get_if<raft::HardState>(&write)) {
     const SavedHardState saved{.cluster = cluster_, .count = ++hard_states_, .hard_state = *hard_state};
     run_or_stop(
-        *writer_, [this, saved] { return write_hard_state(*hard_state_file_, saved); }, [this] { finish_write(1); });
+        *lanes_.front().worker, [this, saved] { return write_hard_state(*hard_state_file_, saved); },
+        [this] { finish_write(); });
   } else {
     extents_.clear();
-    move_root(std::get<raft::Base>(write), {segments_.back().number, offset_}, [this] { finish_write(1); });
+    move_root(std::get<raft::Base>(write), {segments_.back().number, offset_}, [this] { finish_write(); });
   }
 }
 
-void Storage::write_records() {
-  auto frame = std::make_shared<Frame>(Frame{.cluster = cluster_, .previous = last_checksum_});
-  raft::Records& records = frame->records;
-  for (size_t bytes = 0; !queue_.empty() && bytes < std::min(kFrameBytesEnough, segment_bytes() / 2);
-       queue_.pop_front()) {
-    auto* record = std::get_if<raft::LogRecord>(&queue_.front());
-    if (record == nullptr || (!records.empty() && record->position() != records.back().position() + 1)) break;
+Frame Storage::next_frame() const {
+  Frame frame{.cluster = cluster_, .previous = last_checksum_};
+  const size_t bytes_enough = std::min(kFrameBytesEnough, segment_bytes() / 2);
+  size_t bytes = 0;
+  for (const raft::Write& write : queue_) {
+    const auto* record = std::get_if<raft::LogRecord>(&write);
+    if (record == nullptr || bytes >= bytes_enough) break;
+    if (bytes > 0 && record->position() != frame.records.back().position() + 1) break;
     bytes += record->size();
-    records.push_back(std::move(*record));
+    frame.records.push_back(*record);
   }
+  return frame;
+}
+
+bool Storage::begin_frame() {
+  const bool overlaps = !flights_.empty();
+  // A disk that is short of room has none to spare for the padding of more frames.
+  if (overlaps && (flights_.size() == kLanes || !overlap_.allows() || room() != UINT64_MAX)) return false;
+  Frame frame = next_frame();
+  const bool fits = offset_ + frame.bytes() <= segments_.back().size;
+  if (overlaps && !(fits && frame.can_overlap())) return false;
+  queue_.erase(queue_.begin(), queue_.begin() + std::ssize(frame.records));
   // Without a spare the segment grows, which is slower than overwriting but faster than waiting.
-  if (spare_ && offset_ + frame->bytes() > segments_.back().size) {
+  if (spare_ && !fits) {
     segments_.push_back(*std::exchange(spare_, std::nullopt));
     offset_ = 0;
   }
-  Segment& segment = segments_.back();
-  frame->segment = segment.number;
-  last_checksum_ = frame->checksum();
-  const uint64_t offset = std::exchange(offset_, offset_ + frame->bytes());
+  frame.segment = segments_.back().number;
+  if (overlaps) frame.unsynced_bytes = static_cast<uint32_t>(offset_ - flights_.front()->offset);
+  last_checksum_ = frame.checksum();
+  const uint64_t offset = std::exchange(offset_, offset_ + frame.bytes());
+  launch(flights_.emplace_back(std::make_shared<Flight>(std::move(frame), offset)));
+  prepare_spare();
+  return true;
+}
+
+void Storage::launch(const std::shared_ptr<Flight>& flight) {
+  Lane& lane = *std::ranges::find(lanes_, false, &Lane::busy);
+  lane.busy = true;
+  flight->state = Flight::State::kWriting;
+  const Instant began = env_.loop.now();
+  writing_since_ = std::min(writing_since_, began);
   auto written = std::make_shared<Status>();
   run_or_stop(
-      *writer_,
-      [this, file = segment.file, offset, frame, written] {
-        *written = write_frame(*file, offset, *frame, buffer_);
+      *lane.worker,
+      [&lane, file = segments_.back().file, flight, written] {
+        *written = write_frame(*file, flight->offset, flight->frame, lane.buffer);
         if (written->ok()) return file->sync();
         return absl::IsResourceExhausted(*written) ? Status() : *written;
       },
-      [this, offset, frame, written] {
-        if (!written->ok()) return wait_for_room(*frame, offset, *written);
-        tries_without_room_ = 0;
-        segments_.back().size = std::max(segments_.back().size, offset_);
-        extents_.add(*frame, offset);
-        finish_write(frame->records.size());
+      [this, &lane, flight, written, began] {
+        const Instant now = env_.loop.now();
+        lane.busy = false;
+        writing_since_ = std::ranges::any_of(lanes_, &Lane::busy) ? now : Instant::max();
+        flight->state = written->ok() ? Flight::State::kSynced : Flight::State::kNoRoom;
+        if (!written->ok()) return wait_for_room(*written);
+        overlap_.on_synced(now - began, flight->frame.unsynced_bytes != 0);
+        finish_flights();
       });
-  prepare_spare();
 }
 
-// What was written of the frame is a torn one, which the next try overwrites or leaves behind.
-void Storage::wait_for_room(const Frame& frame, uint64_t offset, const Status& cause) {
+void Storage::finish_flights() {
+  size_t count = 0;
+  for (; !flights_.empty() && flights_.front()->state == Flight::State::kSynced; flights_.pop_front()) {
+    const Flight& flight = *flights_.front();
+    segments_.back().size = std::max(segments_.back().size, flight.offset + flight.frame.bytes());
+    extents_.add(flight.frame, flight.offset);
+    count += flight.frame.records.size();
+  }
+  if (count == 0) return;
+  if (flights_.empty()) tries_without_room_ = 0;
+  write_next();
+  on_synced_(count);
+}
+
+void Storage::wait_for_room(const Status& cause) {
+  if (retry_->pending()) return;
   if (++tries_without_room_ > kWriteTriesMax) return stop(cause);
-  queue_.insert(queue_.begin(), frame.records.begin(), frame.records.end());
-  offset_ = offset;
-  last_checksum_ = frame.previous;
-  writing_since_ = Instant::max();
   note_full_disk();
   retry_->after(kWriteRetry);
+}
+
+// What was written of a frame is a torn one, which the next try overwrites or leaves behind. A frame that is alone is
+// made anew, since there may be a spare segment for it by now. Others must keep their places.
+void Storage::retry_flights() {
+  if (flights_.size() > 1) {
+    for (const auto& flight : flights_) {
+      if (flight->state == Flight::State::kNoRoom) launch(flight);
+    }
+    return;
+  }
+  const Flight& flight = *flights_.front();
+  queue_.insert(queue_.begin(), flight.frame.records.begin(), flight.frame.records.end());
+  offset_ = flight.offset;
+  last_checksum_ = flight.frame.previous;
+  flights_.clear();
+  write_next();
 }
 
 void Storage::note_full_disk() {
@@ -235,11 +292,11 @@ size_t Storage::segment_bytes() const {
   return std::min<uint64_t>(segment_bytes_, std::max<uint64_t>(room() / 8 / kZerosBytes, 1) * kZerosBytes);
 }
 
-void Storage::finish_write(size_t count) {
+void Storage::finish_write() {
   writing_ = false;
   writing_since_ = Instant::max();
   write_next();
-  on_synced_(count);
+  on_synced_(1);
 }
 
 void Storage::prepare_spare() {

@@ -1,10 +1,11 @@
-// A replica's directory while it runs: group commit, reading old entries, and recycling trimmed segments. Only `open`
-// and `format` block. A failed write or fsync stops the process, since what the disk holds is then unknown. But one
-// that finds the disk full waits a while for trimming.
+// A replica's directory while it runs: group commit with several frames in flight, reading old entries, and recycling
+// trimmed segments. Only `open` and `format` block. A failed write or fsync stops the process, since what the disk
+// holds is then unknown. But one that finds the disk full waits a while for trimming.
 #pragma once
 
 #include "common/io/env.h"
 #include "log/raft/state.h"
+#include "log/replica/overlap_judge.h"
 #include "log/replica/scan.h"
 
 namespace lockstep::log {
@@ -26,7 +27,7 @@ class Storage {
   Result<Stored> format(ClusterId cluster, raft::Base base, bool is_new = false);
   ClusterId cluster() const { return cluster_; }
 
-  // The caller bounds what is queued. All that gathers during one fsync shares the next.
+  // The caller bounds what is queued. All that gathers while no frame can be begun shares the next.
   void write(std::vector<raft::Write> writes);
   // Some records, from that position on; none if it is not on disk. An error means that the disk is damaged.
   void read(Position from, Callback<void(Result<raft::Records>)> done);
@@ -51,17 +52,33 @@ class Storage {
     std::shared_ptr<io::File> file;
     uint64_t size = 0;
   };
+  // A frame, from its place being chosen until it and all before it are synced.
+  struct Flight {
+    Frame frame;
+    uint64_t offset = 0;
+    enum class State : uint8_t { kWriting, kNoRoom, kSynced } state = State::kWriting;
+  };
+  // Writes one frame at a time.
+  struct Lane {
+    Blocks buffer;
+    bool busy = false;
+    std::unique_ptr<io::Worker> worker;
+  };
   using Job = Callback<Status()>;
 
   Status adopt(Contents& contents);
   Status remove_segments(std::span<const uint64_t> numbers);
   void run_or_stop(io::Worker& worker, Job job, Task done);
   void write_next();
-  void write_records();
-  void wait_for_room(const Frame& frame, uint64_t offset, const Status& cause);
+  Frame next_frame() const;
+  bool begin_frame();
+  void launch(const std::shared_ptr<Flight>& flight);
+  void finish_flights();
+  void wait_for_room(const Status& cause);
+  void retry_flights();
   void note_full_disk();
   void stop(const Status& cause);
-  void finish_write(size_t count);
+  void finish_write();
   void move_root(const raft::Base& base, Place start, Task done);
   void prepare_spare();
   void keep_reserve() const;  // blocks
@@ -93,15 +110,16 @@ class Storage {
   Instant room_until_;
 
   std::deque<raft::Write> queue_;
-  bool writing_ = false;
+  std::deque<std::shared_ptr<Flight>> flights_;  // all in the last segment
+  OverlapJudge overlap_;
+  bool writing_ = false;  // a hard state or a base, which goes alone
   Instant writing_since_ = Instant::max();
   size_t reads_ = 0;
   Instant reading_since_ = Instant::max();
   int tries_without_room_ = 0;
   std::unique_ptr<io::Alarm> retry_;
-  Blocks buffer_;
   // Last, so that their jobs end before what those use.
-  std::unique_ptr<io::Worker> writer_;
+  std::vector<Lane> lanes_;
   std::unique_ptr<io::Worker> reader_;
   std::unique_ptr<io::Worker> keeper_;
 };

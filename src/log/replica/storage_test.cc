@@ -128,6 +128,44 @@ TEST(Storage, DamageInTheMiddleIsToldFromATornTail) {
   }
 }
 
+TEST(Storage, AnEntryDoesNotWaitForTheSyncBefore) {
+  Rig rig(1);
+  rig.write_synced(2);
+  rig.machine.disk().timing().sync = {10ms, 10ms};
+  for (Position position = 3; position <= 5; ++position) {
+    rig.write(position, 0, 100);
+    rig.world.run_for(2ms);
+  }
+  rig.world.run_for(9ms);
+  EXPECT_EQ(rig.program().synced, 5);
+}
+
+// The frames of entries 3 to 5 are in flight together, and the first of them is then lost.
+TEST(Storage, AGapAmongFramesInFlightIsTornUnlessALaterFrameKnewItSynced) {
+  for (const bool later_frame : {false, true}) {
+    Rig rig(1);
+    rig.program().storage.write({raft::HardState{}});
+    rig.world.run_for(100ms);
+    rig.write_synced(2);
+    const Place gap = scan(rig.machine.disk(), kDirectory, [](const raft::LogRecord&) {})->end;
+    const raft::LogRecord lost = rig.write(3, 0, 100);
+    for (const Position position : {4, 5}) rig.write(position, 0, 100);
+    rig.world.run_for(5ms);
+    if (later_frame) rig.write(6, 0, 100);
+    rig.world.run_for(5ms);
+    rig.machine.kill();
+    rig.machine.disk().flip_bit(segment_path(kDirectory, gap.segment), gap.offset);
+    rig.machine.start();
+    EXPECT_EQ(rig.program().stored->log.last().position, 2);
+    EXPECT_EQ(rig.program().stored->hard_state.lost.has_value(), later_frame);
+
+    rig.program().storage.write({lost});
+    rig.world.run_for(5ms);
+    rig.machine.restart();
+    EXPECT_EQ(rig.program().stored->log.last().position, 3) << "what lay beyond the gap stays away";
+  }
+}
+
 TEST(Storage, ALaterFormatIsRefusedByName) {
   Rig rig(1);
   ASSERT_TRUE(write_root(rig.machine.disk(), kDirectory, {.version = kFormatVersion + 1, .cluster = 7}).ok());
