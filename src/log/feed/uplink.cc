@@ -7,6 +7,8 @@ namespace {
 
 constexpr Duration kSilenceMax = 300ms;
 constexpr Duration kUnheededMax = 500ms;
+// A stranded parent says so every 100 ms. Its answers prove nothing, since a follower that lags still passes them on.
+constexpr Duration kStrandedFor = 150ms;
 constexpr Duration kSuspectFor = 10s;
 constexpr Duration kSlowHop = 30ms;
 constexpr Duration kRecededBy = 200ms;
@@ -40,7 +42,7 @@ bool Uplink::failing() const {
   if (!attached_) return now - quiet_since_ > dial_patience_;
   const Instant then = now - round_trip_;
   // Entries show that the parent lives, but not that it hears.
-  return stranded_ ||
+  return stranded() ||
          (answered_ < asked_ && (then - quiet_since_ > kSilenceMax || then - unheeded_since_ > kUnheededMax));
 }
 
@@ -139,38 +141,38 @@ void Uplink::on_message(View head, Slice bulk) {
   }
   quiet_since_ = loop_.now();
   if (!std::holds_alternative<Entries>(*message)) unheeded_since_ = quiet_since_;
-  std::visit(Cases{
-                 [&](const Route& route) {
-                   if (route.depth > kDepthMax) return listener_->on_lost(*this, {});
-                   attached_ = true;
-                   stranded_ = false;
-                   route_ = route;
-                   answered_ = asked_;
-                   listener_->on_route(*this);
-                 },
-                 [&](const Redirect& redirect) {
-                   if (!attached_) return listener_->on_lost(*this, redirect.address);
-                   limps_until_ = quiet_since_ + 2 * kLimpingRepeatedEvery;
-                 },
-                 [&](Answer answer) {
-                   answer.present = std::max(answer.time, std::exchange(present_, answer.ask == 0 ? answer.time : 0));
-                   answer.clocks_disagree = std::exchange(clocks_disagree_, answer.ask == 0 && answer.outlook.full);
-                   if (answer.ask <= answered_ || answer.ask > asked_) return;
-                   if (std::exchange(answered_, answer.ask) < timed_ask_ && answer.ask >= timed_ask_)
-                     clock_.emplace(timed_from_, answer.present);
-                   if (answer.ask == timed_ask_) time_hop(answer);
-                   stranded_ = false;
-                   if (ask_urgent_) flush_->this_turn();
-                   listener_->on_answer(answer);
-                 },
-                 [&](const Waiting& waiting) { stranded_ = waiting.stranded; },
-                 [&](const Entries& entries) {
-                   auto records = raft::parse_records(bulk);
-                   if (!records || records->empty()) return on_closed(garbled());
-                   listener_->on_entries(entries.epoch, std::move(*records));
-                 },
-             },
-             *message);
+  std::visit(
+      Cases{
+          [&](const Route& route) {
+            if (route.depth > kDepthMax) return listener_->on_lost(*this, {});
+            attached_ = true;
+            stranded_until_ = {};
+            route_ = route;
+            answered_ = asked_;
+            listener_->on_route(*this);
+          },
+          [&](const Redirect& redirect) {
+            if (!attached_) return listener_->on_lost(*this, redirect.address);
+            limps_until_ = quiet_since_ + 2 * kLimpingRepeatedEvery;
+          },
+          [&](Answer answer) {
+            answer.present = std::max(answer.time, std::exchange(present_, answer.ask == 0 ? answer.time : 0));
+            answer.clocks_disagree = std::exchange(clocks_disagree_, answer.ask == 0 && answer.outlook.full);
+            if (answer.ask <= answered_ || answer.ask > asked_) return;
+            if (std::exchange(answered_, answer.ask) < timed_ask_ && answer.ask >= timed_ask_)
+              clock_.emplace(timed_from_, answer.present);
+            if (answer.ask == timed_ask_) time_hop(answer);
+            if (ask_urgent_) flush_->this_turn();
+            listener_->on_answer(answer);
+          },
+          [&](const Waiting& waiting) { stranded_until_ = waiting.stranded ? quiet_since_ + kStrandedFor : Instant(); },
+          [&](const Entries& entries) {
+            auto records = raft::parse_records(bulk);
+            if (!records || records->empty()) return on_closed(garbled());
+            listener_->on_entries(entries.epoch, std::move(*records));
+          },
+      },
+      *message);
 }
 
 }  // namespace lockstep::feed

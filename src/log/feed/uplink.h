@@ -57,7 +57,7 @@ class Uplink final : public Upward, private Channel::Handler {
   bool has_receded() const { return (long_hops_ & 0xf) == 0xf; }  // it takes far longer than it once did
   bool lately_slow() const { return slow_hops_ != 0; }
   bool parent_limps() const { return loop_.now() < limps_until_; }  // by its own word
-  bool stranded() const { return stranded_; }
+  bool stranded() const { return loop_.now() < stranded_until_; }
   bool receiving_long_message() const { return channel_.incoming_bytes() > 0; }
 
   void submit(Slice runs, Source source) override;  // others' proposals, which wait a little for company
@@ -87,7 +87,6 @@ class Uplink final : public Upward, private Channel::Handler {
   std::unique_ptr<io::Alarm> flush_;
   std::unique_ptr<io::Alarm> runs_due_;
   bool attached_ = false;
-  bool stranded_ = false;
   bool congested_ = false;
   Route route_;
   uint32_t weight_;
@@ -98,6 +97,7 @@ class Uplink final : public Upward, private Channel::Handler {
   Instant unheeded_since_;
   Instant suspect_until_;
   Instant limps_until_;
+  Instant stranded_until_;
 
   std::vector<Slice> runs_;
   size_t run_bytes_ = 0;
