@@ -18,6 +18,8 @@ constexpr Duration kWriteRetry = 100ms;
 constexpr int kWriteTriesMax = 100;
 constexpr Duration kRoomRememberedFor = 10min;  // others may have filled the disk, and only for a while
 
+uint64_t segment_bytes_within(uint64_t room) { return std::max<uint64_t>(room / 8 / kZerosBytes, 1) * kZerosBytes; }
+
 // Overwriting blocks that exist spares each fdatasync the file system's journal.
 Status fill_with_zeros(io::File& file, size_t bytes, size_t step = kZerosBytes) {
   if (file.size() > bytes) RETURN_IF_ERROR(file.resize(bytes));
@@ -272,10 +274,10 @@ void Storage::retry_flights() {
   write_next();
 }
 
-void Storage::note_full_disk() {
+void Storage::note_full_disk(uint64_t unused_bytes) {
   if (room() == UINT64_MAX)
     log_warning("the disk is full, so this replica keeps less than --retain. Lower that, or make room");
-  room_ = trimmed_bytes_ + recycled_bytes_ + (spare_ ? spare_->size : 0);
+  room_ = unused_bytes + trimmed_bytes_ + recycled_bytes_ + (spare_ ? spare_->size : 0);
   for (const Segment& segment : segments_) room_ += segment.size;
   room_until_ = env_.loop.now() + kRoomRememberedFor;
 }
@@ -288,9 +290,7 @@ uint64_t Storage::room_after(Position trimmable) const {
   return room_ - std::min(room_, extent != nullptr ? extent->place.offset : offset_);
 }
 
-size_t Storage::segment_bytes() const {
-  return std::min<uint64_t>(segment_bytes_, std::max<uint64_t>(room() / 8 / kZerosBytes, 1) * kZerosBytes);
-}
+size_t Storage::segment_bytes() const { return std::min<uint64_t>(segment_bytes_, segment_bytes_within(room())); }
 
 void Storage::finish_write() {
   writing_ = false;
@@ -307,28 +307,30 @@ void Storage::prepare_spare() {
   const Bytes recycled = recyclable_.empty() ? Bytes() : segment_path(directory_, recyclable_.back());
   if (!recyclable_.empty()) recyclable_.pop_back();
   auto file = std::make_shared<Result<std::unique_ptr<io::File>>>();
-  // A log whose one segment had the whole disk could never be trimmed, so the first takes half of what fits.
+  auto room = std::make_shared<size_t>(bytes);
+  // A segment is freed only as a whole. So a new log on a small disk takes half of what fits, in several segments.
   const size_t shares = segments_.size() == 1 && segments_.front().size < bytes ? 2 : 1;
-  const auto prepare = [&disk = env_.disk, directory = directory_, bytes, recycled, shares,
+  const auto prepare = [&disk = env_.disk, directory = directory_, bytes, recycled, shares, room,
                         path = segment_path(directory_, number)]() -> Result<std::unique_ptr<io::File>> {
     if (!recycled.empty()) RETURN_IF_ERROR(disk.rename(recycled, path));
     auto made = recycled.empty() ? disk.create(path, io::Access::kDirect) : disk.open(path, io::Access::kDirect);
     if (!made.ok()) return made.status();
     Status filled = fill_with_zeros(**made, shares * bytes);
-    const size_t fitted = filled.ok() ? bytes : std::min(bytes, (*made)->size() / shares / kZerosBytes * kZerosBytes);
-    if (!filled.ok() && (fitted == 0 || !absl::IsResourceExhausted(filled))) return filled;
+    if (!filled.ok()) *room = std::min(bytes, (*made)->size() / shares / kZerosBytes * kZerosBytes);
+    if (!filled.ok() && (*room == 0 || !absl::IsResourceExhausted(filled))) return filled;
+    const size_t fitted = *room < bytes && shares > 1 ? segment_bytes_within(*room) : *room;
     if ((*made)->size() != fitted || !filled.ok()) RETURN_IF_ERROR(fill_with_zeros(**made, fitted));
     RETURN_IF_ERROR(disk.sync_directory(directory));
     return made;
   };
   keeper_->run([file, prepare] { *file = prepare(); },
-               [this, file, number, bytes, recycles = !recycled.empty()] {
+               [this, file, number, bytes, room, recycles = !recycled.empty()] {
                  preparing_ = false;
                  if (recycles) recycled_bytes_ = 0;
                  if (file->ok()) {
                    const uint64_t size = (**file)->size();
                    spare_ = {number, std::move(**file), size};
-                   if (size < bytes) note_full_disk();
+                   if (*room < bytes) note_full_disk(*room - size);
                    return;
                  }
                  log_warning("cannot prepare a log segment: {}", message_of(file->status()));

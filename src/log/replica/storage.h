@@ -76,7 +76,7 @@ class Storage {
   void finish_flights();
   void wait_for_room(const Status& cause);
   void retry_flights();
-  void note_full_disk();
+  void note_full_disk(uint64_t unused_bytes = 0);
   void stop(const Status& cause);
   void finish_write();
   void move_root(const raft::Base& base, Place start, Task done);
