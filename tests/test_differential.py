@@ -11,6 +11,7 @@ import pytest
 from differential import (
     LEFT_OUT,
     TEMPLATES,
+    TEMPLATES_OF_REDIS_8,
     TEMPLATES_OF_VALKEY,
     Comparison,
     Damaged,
@@ -81,11 +82,19 @@ def test_random_commands_agree_with_redis(shared_cluster, reference, seed):
 
 @pytest.mark.skipif("valkey" not in os.environ.get("REDIS_SERVER", ""), reason="REDIS_SERVER must name Valkey 9.1")
 @pytest.mark.parametrize("seed", range(FIRST, LAST + 1))
-def test_deadlines_on_fields_agree_with_valkey(shared_cluster, reference, seed):
-    compare(shared_cluster, reference, seed, TEMPLATES_OF_VALKEY, ["generic", "hash", "hash", "hash"])
+def test_newer_commands_agree_with_valkey(shared_cluster, reference, seed):
+    compare(shared_cluster, reference, seed, TEMPLATES_OF_VALKEY, ["generic", "hash", "hash", "hash", "geo"])
 
 
-def compare(shared_cluster, reference, seed, templates, families):
+@pytest.mark.parametrize("seed", range(FIRST, LAST + 1))
+def test_newer_commands_agree_with_redis_8(shared_cluster, reference, seed):
+    if reference.client()("COMMAND", "INFO", "DELEX") == [None]:
+        pytest.skip("REDIS_SERVER must name Redis 8.8, such as conda-forge's redis-server")
+    readers = {**READ_WHOLE, "stream": "XRANGE {} - +"}  # its XINFO has further fields
+    compare(shared_cluster, reference, seed, TEMPLATES_OF_REDIS_8, ["string", "stream", "stream", "stream"], readers)
+
+
+def compare(shared_cluster, reference, seed, templates, families, readers=READ_WHOLE):
     protocol, large, cold = 2 + seed % 2, seed % 4 >= 2, seed % 3 == 0
     generator = Generator(seed, large, templates)
     ours = [shared_cluster.client(node, strict=True, protocol=protocol) for node in range(3)]
@@ -108,7 +117,7 @@ def compare(shared_cluster, reference, seed, templates, families):
 
     assert events_heard(our_listener, ours[0]) == events_heard(their_listener, reference.client())
     for key in map(bytes.decode, ours[0]("KEYS", "*")):
-        template = "PFCOUNT {}" if key.startswith("hyperloglog") else READ_WHOLE[ours[0]("TYPE", key)]
+        template = "PFCOUNT {}" if key.startswith("hyperloglog") else readers[ours[0]("TYPE", key)]
         for command in (template.format(key).split(), ["PEXPIRETIME", key], ["DBSIZE"]):
             assert comparison.difference(generator.random.choice(ours), command) is None
     shared_cluster.agreed_digest()
@@ -119,6 +128,6 @@ def test_every_command_on_data_has_a_template():
     for section in (ROOT / "docs/commands.md").read_text().split("\n## ")[1:]:
         if section.split()[0] in DATA_GROUPS:
             documented.update(re.findall(r"^\| `(\w+)", section, re.MULTILINE))
-    texts = [*TEMPLATES.values(), *TEMPLATES_OF_VALKEY.values()]
+    texts = [*TEMPLATES.values(), *TEMPLATES_OF_VALKEY.values(), *TEMPLATES_OF_REDIS_8.values()]
     tried = {line.split()[0] for text in texts for line in re.split(r"[;\n]", text) if line.strip()}
     assert documented - tried == {name.upper() for name in LEFT_OUT} & documented

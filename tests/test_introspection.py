@@ -85,3 +85,22 @@ def test_client_info_has_no_field_that_go_redis_refuses(cluster):
     client = cluster.client()
     assert client("CLIENT", "INFO").endswith(b" resp=2 lib-name= lib-ver=\n")
     assert b" tot-cmds=" in client("CLIENT", "LIST")
+
+
+def test_info_has_the_fields_that_dashboards_read(client):
+    info = {**client.info("server"), **client.info("memory")}
+    assert info["os"].startswith("Linux") and float(info["mem_fragmentation_ratio"]) == 1
+    assert int(info["used_memory_peak"]) >= int(info["used_memory"]) > 0
+
+
+def test_every_nodes_slow_log_names_the_write_that_stalls(cluster):
+    script = "for i = 1, 200000 do redis.call('INCR', 'spins') end"
+    for node in cluster.nodes:
+        node.client()("CONFIG", "SET", "slowlog-log-slower-than", 5000, "slowlog-max-len", 1024)
+    culprit = cluster.client(0)
+    culprit("CLIENT", "SETNAME", "culprit")
+    culprit("EVAL", script, 0)
+    for node in cluster.nodes:
+        *_, entries = node.client().pipeline([("STRICT", "GET", "spins"), ("SLOWLOG", "GET", -1)])
+        (entry,) = (entry for entry in entries if entry[3][:2] == [b"EVAL", script.encode()])
+        assert entry[5] == b"culprit" if node is cluster.nodes[0] else entry[4] == cluster.nodes[0].address.encode()

@@ -6,6 +6,7 @@ import re
 import shutil
 import signal
 import socket
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from http.client import HTTPConnection
@@ -13,7 +14,7 @@ from urllib.parse import urlencode
 
 import pytest
 
-from harness import ROOT, Client, Process, free_port, lockstep, wait_until
+from harness import PROGRAM, ROOT, Client, Process, free_port, lockstep, wait_until
 from harness.counting import Counting
 from harness.faults import read_beside_a_write
 
@@ -98,6 +99,20 @@ def test_metrics_count_and_cover_the_dashboard_and_alerts(watched):
     offered = {name.split("{")[0] for name in [*after, *metrics(watched.logs[0])]}
     for file in (MONITORING / "dashboard.json", MONITORING / "alerts.yml", ROOT / "docs/monitoring.md"):
         assert set(re.findall(r"lockstep_(?:node|log)_\w+", file.read_text())) <= offered, file
+
+
+def test_the_replicas_tell_how_old_the_last_backup_is(watched, tmp_path):
+    def backed_up_to():
+        return min(metrics(log)["lockstep_log_backed_up_to_seconds"] for log in watched.logs)
+
+    command, began = ["backup", *watched.admin_flags, "--dir", tmp_path / "backup"], time.time()
+    assert backed_up_to() == 0
+    lockstep(*command, check=True)
+    assert began - 0.001 <= backed_up_to() <= time.time()
+    with Process([PROGRAM, *command, "--follow"], tmp_path / "backup.log") as follower:
+        wait_until(lambda: "following" in follower.output())
+        later = time.time()
+        wait_until(lambda: backed_up_to() > later, "the follower to report")
 
 
 @pytest.mark.skipif(not shutil.which("prometheus"), reason="needs the package prometheus, which would start a service")

@@ -253,3 +253,15 @@ def test_a_node_serves_only_once_no_outdated_one_is_a_member(make_cluster):
     cluster.wait_until_serving()
     counting.check(first.client(), exactly=True)
     cluster.agreed_digest()
+
+
+def test_a_new_command_does_not_reach_the_log_while_an_old_node_is_a_member(make_cluster, old):
+    cluster = make_cluster(form=False, logs=1, nodes=2)
+    set_program(old, cluster.nodes[0])
+    form_with_old_node_first(cluster, cluster.nodes[0])
+    client = cluster.client(1)
+    assert "until every node has been upgraded" in str(client.ask("DELEX", "gold"))
+    assert client.pipeline([("MULTI",), ("DIGEST", "gold"), ("INCR", "gold"), ("EXEC",)])[-1].prefix == "EXECABORT"
+    switch(PROGRAM, cluster.nodes[0])
+    await_newest_behaviour(client)
+    assert client("DELEX", "gold") == 0

@@ -25,6 +25,7 @@ class Front {
     Node(Front& front, size_t index, server::Options options, std::optional<server::Port> lacking);
 
     void attach(machine::Submitter& submitter, machine::Observer& observer) override;
+    machine::Observer& observer() { return *observer_; }
     feed::NodeState state() override { return condition; }
     Read read(const machine::Request& request, resp::Reply& reply, Waiter& waiter, machine::Outcome& outcome) override;
     bool confirm(const machine::Sight& sight, bool timely) override;

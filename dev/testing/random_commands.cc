@@ -15,7 +15,8 @@ struct Pool {
   View words;
 };
 constexpr auto kPools = std::to_array<Pool>({
-    {"numkeys numfields bit", "1 1 2 0"},
+    {"numkeys numfields numids bit", "1 1 2 0"},
+    {"corners", "3 3 3 1 403"},
     {"group consumer", "g h"},
     {"pattern", "* # string* *->a [a-z]*1 nosort"},
     {"unit", "km m"},

@@ -131,7 +131,7 @@ def watch_agrees(command: Command) -> bool:
     grows_without_writing = command[0] == "BITFIELD" and "FAIL" in command
     sets_and_deletes = command[0] == "HSETEX" and "0" in command[2:6]
     differs = grows_without_writing or sets_and_deletes
-    return command[0] not in ("PFCOUNT", "XGROUP", "XACK", "XSETID") and not differs
+    return command[0] not in ("PFCOUNT", "XGROUP", "XACK", "XACKDEL", "XSETID") and not differs
 
 
 class Comparison:

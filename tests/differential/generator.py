@@ -49,6 +49,7 @@ POOLS: dict[str, Sequence[object]] = {
     "group": ["g1", "g1", "g2"],
     "name": ["ann", "bob", "cy"],
     "idle": [0, 0, 0, 100000000],
+    "digest": ["1982e3a7bb241055", "65cd25028f98f158", "65CD25028F98F158", "f00"],  # of 0 and 1
     "fresh": [">"],
 }
 
@@ -105,7 +106,9 @@ class Generator:
     def command(self, family: str) -> Command:
         self._family = family
         command = self.random.choice(self._templates[family])(self)
-        if self.random.random() < 0.06 and len(command) > 2 and family != "lexicon" and not _FRAGILE.match(command[0]):
+        # Valkey refuses NX behind IFEQ, and Redis does not.
+        is_fragile = _FRAGILE.match(command[0]) or (command[0] == "SET" and "".join(command[3:4]).startswith("IF"))
+        if self.random.random() < 0.06 and len(command) > 2 and family != "lexicon" and not is_fragile:
             command = Damaged(command)
             self._damage(command)
         return command

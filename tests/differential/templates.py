@@ -100,6 +100,7 @@ TEMPLATES = {
 # For a reference that has deadlines on fields as Valkey 9.1 does.
 _FIELDS = "FIELDS (member)"
 _IF = "[<NX | XX | GT | LT>]"
+_CORNER = "longitude latitude "
 TEMPLATES_OF_VALKEY = {
     "generic": "COPY any any [DB database] [REPLACE]; DEL any; MOVE any database; RENAME any any; EXISTS any",
     "hash": f"""{TEMPLATES["hash"]}
@@ -109,6 +110,25 @@ TEMPLATES_OF_VALKEY = {
         HGETDEL key {_FIELDS}; HGETEX key [<{_LIFETIME} | PERSIST>] {_FIELDS}
         HSETEX key [<NX | XX>] [<FNX | FXX>] [<{_LIFETIME} | KEEPTTL>] FIELDS (member value)
         HSETEX key <{_LIFETIME}> FIELDS (member integer)
+    """,
+    "geo": f"""
+        GEOADD key {{longitude latitude member}}
+        GEOSEARCH key BYPOLYGON <3 | 5 {2 * _CORNER}> {3 * _CORNER} {_FOUND}
+    """,
+}
+
+# For a reference that has the commands of Redis 8.8.
+_COMPARISON = "<IFEQ bit | IFNE bit | IFDEQ digest | IFDNE digest>"
+_DELETED = "[<KEEPREF | DELREF | ACKED | ACKED>] IDS (id)"
+TEMPLATES_OF_REDIS_8 = {
+    "string": f"""
+        SET key bit [{_COMPARISON}]; SET key bit IFNE bit GET; DIGEST key
+        DELEX key [{_COMPARISON}]; DELEX key {_COMPARISON}
+    """,
+    "stream": f"""
+        XADD key newid member value; XADD key newid member value; XGROUP CREATE key group <0 | $> MKSTREAM
+        XREADGROUP GROUP group name COUNT count STREAMS key fresh; XPENDING key group; XRANGE key - +
+        XDELEX key {_DELETED}; XACKDEL key group {_DELETED}; XACKDEL key group ACKED IDS (id)
     """,
 }
 

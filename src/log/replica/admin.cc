@@ -232,7 +232,7 @@ void Admin::survey(Callback<void(Survey)> done) {
 void Admin::inquire(const raft::Address& replica) {
   ++awaited_;
   survey_.emplace_back(replica, absl::UnavailableError("not asked yet"));
-  ask(replica, Inquire{true}, far_ ? feed::kDialPatienceMax : kInquiryPatience,
+  ask(replica, inquiry_, far_ ? feed::kDialPatienceMax : kInquiryPatience,
       [this, index = survey_.size() - 1, asked = loop_.now()](Result<AdminReply> reply) {
         auto* standing = reply.ok() ? std::get_if<Standing>(&*reply) : nullptr;
         survey_[index].second = standing != nullptr ? Result<Standing>(std::move(*standing)) : lack_of_standing(reply);

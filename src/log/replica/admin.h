@@ -28,6 +28,9 @@ class Admin {
   // failures until half of the list belongs to it.
   void beware_of_strangers() { wary_ = true; }
 
+  // With each survey, which a replica of 0.4.0 then leaves unanswered.
+  void tell_of_backup(UnixMs backed_up_to) { inquiry_.backed_up_to = backed_up_to; }
+
   // Asks the listed replicas, and any others that those name.
   void survey(Callback<void(Survey)> done);
   // Surveys again and again until `judge` is satisfied, which it must be when told that the deadline has passed.
@@ -70,6 +73,7 @@ class Admin {
   wire::Endpoint& endpoint_;
   std::vector<raft::Address> replicas_;
   std::list<Call> calls_;
+  Inquire inquiry_{.with_nodes = true};
   Survey survey_;
   size_t awaited_ = 0;
   bool wary_ = false;

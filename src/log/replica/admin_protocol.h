@@ -8,7 +8,8 @@ namespace lockstep::log {
 
 struct Inquire {
   bool with_nodes = false;
-  FIELDS(with_nodes)
+  Added<UnixMs> backed_up_to;  // from a backup: it has every write that was acknowledged before this time
+  FIELDS(with_nodes, backed_up_to)
 };
 // Begins a log, on a replica that is empty. The others learn of it from this one.
 struct Form {
@@ -99,6 +100,8 @@ struct Standing {
   FIELDS(address, zone, cluster, replicas, leader, term, trusted, full, first, commit, last, log_time, wall_time,
          log_bytes, retain_bytes, checkpoint_wanted, awaited, counters, nodes, waiters, rebuilds, heard,
          clocks_disagree, dropped)
+
+  UnixMs backed_up_to = 0;  // the latest that it has been told. It is only for this replica's metrics
 
   bool leads() const { return cluster != 0 && leader == address; }
 };

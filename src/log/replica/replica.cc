@@ -62,7 +62,8 @@ class LogReplica final : public Replica {
                       .replicas = options_.replicas,
                       .wall_time = env_.loop.wall_ms(),
                       .retain_bytes = options_.retain_bytes,
-                      .counters = counters_};
+                      .counters = counters_,
+                      .backed_up_to = backed_up_to_};
     if (driver_) driver_->describe(standing, with_nodes);
     for (const Caller& caller : callers_) {
       if (caller.waiter && with_nodes) standing.waiters.push_back(*caller.waiter);
@@ -179,6 +180,7 @@ class LogReplica final : public Replica {
         Cases{
             [&](const Inquire& inquire) {
               if (driver_ && driver_->disk_hangs()) return outcome(absl::UnavailableError("its disk hangs"));
+              backed_up_to_ = std::max(backed_up_to_, inquire.backed_up_to.value_or(0));
               return AdminReply(standing(inquire.with_nodes));
             },
             [&](const Form& order) { return outcome(form(order, true)); },
@@ -207,6 +209,7 @@ class LogReplica final : public Replica {
   Options options_;  // with the retention in force
   std::unique_ptr<io::Alarm> resize_;
   Counters counters_;
+  UnixMs backed_up_to_ = 0;
   std::optional<Storage> storage_;
   std::optional<Driver> driver_;
   std::list<Caller> callers_;

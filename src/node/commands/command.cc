@@ -164,6 +164,7 @@ bool run(const Command& command, Args args, Scope& scope, resp::Reply& reply) {
   const uint64_t room = reply.room();
   try {
     if (const auto error = forbidden(command, scope.privilege)) refuse(*error);
+    if (command.has(kSince4) && !command.is_known_in(context.catalog.behaviour)) refuse(unknown_name(args));
     if (context.full && command.has(kGrows)) {
       context.met_full = true;
       refuse(kFullError);

@@ -12,7 +12,7 @@ std::span<const Family> families() {
       sort_family(),
       stream_entry_family(),
       stream_read_family(),
-      stream_group_family(),
+      stream_deletion_family(), stream_group_family(),
       string_family(),
       key_family(),
       deadline_family(),

@@ -12,6 +12,7 @@ Family place_family();
 Family sort_family();
 Family stream_entry_family();
 Family stream_read_family();
+Family stream_deletion_family();
 Family stream_group_family();
 Family string_family();
 Family key_family();

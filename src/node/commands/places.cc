@@ -13,6 +13,8 @@ namespace {
 using geo::Point;
 using types::SortedSet;
 
+constexpr size_t kCornersPerUnit = 32;  // of a polygon, for each place that is tested
+
 Point to_point(View longitude, View latitude) {
   const Point point{to_double(longitude), to_double(latitude)};
   if (!geo::on_map(point))
@@ -149,7 +151,7 @@ class Search {
     size_t number = 0;    // breaks ties
   };
   enum class Center : uint8_t { kNone, kPoint, kMember };
-  enum class Shape : uint8_t { kNone, kCircle, kBox };
+  enum class Shape : uint8_t { kNone, kCircle, kBox, kPolygon };
 
   void take_point() {
     const View longitude = options_.next();
@@ -180,6 +182,20 @@ class Search {
     area_.width_m = width * unit_m_;
     area_.height_m = height * unit_m_;
     shape_ = Shape::kBox;
+  }
+
+  void take_polygon() {
+    const int64_t count = to_integer_in(options_.next(), INT32_MIN, INT32_MAX, "ERR invalid number of vertices");
+    if (count < 3 || 2 * count > std::ssize(options_.rest()))
+      refuse("ERR GEOSEARCH BYPOLYGON must have at least 3 vertices");
+    call_.txn().charge(count);
+    std::vector<Point> corners(count);
+    for (Point& corner : corners) {
+      const View longitude = options_.next();
+      corner = to_point(longitude, options_.next());
+    }
+    area_ = geo::Area::polygon(std::move(corners));
+    shape_ = Shape::kPolygon;
   }
 
   bool take_output_option() {
@@ -216,6 +232,12 @@ class Search {
 
   bool take_area_option() {
     if (form_.dialect != Dialect::kSearch) return false;
+    const bool may_be_polygon = center_ == Center::kNone && (shape_ == Shape::kNone || shape_ == Shape::kPolygon);
+    if (may_be_polygon && call_.context().catalog.behaviour >= 4 && options_.take("bypolygon", 2)) {
+      take_polygon();
+      return true;
+    }
+    if (shape_ == Shape::kPolygon) return false;
     if (center_ != Center::kPoint && options_.take("frommember", 1)) {
       take_member();
     } else if (center_ != Center::kMember && options_.take("fromlonlat", 2)) {
@@ -238,7 +260,7 @@ class Search {
       refuse(fmt::format("ERR {} is not compatible with WITHDIST, WITHHASH and WITHCOORD options",
                          into_first_key_ ? "GEOSEARCHSTORE" : "STORE option in GEORADIUS"));
     }
-    if (center_ == Center::kNone)
+    if (center_ == Center::kNone && shape_ != Shape::kPolygon)
       refuse(fmt::format("ERR exactly one of FROMMEMBER or FROMLONLAT can be specified for {}", name));
     if (shape_ == Shape::kNone)
       refuse(fmt::format("ERR exactly one of BYRADIUS and BYBOX can be specified for {}", name));
@@ -248,6 +270,7 @@ class Search {
   std::vector<Match> find() const {
     std::vector<Match> matches;
     const auto consider = [&](View member, double score) {
+      if (area_.corners.size() >= kCornersPerUnit) call_.txn().charge(area_.corners.size() / kCornersPerUnit);
       const std::optional<double> distance_m = area_.distance_if_inside_m(geo::point_of(score));
       if (!distance_m || (any_ && matches.size() == limit_)) return;
       matches.push_back({keep(call_.txn(), member), score, *distance_m / unit_m_, matches.size()});
@@ -324,8 +347,9 @@ void find_radius_keys(Args args, Visitor<void(size_t index)> visit) {
 constexpr KeySpec kRadiusKeys{1, 1, 1, find_radius_keys};
 
 #define OUTPUT_SYNTAX "[WITHCOORD] [WITHDIST] [WITHHASH] [COUNT count [ANY]] [ASC | DESC]"
-#define AREA_SYNTAX \
-  "<FROMMEMBER member | FROMLONLAT longitude latitude> <BYRADIUS radius unit | BYBOX width height unit>"
+#define AREA_SYNTAX                                                                                          \
+  "<<FROMMEMBER member | FROMLONLAT longitude latitude> <BYRADIUS radius unit | BYBOX width height unit> | " \
+  "BYPOLYGON corners longitude latitude longitude latitude longitude latitude [longitude latitude ...]>"
 
 constexpr auto kCommands = std::to_array<Command>({
     {"geoadd", geoadd, -5, kWrite | kGrows, kOneKey,
@@ -345,10 +369,10 @@ constexpr auto kCommands = std::to_array<Command>({
     {"georadiusbymember_ro", search<Dialect::kRadiusByMember, false>, -5, kRead, kOneKey,
      "key member radius unit " OUTPUT_SYNTAX, "Lists the places around a member."},
     {"geosearch", search<Dialect::kSearch, false>, -7, kRead, kOneKey, "key " AREA_SYNTAX " " OUTPUT_SYNTAX,
-     "Lists the places in a circle or box."},
+     "Lists the places in a circle, box or polygon."},
     {"geosearchstore", search<Dialect::kSearch, true>, -8, kWrite | kGrows, kTwoKeys,
      "destination source " AREA_SYNTAX " [COUNT count [ANY]] [ASC | DESC] [STOREDIST]",
-     "Stores the places in a circle or box."},
+     "Stores the places in a circle, box or polygon."},
 });
 
 }  // namespace

@@ -5,6 +5,18 @@
 namespace lockstep::commands {
 namespace {
 
+// The replies are those of Valkey 9.1.
+TEST(Places, InAPolygonHaveTheirDistancesFromItsCenter) {
+  testing::Session redis;
+  redis("GEOADD g 1 1 a 2 2 b 10 10 c 1.5 40 d");
+  constexpr View kSearch = "GEOSEARCH g BYPOLYGON 3 0 0 0 50 5 0 WITHDIST ASC";
+  redis.catalog.behaviour = 3;
+  EXPECT_EQ(redis(kSearch), "-ERR syntax error");
+  redis.catalog.behaviour = 4;
+  EXPECT_EQ(redis(kSearch), R"([["b", "1577079.0548"], ["a", "1691088.0617"]])");
+  EXPECT_EQ(redis("GEOSEARCHSTORE all g BYPOLYGON 4 -170 -10 170 -10 170 60 -170 60"), "4");
+}
+
 TEST(Places, OneOnTheEdgeOfTheMapIsFoundOnceAtAnyRadius) {
   testing::Session redis;
   redis.catalog.behaviour = 3;

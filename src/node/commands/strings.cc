@@ -44,39 +44,68 @@ void put_expiring(Call& call, View key, View value, UnixMs deadline) {
   call.db.notify(keyspace::kGeneric, "expire", key);
 }
 
-// The options that SET and MSETEX share.
-struct Terms {
-  Lifetime lifetime;
-  bool if_absent = false;
-  bool if_present = false;
-  std::optional<View> if_equal;
-
-  bool take(Options& options) {
-    if (lifetime.take(options, "keepttl")) return true;
-    if (!if_present && !if_equal && options.take("nx")) return if_absent = true;
-    if (!if_absent && !if_equal && options.take("xx")) return if_present = true;
-    return false;
-  }
-  bool conditional() const { return if_absent || if_present || if_equal; }
-  bool allow(const Object& old) const { return old ? !if_absent : !if_present; }
-  void set(Call& call, View key, View value, UnixMs deadline) const {
-    (lifetime.timed() ? put_expiring : put)(call, key, value, deadline);
-  }
-};
-
 bool equals(Call& call, String string, View value) {
   if (!string || string.size() != value.size()) return false;
   charge_pass(call, value.size());
   return string.read() == value;
 }
 
+Bytes digest_of(Call& call, String string) {
+  charge_pass(call, string.size());
+  return fmt::format("{:016x}", hash64(string.read()));
+}
+
+// IFEQ, IFNE, IFDEQ or IFDNE, with its argument.
+struct Comparison {
+  bool wants_equal = true;
+  bool is_of_digest = false;
+  View operand;
+
+  static std::optional<Comparison> take(const Call& call, Options& options) {
+    const uint32_t behaviour = call.context().catalog.behaviour;
+    if (behaviour >= 2 && options.take("ifeq", 1)) return {{true, false, options.next()}};
+    if (behaviour < 4) return std::nullopt;
+    if (options.take("ifne", 1)) return {{false, false, options.next()}};
+    if (options.take("ifdeq", 1)) return {{true, true, options.next()}};
+    if (options.take("ifdne", 1)) return {{false, true, options.next()}};
+    return std::nullopt;
+  }
+
+  bool holds(Call& call, View key, const Object& object) const {
+    if (!object) return !wants_equal;
+    if (!is_of_digest) return equals(call, {call.db, key, object}, operand) == wants_equal;
+    if (operand.size() != 16) refuse("ERR must be exactly 16 hexadecimal characters");
+    return is_word(operand, digest_of(call, {call.db, key, object})) == wants_equal;
+  }
+};
+
+// The options that SET and MSETEX share.
+struct Terms {
+  Lifetime lifetime;
+  bool if_absent = false;
+  bool if_present = false;
+  std::optional<Comparison> comparison;
+
+  bool take(Options& options) {
+    if (lifetime.take(options, "keepttl")) return true;
+    if (!if_present && !comparison && options.take("nx")) return if_absent = true;
+    if (!if_absent && !comparison && options.take("xx")) return if_present = true;
+    return false;
+  }
+  bool conditional() const { return if_absent || if_present || comparison; }
+  bool allow(const Object& old) const { return old ? !if_absent : !if_present; }
+  void set(Call& call, View key, View value, UnixMs deadline) const {
+    (lifetime.timed() ? put_expiring : put)(call, key, value, deadline);
+  }
+};
+
 void set(Call& call) {
   Terms terms;
   bool get = false;
   for (Options options(call.args, 3); options.more();) {
     if (terms.take(options)) continue;
-    if (call.context().catalog.behaviour >= 2 && !terms.conditional() && options.take("ifeq", 1)) {
-      terms.if_equal = options.next();
+    if (const auto comparison = terms.conditional() ? std::nullopt : Comparison::take(call, options)) {
+      terms.comparison = comparison;
     } else if (options.take("get")) {
       get = true;
     } else {
@@ -86,9 +115,9 @@ void set(Call& call) {
   const View key = call.args[1];
   UnixMs deadline = terms.lifetime.deadline(call);
   if (terms.conditional() || get || terms.lifetime.plain()) {
-    const Object old = get || terms.if_equal ? call.db.find(key, Type::kString) : call.db.find(key);
+    const Object old = get || terms.comparison ? call.db.find(key, Type::kString) : call.db.find(key);
     if (get) reply_value(call, {call.db, key, old});
-    if (!terms.allow(old) || (terms.if_equal && !equals(call, {call.db, key, old}, *terms.if_equal))) {
+    if (!terms.allow(old) || (terms.comparison && !terms.comparison->holds(call, key, old))) {
       return get ? void() : call.reply.null();
     }
     if (old && terms.lifetime.plain()) deadline = old.deadline();
@@ -101,6 +130,24 @@ void delifeq(Call& call) {
   const bool equal = equals(call, {call.db, call.args[1]}, call.args[2]);
   if (equal) delete_key(call, call.args[1]);
   call.reply.integer(equal ? 1 : 0);
+}
+
+void delex(Call& call) {
+  if (call.args.size() != 2 && call.args.size() != 4) refuse(wrong_arity("delex"));
+  const View key = call.args[1];
+  if (const Object object = call.db.find(key); object && call.args.size() == 4) {
+    if (object.type() != Type::kString) refuse("ERR Key should be of string type if conditions are specified");
+    Options options(call.args, 2);
+    const std::optional<Comparison> comparison = Comparison::take(call, options);
+    if (!comparison) refuse("ERR Invalid condition. Use IFEQ, IFNE, IFDEQ, or IFDNE");
+    if (!comparison->holds(call, key, object)) return call.reply.integer(0);
+  }
+  call.reply.integer(delete_key(call, key) ? 1 : 0);
+}
+
+void digest(Call& call) {
+  const Object object = call.db.find(call.args[1], Type::kString);
+  object ? call.reply.bulk(digest_of(call, {call.db, call.args[1], object})) : call.reply.null();
 }
 
 void find_counted_pairs(Args args, Visitor<void(size_t index)> visit) {
@@ -266,8 +313,11 @@ constexpr auto kCommands = std::to_array<Command>({
     {"append", append, 3, kAdds | kFast, kOneKey, "key value", "Adds bytes to the end of a string."},
     {"decr", decr, 2, kAdds | kFast, kOneKey, "key", "Subtracts one from an integer."},
     {"decrby", decrby, 3, kAdds | kFast, kOneKey, "key decrement", "Subtracts from an integer."},
+    {"delex", delex, -2, kWrite | kRemoves | kFast | kSince4, kOneKey,
+     "key [IFEQ value | IFNE value | IFDEQ digest | IFDNE digest]", "Deletes a key if its value meets a condition."},
     {"delifeq", delifeq, 3, kWrite | kRemoves | kFast | kSince2, kOneKey, "key value",
      "Deletes a string if it has that value."},
+    {"digest", digest, 2, kRead | kFast | kSince4, kOneKey, "key", "Gives a string's XXH3 hash, for IFDEQ and IFDNE."},
     {"get", get, 2, kRead | kFast, kOneKey, "key", "Gives a string."},
     {"getdel", getdel, 2, kWrite | kRemoves | kFast, kOneKey, "key", "Gives a string and deletes it."},
     {"getex", getex, -2, kWrite | kFast, kOneKey,
@@ -291,7 +341,8 @@ constexpr auto kCommands = std::to_array<Command>({
     {"psetex", setex<kMilliseconds>, 4, kAdds, kOneKey, "key milliseconds value",
      "Sets a string with a lifetime in milliseconds."},
     {"set", set, -3, kAdds, kOneKey,
-     "key value [NX | XX | IFEQ value] [GET] [EX seconds | PX milliseconds | EXAT unix-time-seconds | PXAT "
+     "key value [NX | XX | IFEQ value | IFNE value | IFDEQ digest | IFDNE digest] [GET] [EX seconds | PX milliseconds "
+     "| EXAT unix-time-seconds | PXAT "
      "unix-time-milliseconds | KEEPTTL]",
      "Sets a string, whatever the key held."},
     {"setex", setex<kSeconds>, 4, kAdds, kOneKey, "key seconds value", "Sets a string with a lifetime in seconds."},

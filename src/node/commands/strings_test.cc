@@ -38,6 +38,21 @@ TEST_P(NewerStrings, SetAndDeleteIfEqual) {
   EXPECT_EQ(redis({"DELIFEQ", "a", large + "1"}), "1");
 }
 
+// These replies are those of Redis 8.8.
+TEST_P(NewerStrings, SetAndDeleteByValueOrDigest) {
+  EXPECT_EQ(redis("SET a hello IFNE 1"), "-ERR syntax error");
+  redis.catalog.behaviour = 4;
+  EXPECT_EQ(redis("SET a hello IFNE 1"), "OK");
+  EXPECT_EQ(redis("DIGEST a"), R"("9555e8555c62dcfd")");
+  EXPECT_EQ(redis("SET a 1 IFDNE 9555E8555C62DCFD"), "nil");
+  EXPECT_EQ(redis("DELEX a IFNE hello"), "0");
+  EXPECT_THAT(redis("DELEX a IFDEQ 95"), HasSubstr("16 hexadecimal"));
+  EXPECT_EQ(redis("DELEX a IFDEQ 9555e8555c62dcfd"), "1");
+  redis("LPUSH list 1");
+  EXPECT_THAT(redis("DELEX list IFEQ 1"), HasSubstr("string type"));
+  EXPECT_EQ(redis("DELEX list"), "1");
+}
+
 TEST_P(NewerStrings, SetSeveralWithOneLifetime) {
   EXPECT_EQ(redis("MSETEX 1 a 1 EX 100 EX 200"), "1");
   EXPECT_EQ(redis("MSETEX 2 a 2 b 2 NX"), "0");

@@ -10,8 +10,8 @@ constexpr auto kOtherPops = std::to_array<View>({"blmove", "brpoplpush", "getdel
                                                  "rpop", "rpoplpush", "xautoclaim", "xclaim", "zpopmax", "zpopmin"});
 // If these write nothing, their reply says that they did nothing.
 constexpr auto kConditionals =
-    std::to_array<View>({"copy", "delifeq", "hsetex", "hsetnx", "linsert", "lpushx", "move", "msetex", "msetnx",
-                         "renamenx", "rpushx", "set", "setnx", "smove", "xadd"});
+    std::to_array<View>({"copy", "delex", "delifeq", "hsetex", "hsetnx", "linsert", "lpushx", "move", "msetex",
+                         "msetnx", "renamenx", "rpushx", "set", "setnx", "smove", "xadd"});
 constexpr auto kEmptyReplies = std::to_array<View>({"$-1\r\n", "*-1\r\n", "_\r\n", "*0\r\n", "~0\r\n"});
 
 bool has(std::span<const View> words, View word) { return std::ranges::find(words, word) != words.end(); }

@@ -186,7 +186,9 @@ bool Applier::apply(Queued& queued) {
   lookahead_.prepare_to_run(queued.keys);
   const bool done = step(queued);
   admission_.set_held_up(!done);
+  if (!done && !held_up_since_) held_up_since_ = env_.loop.now();
   if (!done) return false;
+  held_up_since_.reset();
   ++state_.version;
   ++counters_.operations;
   if (queued.is_delivered) answer(*queued.own);
@@ -333,6 +335,7 @@ bool Applier::run_in_turn(Queued& queued) {
   std::optional<Runner::End> end;
   if (!queued.is_long) end = execute(runner_, queued, state_.version + 1, Runner::Purpose::kApply);
   queued.is_long = queued.is_long || end == Runner::End::kGaveUp;
+  if (queued.is_long && !held_up_since_) held_up_since_ = env_.loop.now();
   if (queued.is_long) end = execute_a_slice(queued, stubborn);
   if (heavy) heavy_time_ += env_.loop.now() - start;
   if (end == Runner::End::kDone) {
@@ -370,6 +373,8 @@ bool Applier::settle(Queued& queued) {
     if (outcome_.bounced) state_.allowances.bounce(queued.origin, terms->connection, state_.version + 1);
   }
   if (state_.catalog.behaviour >= 4) follow_watches(queued);
+  if (Observer* observer = held_up_since_ ? listener_.observer() : nullptr)
+    observer->on_stall(queued.origin, operation_.request, outcome_, env_.loop.now() - *held_up_since_);
   if (owed)
     outcome_.bounced ? admission_.on_bounced(*queued.own, queued.bytes, units, links, outcome_)
                      : admission_.on_ran(*queued.own, units + disk_units, links);

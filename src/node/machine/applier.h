@@ -163,6 +163,7 @@ class Applier {
   };
   size_t entry_bytes_ = 0;
   std::set<OperationId> skipped_;
+  std::optional<Instant> held_up_since_;  // by the first operation, once it has proved not to be quick
   OperationId on_trial_{UINT64_MAX};
   Callback<void(bool running)> watch_trial_;
   keyspace::Effects* effects_ = nullptr;

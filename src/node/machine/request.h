@@ -131,6 +131,10 @@ class Observer {
   virtual void on_contest(const Guard& /*guard*/, std::span<const uint64_t> /*holders*/) {}  // of this node's own
   virtual void on_discard(const Guard& /*guard*/, uint64_t /*watch*/) {}                     // likewise
 
+  // A request has held up apply for so long, by its work or by waiting for the disk. Its reply follows.
+  virtual void on_stall(uint64_t /*origin*/, const Request& /*request*/, const Outcome& /*outcome*/,
+                        Duration /*length*/) {}
+
   // Of replies that their clients have not taken. Those to writes cannot be made again, so apply must not outrun them.
   enum class Backlog : uint8_t {
     kNone,

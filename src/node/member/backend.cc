@@ -178,6 +178,7 @@ machine::DatabaseSize Node::database_size(int database) const {
 std::vector<machine::Figure> Node::figures() const {
   std::vector<machine::Figure> figures{
       {"memory", "used_memory", memory_in_use_},
+      {"memory", "used_memory_peak", std::max(memory_peak_, memory_in_use_)},
       {"lockstep", "leases_lost", leases_lost_, true},
       {"lockstep", "repairs", repairs_, true},
       {"lockstep", "write_brakings", brakings_, true},

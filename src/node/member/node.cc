@@ -371,6 +371,7 @@ void Node::make_room_for_clients(size_t unseen_bytes) {
 
 // The cache gets what everything else leaves, by measurement: that covers buffers, scripts and the allocator's waste.
 void Node::fit_memory(size_t coming_bytes) {
+  memory_peak_ = std::max(memory_peak_, memory_in_use_);
   bytes_since_fit_ = 0;
   if (!copy_) {  // there is no cache to shrink, but the allocator can give back what the last one and a fetch have
                  // freed

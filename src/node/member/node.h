@@ -251,6 +251,7 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   size_t bytes_since_disk_fit_ = 0;
   size_t large_entry_bytes_ = 0;  // the largest lately, fading
   size_t memory_in_use_ = 0;
+  size_t memory_peak_ = 0;  // of its earlier values
   size_t unseen_bytes_ = 0;
   uint64_t disk_in_use_ = 0;
   uint64_t leases_lost_ = 0;

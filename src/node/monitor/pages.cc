@@ -125,6 +125,7 @@ Page replica_metrics(const log::Standing& standing) {
   metrics.gauge("retain_bytes", standing.retain_bytes);
   metrics.gauge("full", standing.full);
   metrics.gauge("wall_clock_seconds", static_cast<double>(standing.wall_time) / 1000);
+  metrics.gauge("backed_up_to_seconds", static_cast<double>(standing.backed_up_to) / 1000);
 
   const log::Counters& counters = standing.counters;
   metrics.counter("terms_led", counters.terms_led);

@@ -362,6 +362,14 @@ void Clients::on_note(uint64_t origin, View note, const machine::Outcome& outcom
       *parsed);
 }
 
+void Clients::on_stall(uint64_t origin, const machine::Request& request, const machine::Outcome& outcome,
+                       Duration length) {
+  if (!diagnostics.is_slow(length) || request.steps.empty()) return;
+  const std::vector<feed::Member> members = backend.members();
+  const auto member = std::ranges::find(members, origin, &feed::Member::incarnation);
+  diagnostics.note_stall(member != members.end() ? member->client_address : "", request, outcome, length);
+}
+
 void Clients::start_following(Connection& connection) {
   followed_.push_back(connection);
   sweep_often();

@@ -146,6 +146,8 @@ class Clients final : private machine::Submitter, private machine::Observer {
   void on_contest(const machine::Guard& guard, std::span<const uint64_t> holders) override {
     watch_keeper.on_contest(guard, holders);
   }
+  void on_stall(uint64_t origin, const machine::Request& request, const machine::Outcome& outcome,
+                Duration length) override;
   void on_discard(const machine::Guard& guard, uint64_t watch) override { watch_keeper.on_discard(guard, watch); }
 
   std::pair<Connection*, uint64_t> holder_of(uint64_t ticket);  // null if it has gone, and the request's number

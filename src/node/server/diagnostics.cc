@@ -101,26 +101,38 @@ std::vector<Bytes> Brief::words() const {
   return words;
 }
 
-Duration Diagnostics::note_applied(const Connection& connection, const InFlight& request, bool blocked) {
+Duration Diagnostics::note_applied(const Connection& connection, const InFlight& request,
+                                   const machine::Outcome& outcome) {
   if (!batch_time_) batch_time_ = loop_.now();
   const Duration duration = std::max(*batch_time_, request.arrival) - request.arrival;
-  if (blocked) return duration;
+  if (outcome.blocked) return duration;
   request.tally->add_time(duration, 1);
-  if (batch_noted_) return duration;
-  note(connection, kLoggedEvent, duration, [&] {
+  note_spike(kLoggedEvent, duration);
+  if (!is_slow(duration)) return duration;
+  if (!slow_log.empty() && outcome.version != 0 && slow_log.front().stalled_at == outcome.version) {
+    slow_log.front().address = connection.socket().peer_address();
+    slow_log.front().client_name = connection.session().name;
+  } else if (!batch_noted_ &&
+             is_slow(*batch_time_ - std::min(*batch_time_, std::max(request.arrival, stall_ended_at_)))) {
     batch_noted_ = settings.slower_than_us > 0;
-    return request.brief.words();
-  });
+    add_slow(duration, request.brief.words(), connection.socket().peer_address(), connection.session().name);
+  }
   return duration;
 }
 
+void Diagnostics::note_stall(View node, const machine::Request& request, const machine::Outcome& outcome,
+                             Duration length) {
+  batch_time_ = stall_ended_at_ = loop_.now();
+  if (!outcome.bounced) add_slow(length, Brief(request, true).words(), Bytes(node), {}, outcome.version);
+}
+
 void Diagnostics::Stopwatch::note_read(const Connection& connection, const machine::Request& request) {
-  diagnostics_.note(connection, kLocalEvent, elapsed(), [&] { return Brief(request, true).words(); });
+  diagnostics_.note_local(connection, elapsed(), [&] { return Brief(request, true).words(); });
 }
 
 void Diagnostics::Stopwatch::note_call(const Call& call, bool secret) {
-  diagnostics_.note(call.connection, kLocalEvent, elapsed(),
-                    [&] { return words_of(secret ? call.args.first(1) : call.args); });
+  diagnostics_.note_local(call.connection, elapsed(),
+                          [&] { return words_of(secret ? call.args.first(1) : call.args); });
 }
 
 Duration Diagnostics::Stopwatch::elapsed() {
@@ -129,8 +141,12 @@ Duration Diagnostics::Stopwatch::elapsed() {
   return duration;
 }
 
-void Diagnostics::note(const Connection& connection, View event, Duration duration,
-                       Visitor<std::vector<Bytes>()> words) {
+void Diagnostics::note_local(const Connection& connection, Duration duration, Visitor<std::vector<Bytes>()> words) {
+  note_spike(kLocalEvent, duration);
+  if (is_slow(duration)) add_slow(duration, words(), connection.socket().peer_address(), connection.session().name);
+}
+
+void Diagnostics::note_spike(View event, Duration duration) {
   if (settings.latency_threshold_ms > 0 && duration / 1ms >= settings.latency_threshold_ms) {
     Spikes& record = spikes[event];
     const int64_t second = loop_.wall_ms() / 1000;
@@ -139,11 +155,13 @@ void Diagnostics::note(const Connection& connection, View event, Duration durati
     record.samples.back().second = std::max(record.samples.back().second, duration / 1ms);
     record.worst_ms = std::max(record.worst_ms, duration / 1ms);
   }
-  if (settings.slower_than_us < 0 || duration.count() < settings.slower_than_us) return;
-  std::vector<Bytes> shown = words();
-  if (shown.empty()) return;
-  slow_log.push_front({slow_count_++, loop_.wall_ms() / 1000, duration, std::move(shown),
-                       connection.socket().peer_address(), connection.session().name});
+}
+
+void Diagnostics::add_slow(Duration duration, std::vector<Bytes> words, Bytes address, Bytes client_name,
+                           keyspace::Version stalled_at) {
+  if (words.empty()) return;
+  slow_log.push_front({slow_count_++, loop_.wall_ms() / 1000, duration, std::move(words), std::move(address),
+                       std::move(client_name), stalled_at});
   while (std::ssize(slow_log) > settings.slow_entries) slow_log.pop_back();
 }
 

@@ -50,6 +50,7 @@ class Diagnostics {
     std::vector<Bytes> words;
     Bytes address;
     Bytes client_name;
+    keyspace::Version stalled_at = 0;  // for `note_stall`
   };
   struct Spikes {
     std::deque<std::pair<int64_t, int64_t>> samples;  // the worst of each second, in milliseconds
@@ -88,8 +89,13 @@ class Diagnostics {
   explicit Diagnostics(io::Loop& loop) : loop_(loop) {}
 
   // The requests of one batch share a clock read, and only its first slow one is noted: when the log is slow all are,
-  // and noting them would add to the load. A try that `blocked` is not noted. Gives how long it took.
-  Duration note_applied(const Connection& connection, const InFlight& request, bool blocked);
+  // and noting them would add to the load. A try that has blocked is not noted. Gives how long it took.
+  Duration note_applied(const Connection& connection, const InFlight& request, const machine::Outcome& outcome);
+  // A request from that node has held up all behind it. The slow log names it, and not those that only waited for it.
+  void note_stall(View node, const machine::Request& request, const machine::Outcome& outcome, Duration length);
+  bool is_slow(Duration duration) const {
+    return settings.slower_than_us >= 0 && duration.count() >= settings.slower_than_us;
+  }
   void end_batch() {
     batch_time_.reset();
     batch_noted_ = false;
@@ -107,11 +113,15 @@ class Diagnostics {
 
  private:
   void show_line(const Connection& sender, int database, View origin, resp::Args args, bool secret);
-  void note(const Connection& connection, View event, Duration duration, Visitor<std::vector<Bytes>()> words);
+  void note_local(const Connection& connection, Duration duration, Visitor<std::vector<Bytes>()> words);
+  void note_spike(View event, Duration duration);
+  void add_slow(Duration duration, std::vector<Bytes> words, Bytes address, Bytes client_name,
+                keyspace::Version stalled_at = 0);
 
   io::Loop& loop_;
   std::optional<Instant> batch_time_;
   bool batch_noted_ = false;
+  Instant stall_ended_at_;
   int64_t slow_count_ = 0;
   std::map<uint64_t, Connection*> monitors_;
 };

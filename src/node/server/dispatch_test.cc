@@ -8,6 +8,11 @@ namespace {
 using ::testing::HasSubstr;
 using ::testing::StartsWith;
 
+TEST(Dispatch, WaitaofAnswersInsideATransaction) {
+  testing::Front front;
+  EXPECT_EQ(front.connect()("MULTI; SET a 1; WAITAOF 1 1 0; EXEC"), "OK; QUEUED; QUEUED; [OK, [1, 1]]");
+}
+
 TEST(Dispatch, CommandDescribesTheTable) {
   testing::Front front;
   auto& client = front.connect();

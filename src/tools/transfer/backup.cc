@@ -46,6 +46,19 @@ class Recorder final : private LogTail::Owner {
     must(tail_.status());
   }
 
+  // Tells the replicas how recent the backup is, without waiting for them. Call it just after `record_for`.
+  void report(Origin& origin) {
+    if (std::exchange(is_reporting_, true)) return;
+    reporter_.emplace(errand_.env().loop, origin.endpoint, origin.replicas);
+    if (goal_ && archive_.contents().last >= goal_->commit)
+      reporter_->tell_of_backup(std::exchange(goal_, std::nullopt)->time);
+    reporter_->survey([this](const log::Survey& survey) {
+      is_reporting_ = false;
+      const log::Standing* leader = log::leader_in(survey);
+      if (leader != nullptr && !goal_) goal_ = {leader->cluster, leader->last.position, leader->wall_time};
+    });
+  }
+
   void reach(Position position) {
     tail_.reach(position);
     record_for(0s);
@@ -78,6 +91,9 @@ class Recorder final : private LogTail::Owner {
   Archive& archive_;
   LogTail tail_;
   Status write_status_;
+  std::optional<log::Admin> reporter_;
+  bool is_reporting_ = false;
+  std::optional<Origin::Head> goal_;  // whose time is reported once the backup has reached it
 };
 
 // Reads all of the backup on a thread of its own, since that may take longer than the log keeps its entries.
@@ -141,8 +157,11 @@ void run_backup(Origin origin, const Bytes& directory, bool follow) {
     while (!errand.asked_to_stop()) {
       recorder.record_for(kBetweenCommits);
       archive.check_presence(snapshot_files);
+      recorder.report(origin);
     }
     recorder.reach(std::max(origin.head().commit, archive.snapshot().position));  // a rebuilt log may be shorter
+  } else {
+    origin.tell_of_backup(head.time);
   }
   fmt::print("{} can restore {}\n", directory, archive.describe());
 }

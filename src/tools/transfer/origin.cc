@@ -32,6 +32,16 @@ std::unique_ptr<catchup::Fetch> fetch_as_legacy(io::Env& env, std::unique_ptr<wi
       env.loop, std::move(donor), [&env, store] { return store::open(env, store); }, at_least, std::move(done));
 }
 
+log::Survey await_survey(Errand& errand, log::Admin& admin) {
+  std::optional<log::Survey> answers;
+  admin.survey([&](log::Survey survey) {
+    answers = std::move(survey);
+    errand.wake();
+  });
+  errand.wait([&] { return answers.has_value(); });
+  return *std::move(answers);
+}
+
 }  // namespace
 
 store::Options store_in(View directory, uint64_t memory_bytes) {
@@ -51,25 +61,26 @@ Origin::Head Origin::head() {
   for (const Instant deadline = errand.now() + kLeaderPatience;; errand.sleep(100ms)) {
     log::Admin admin(errand.env().loop, endpoint, replicas);
     if (cluster == 0) admin.beware_of_strangers();
-    std::optional<log::Survey> survey;
-    admin.survey([&](log::Survey answers) {
-      survey = std::move(answers);
-      errand.wake();
-    });
-    errand.wait([&] { return survey.has_value(); });
+    const log::Survey survey = await_survey(errand, admin);
     // A new leader may not know yet how much is committed, but all of that is in its log.
-    if (const log::Standing* leader = learn_from(*survey)) {
+    if (const log::Standing* leader = learn_from(survey)) {
       endpoint.set_cluster(cluster = leader->cluster);
-      return {cluster, leader->last.position, leader->first, leader->log_bytes};
+      return {cluster, leader->last.position, leader->wall_time, leader->first, leader->log_bytes};
     }
-    for (const auto& [address, standing] : *survey) {
+    for (const auto& [address, standing] : survey) {
       if (absl::IsPermissionDenied(standing.status())) must(standing.status());
     }
     if (errand.now() <= deadline) continue;
-    if (std::ranges::any_of(*survey, log::is_of_stranger, &log::Survey::value_type::second))
-      must(log::lack_of_leader(*survey));
+    if (std::ranges::any_of(survey, log::is_of_stranger, &log::Survey::value_type::second))
+      must(log::lack_of_leader(survey));
     fail("the log has no leader that answers; see `lockstep status`");
   }
+}
+
+void Origin::tell_of_backup(UnixMs backed_up_to) const {
+  log::Admin admin(errand.env().loop, endpoint, replicas);
+  admin.tell_of_backup(backed_up_to);
+  await_survey(errand, admin);
 }
 
 machine::Checkpoint Origin::fetch(View directory, Position at_least) const {

@@ -17,10 +17,12 @@ struct Origin {
   struct Head {
     ClusterId cluster = 0;
     Position commit = 0;  // no write acknowledged before the call is past it
+    UnixMs time = 0;      // by the leader's clock
     Position first = 0;   // the oldest that is retained
     uint64_t log_bytes = 0;
   };
   Head head();
+  void tell_of_backup(UnixMs backed_up_to) const;              // see log::Inquire
   const log::Standing* learn_from(const log::Survey& survey);  // adds the leader's replicas; null if there is none
 
   // Makes the store in `directory` equal to a serving node's, as of `at_least` or later. What it has already is not

@@ -93,6 +93,34 @@ struct Reach {
   }
 };
 
+Reach reach_of(const std::vector<Point>& corners, Axis axis, double Point::* coordinate) {
+  const auto [least, most] = std::ranges::minmax(corners, {}, coordinate);
+  return {axis, (least.*coordinate + most.*coordinate) / 2, (most.*coordinate - least.*coordinate) / 2};
+}
+
+// As atan2, in degrees. An arcsine is exact only for the smaller of the two.
+double angle_of(double up, double along) {
+  const double length = std::sqrt(up * up + along * along);
+  if (length == 0) return 0;
+  double degrees = arcsine(std::min(std::fabs(up), std::fabs(along)) / length) / kRadiansPerDegree;
+  if (std::fabs(up) > std::fabs(along)) degrees = 90 - degrees;
+  return std::copysign(along < 0 ? 180 - degrees : degrees, up);
+}
+
+// Whether a line from the point to the east crosses an odd number of sides.
+bool encloses(const std::vector<Point>& corners, Point point) {
+  bool is_inside = false;
+  Point from = corners.back();
+  for (const Point to : corners) {
+    if ((from.latitude > point.latitude) != (to.latitude > point.latitude)) {
+      const double share = (point.latitude - to.latitude) / (from.latitude - to.latitude);
+      is_inside ^= point.longitude < to.longitude + share * (from.longitude - to.longitude);
+    }
+    from = to;
+  }
+  return is_inside;
+}
+
 }  // namespace
 
 bool on_map(Point point) {
@@ -129,7 +157,22 @@ double distance_m(Point from, Point to) {
   return 2 * kEarthRadiusM * arcsine(std::sqrt(along * along + cosine(start) * cosine(end) * across * across));
 }
 
+Area Area::polygon(std::vector<Point> corners) {
+  double front = 0;
+  double east = 0;
+  double north = 0;
+  for (const Point corner : corners) {
+    const double from_axis = cosine(corner.latitude * kRadiansPerDegree);
+    front += from_axis * cosine(corner.longitude * kRadiansPerDegree);
+    east += from_axis * sine(corner.longitude * kRadiansPerDegree);
+    north += sine(corner.latitude * kRadiansPerDegree);
+  }
+  return {.center = {angle_of(east, front), angle_of(north, std::sqrt(front * front + east * east))},
+          .corners = std::move(corners)};
+}
+
 std::optional<double> Area::distance_if_inside_m(Point point) const {
+  if (!corners.empty()) return encloses(corners, point) ? std::optional(distance_m(center, point)) : std::nullopt;
   if (radius_m) {
     if (north_south_m(center, point) > *radius_m + 1) return std::nullopt;  // spares most of the trigonometry
     const double distance = distance_m(center, point);
@@ -145,11 +188,14 @@ std::optional<double> Area::distance_if_inside_m(Point point) const {
 std::vector<Area::Scores> Area::cover(bool exact_at_edge) const {
   const double north_m = radius_m.value_or(height_m / 2);
   const double east_m = radius_m.value_or(width_m / 2);
-  const Reach rows{kLatitude, center.latitude, north_m / kEarthRadiusM / kRadiansPerDegree};
-  const Reach columns{kLongitude, center.longitude,
-                      longitudes_within(east_m, std::fabs(center.latitude) + rows.degrees)};
+  Reach rows{kLatitude, center.latitude, north_m / kEarthRadiusM / kRadiansPerDegree};
+  Reach columns{kLongitude, center.longitude, longitudes_within(east_m, std::fabs(center.latitude) + rows.degrees)};
 
   int bits = bits_for(radius_m.value_or(std::sqrt(east_m * east_m + north_m * north_m)), center.latitude);
+  if (!corners.empty()) {
+    rows = reach_of(corners, kLatitude, &Point::latitude);
+    columns = reach_of(corners, kLongitude, &Point::longitude);
+  }
   // Longitude 180 has scores past 2^53, where a double cannot tell the start of the finest cell from its end.
   if (exact_at_edge && center.longitude == kLongitude.limit) bits = std::min(bits, kFinestBits - 1);
   while (bits > 1 && !(rows.fits(bits) && columns.fits(bits))) --bits;

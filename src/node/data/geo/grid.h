@@ -21,12 +21,15 @@ Bytes geohash_of(Point point);  // the standard text of 11 characters
 
 double distance_m(Point from, Point to);
 
-// A circle, or a box whose sides follow the compass.
+// A circle, a box whose sides follow the compass, or a polygon whose sides are straight in longitude and latitude.
 struct Area {
+  static Area polygon(std::vector<Point> corners);  // its center is their mean on the sphere
+
   Point center;
   std::optional<double> radius_m;
   double width_m = 0;
   double height_m = 0;
+  std::vector<Point> corners;
 
   std::optional<double> distance_if_inside_m(Point point) const;
 

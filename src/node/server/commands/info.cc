@@ -41,7 +41,7 @@ class Report {
       if (figure.section != section) continue;
       line(figure.name, figure.value);
       if (figure.name == "used_memory") line("used_memory_rss", figure.value);
-      if (figure.name == "used_memory" || figure.name == "maxmemory")
+      if (figure.name == "used_memory" || figure.name == "used_memory_peak" || figure.name == "maxmemory")
         line(fmt::format("{}_human", figure.name), human(figure.value));
     }
   }
@@ -62,12 +62,14 @@ class Report {
       line("server_name", "lockstep");
       line("lockstep_version", LOCKSTEP_VERSION);
       line("redis_mode", mode_of(port));
+      line("os", "Linux");
       line("arch_bits", 8 * sizeof(void*));
       line("run_id", hex_id(clients_.run_id));
       line("tcp_port", io::Address::parse(clients_.options.listen[port]).value_or(io::Address{}).port);
       line("server_time_usec", clients_.loop.wall_ms() * 1000);
     } else if (section == "memory") {
       line("maxmemory_policy", "noeviction");
+      line("mem_fragmentation_ratio", "1.00");  // since used_memory is the resident size
     } else if (section == "stats") {
       line("evicted_keys", 0);
     } else if (section == "persistence") {

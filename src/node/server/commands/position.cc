@@ -72,20 +72,25 @@ Flow digest(Call& call) {
 
 // An acknowledged write is on the disks of a majority of log replicas: the leader stands for Redis's local file, and
 // the rest for its replicas. No more is ever known, so there is nothing to wait for but a write that is in doubt.
-Flow wait_for_disks(Call& call) {
+void count_disks(Call& call) {
   commands::to_integer_in(call.args[1], 0, 1);
   commands::to_count(call.args[2]);
   commands::to_timeout_from_ms(call.args[3], call.clients.loop.wall_ms());
+  const int64_t copies = call.connection.doubted() ? 0 : 1;  // a transaction cannot wait for a write in doubt
+  resp::Reply reply = call.reply();
+  reply.array(2);
+  reply.integer(copies);
+  reply.integer(copies * static_cast<int64_t>(call.clients.options.log_replicas / 2));
+}
+
+Flow wait_for_disks(Call& call) {
   if (call.connection.doubted()) {
     const std::optional<Answer> settled = call.connection.ask(call.request(), {.logged = true});
     if (!settled) return Flow::kLater;
     if (settled->failed()) return call.forward(*settled);
     call.connection.end_doubt();
   }
-  resp::Reply reply = call.reply();
-  reply.array(2);
-  reply.integer(1);
-  reply.integer(static_cast<int64_t>(call.clients.options.log_replicas / 2));
+  count_disks(call);
   return Flow::kDone;
 }
 
@@ -94,10 +99,9 @@ Flow wait_for_disks(Call& call) {
 std::vector<Handler> position_handlers() {
   Handler tell_position("lockstep|position", position, kShowsCluster);
   tell_position.stepwise = position_if_current;
-  return {tell_position,
-          {"lockstep|await", await},
-          {"lockstep|digest", digest, kShowsCluster},
-          {"waitaof", wait_for_disks}};
+  Handler tell_disks("waitaof", count_disks);
+  tell_disks.stepwise = wait_for_disks;
+  return {tell_position, {"lockstep|await", await}, {"lockstep|digest", digest, kShowsCluster}, tell_disks};
 }
 
 }  // namespace lockstep::server

@@ -63,7 +63,7 @@ void Pipeline::complete(InFlight& request, View reply, const machine::Outcome& o
 }
 
 void Pipeline::note_applied(const InFlight& request, const machine::Outcome& outcome) {
-  const Duration waited = clients_.diagnostics.note_applied(connection_, request, outcome.blocked.has_value());
+  const Duration waited = clients_.diagnostics.note_applied(connection_, request, outcome);
   Counters& counters = clients_.counters;
   if (request.writes) {
     ++counters.writes;
