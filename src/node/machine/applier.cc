@@ -369,7 +369,7 @@ bool Applier::settle(Queued& queued) {
     units = ran_out ? granted : std::min(units, granted);
     disk_units = std::min(disk_units, granted);
     state_.allowances.spend(*terms, queued.bytes.size(), units + disk_units);
-    links = state_.links.add(*terms, outcome_.unnamed);
+    if (state_.catalog.behaviour >= 3) links = state_.links.add(*terms, outcome_.unnamed);
     if (outcome_.bounced) state_.allowances.bounce(queued.origin, terms->connection, state_.version + 1);
   }
   if (state_.catalog.behaviour >= 4) follow_watches(queued);
