@@ -7,6 +7,7 @@ from typing import Any, Callable, Iterator
 import pytest
 
 from harness import Client, Cluster, RedisServer
+from harness.slow_disk import slow_syncs
 
 
 @pytest.fixture
@@ -21,6 +22,19 @@ def make_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Callable[
             return made
 
         yield make
+
+
+@pytest.fixture
+def make_slow_cluster(make_cluster: Callable[..., Cluster]) -> Callable[..., Cluster]:
+    """Its log takes `round_ms` for a round, so that many requests of a pipeline are under way together."""
+
+    def make(round_ms: int, **options: Any) -> Cluster:
+        cluster = make_cluster(form=False, logs=1, **options)
+        cluster.logs[0].command[:0] = slow_syncs(cluster.directory, round_ms)
+        cluster.form()
+        return cluster
+
+    return make
 
 
 @pytest.fixture

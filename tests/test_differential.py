@@ -19,7 +19,7 @@ from differential import (
     has_one_reply,
     watch_agrees,
 )
-from harness import ROOT, RedisServer
+from harness import ROOT, RedisServer, encode
 
 FIRST, LAST = map(int, os.environ.get("DIFFERENTIAL_SEEDS", "0-11").split("-"))
 EPISODES_PER_SEED = 1500
@@ -92,6 +92,24 @@ def test_newer_commands_agree_with_redis_8(shared_cluster, reference, seed):
         pytest.skip("REDIS_SERVER must name Redis 8.8, such as conda-forge's redis-server")
     readers = {**READ_WHOLE, "stream": "XRANGE {} - +"}  # its XINFO has further fields
     compare(shared_cluster, reference, seed, TEMPLATES_OF_REDIS_8, ["string", "stream", "stream", "stream"], readers)
+
+
+@pytest.mark.parametrize("seed", range(FIRST, LAST + 1))
+def test_deep_pipelines_over_a_slow_log_agree_with_redis(make_slow_cluster, reference, seed):
+    names, protocol = list(TEMPLATES), 2 + seed % 2
+    families = ["generic", *(names[(3 * seed + offset) % len(names)] for offset in range(3))]
+    cluster = make_slow_cluster(round_ms=2, nodes=1, node_flags=["--cache", "1mb"] if seed % 3 == 0 else [])
+    generator, comparison = Generator(seed, seed % 4 >= 2, TEMPLATES), Comparison(reference.client(protocol=protocol))
+    client = cluster.client(strict=seed % 5 == 0, protocol=protocol)
+    for _ in range(EPISODES_PER_SEED // 100):
+        commands = [each for _ in range(100) for each in episode(generator, families) if "nosort" not in each]
+        commands.insert(0, ["SELECT", str(generator.random.randrange(2))])
+        client.socket.sendall(b"".join(encode(*command) for command in commands))
+        for command in commands:
+            difference = comparison.difference(client, command, was_sent=True)
+            assert difference is None, difference
+    counts = client.info("lockstep")
+    assert int(counts["passed_reads"]) > int(counts["repeated_reads"]) > 0
 
 
 def compare(shared_cluster, reference, seed, templates, families, readers=READ_WHOLE):

@@ -42,6 +42,11 @@ def test_promises_hold_at_capacity_and_beside_a_wrong_clock(tmp_path):
 
 
 @pytest.mark.timeout(600)
+def test_promises_hold_for_deep_multiplexing_over_a_slow_log(tmp_path):
+    run_history(tmp_path, "--sync-ms", "10", *some_faults("kill_minority,kill_everything,pause_leader,node_forgets"))
+
+
+@pytest.mark.timeout(600)
 def test_promises_hold_in_a_memory_cgroup(tmp_path):
     MemoryCgroup(1 << 30).remove()  # or the test is skipped
     if b"tmpfs" in subprocess.check_output(["stat", "--file-system", "--format=%T", tmp_path]):
@@ -102,8 +107,9 @@ def honest():
         "restarted": call("read", "z", 61, [""], node="B"),
         "cut": Span("cut_off", 70, 75, ["B"]),
         "still": Span("still", 70, 75, ["B"]),
-        "between": call("read", "y", 70.04, outcome="INDOUBT", node="B"),
-        "behind it": call("append", "y", 70.04, outcome="INDOUBT", node="B", token="b"),
+        "before it": call("append", "y", 69.9, outcome="INDOUBT", node="B", token="a", connection=4, took=1.8),
+        "between": call("read", "y", 70.34, outcome="INDOUBT", node="B", connection=4, took=1.4),
+        "behind it": call("append", "y", 70.34, outcome="INDOUBT", node="B", connection=4, took=1.8, token="b"),
         "leased": call("read", "z", 71.99, ["r"], node="B"),
         "pause": Span("paused", 80, 86, ["A"]),
         "waited": call("read", "z", 81, ["r"], took=9.9),

@@ -1,12 +1,14 @@
 """Pipelines that mix reads and writes, and writes whose replies outgrow the room for them."""
 
+import os
+import signal
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness import Error, encode
+from harness import Error, encode, wait_until
 from harness.resp import Push
 
 MIB = 1024 * 1024
@@ -71,6 +73,115 @@ def test_reads_and_writes_by_turns_do_not_take_a_round_of_the_log_each(pair):
         replies = client.pipeline([("INCR", "n"), ("GET", "n")] * 1000)
         assert replies == [reply for n in range(1, 1001) for reply in (n, b"%d" % n)]
         assert client("LOCKSTEP", "POSITION") - before < 500
+
+
+def figure(client, name):
+    return int(client.info("everything")[name])
+
+
+def test_no_other_node_runs_a_read_between_writes(make_slow_cluster):
+    cluster = make_slow_cluster(round_ms=20, nodes=2)
+    replies = cluster.client().pipeline(
+        [("SET", "k", "v"), *[("INCR", "n"), ("GET", "k"), ("STRICT", "GET", "n")] * 200]
+    )
+    assert replies[1:] == [reply for n in range(1, 201) for reply in (n, b"v", b"%d" % n)]
+    cluster.agreed_digest()
+    assert [figure(cluster.client(node), "keyspace_hits") for node in (0, 1)] == [400, 0]
+    assert figure(cluster.client(1), "applied_operations") < 300
+
+
+def test_a_trial_does_not_stand_for_another_database_or_protocol_or_past_a_deadline(make_slow_cluster):
+    client = make_slow_cluster(round_ms=20, nodes=1).client()
+    client.pipeline([("HSET", "h", "f", 0), ("SELECT", 1), ("HSET", "h", "f", 1), ("SELECT", 0)])
+    read, write = ("HGET", "h", "f"), ("SET", "w", 1)
+    replies = client.pipeline([write, ("KEYS", "none"), ("SELECT", 1), read, ("SWAPDB", 0, 1), read, write])
+    assert (replies[3], replies[5]) == (b"1", b"0")
+    assert client.pipeline([write, ("HELLO", 3), ("HGETALL", "h"), write])[2] == {b"f": b"0"}
+
+    slow = ("EVAL", "for i = 1, 1e5 do end return redis.call('EXISTS', KEYS[1])", 1, "brief")
+    for _ in range(10):
+        client("SET", "brief", 1, "PX", 40)
+        for _ in range(40):
+            client.socket.sendall(encode(*slow) + encode("EXISTS", "brief"))
+            time.sleep(0.001)
+        seen = [client.read() for _ in range(80)]
+        assert seen == sorted(seen, reverse=True)
+
+
+def race(cluster, client, change, reads, last):
+    """Another client's `change` is applied after the trials of the reads, and before the write ahead of them."""
+    other, onlooker = cluster.client(), cluster.client()
+    passed = figure(onlooker, "passed_reads")
+    cluster.logs[0].signal(signal.SIGSTOP)
+    other.send(*change)
+    wait_until(lambda: figure(onlooker, "requests_in_flight") == 1, "the change to be submitted")
+    client.socket.sendall(b"".join(encode(*command) for command in [("SET", "w", 1), *reads, last]))
+    wait_until(lambda: figure(onlooker, "passed_reads") == passed + len(reads), "the reads to be passed")
+    cluster.logs[0].signal(signal.SIGCONT)
+    assert other.read() == "OK"
+
+
+@pytest.mark.parametrize("last, its_reply", [(("DEL", "k"), 1), (("FLUSHALL",), "OK"), (("SET", "k", 1), "OK")])
+def test_reads_that_have_become_large_and_cold_are_answered_from_a_snapshot(make_cluster, last, its_reply):
+    cluster, value = make_cluster(logs=1, nodes=1), os.urandom(5 * MIB)
+    cluster.client()("SET", "large", value)
+    cluster.nodes[0].stop()
+    cluster.nodes[0].start()
+    cluster.wait_until_serving()
+    client = cluster.client()
+    race(cluster, client, ("RENAME", "large", "k"), [("GET", "k")] * 40, last)
+    assert cluster.client()("STRICT", "STRLEN", "k") <= 1, "apply does not wait for the reader"
+    time.sleep(2.5)
+    assert client.read() == "OK"
+    assert all(client.read() == value for _ in range(40))
+    assert client.read() == its_reply
+
+
+def test_a_read_that_has_become_huge_is_streamed_and_invalidated(make_cluster):
+    cluster = make_cluster(logs=1, nodes=1)
+    client = cluster.client(protocol=3)
+    for _ in range(30):
+        client("RPUSH", "big", *[b"v" * 10_000] * 100)
+    client("CLIENT", "TRACKING", "ON")
+    race(
+        cluster, client, ("RENAME", "big", "list"), [("LRANGE", "list", 0, -1), ("LLEN", "list")], ("RPUSH", "list", 1)
+    )
+    client.send("PING")
+    heard = list(iter(client.read, "PONG"))
+    replies = [reply for reply in heard if not isinstance(reply, Push)]
+    assert replies == ["OK", [b"v" * 10_000] * 3000, 3000, 3001]
+    client.send("PING")
+    assert Push([b"invalidate", None]) in [*heard[heard.index(3000) :], *iter(client.read, "PONG")]
+
+
+def test_reads_that_have_become_too_slow_are_in_doubt_and_the_write_behind_them_is_not(make_cluster):
+    cluster = make_cluster(logs=1, nodes=1, node_flags=["--read-delay-ms", 5])
+    cluster.client()("MSET", *[word for link in range(1500) for word in (f"link:{link}", f"link:{link + 1}")])
+    cluster.nodes[0].stop()
+    cluster.nodes[0].start()
+    cluster.wait_until_serving()
+    client, walk = cluster.client(), ("EVAL_RO", "local k = 'head' while k do k = redis.call('GET', k) end", 0)
+    client.pipeline([("SET", "w", 0), walk] * 20)  # so that the connection's scripts count as small
+    race(cluster, client, ("SET", "head", "link:0"), [walk, ("GET", "w")], ("INCR", "w"))
+    first, doubt, read, last = (client.read() for _ in range(4))
+    assert (first, doubt.prefix, read, last) == ("OK", "INDOUBT", b"1", 2)
+    assert client("INCR", "w") == 3
+
+
+@pytest.mark.parametrize(
+    "steps",
+    [
+        lambda value: [("SET", "k", value), ("GET", "k"), ("DEL", "k")],
+        lambda value: [("COPY", "large", "k"), ("GET", "k"), ("DEL", "k")],
+        lambda value: [("LTRIM", "list", 1, -1), ("LINDEX", "list", 0), ("SET", "w", 1)],
+    ],
+)
+def test_a_client_that_reads_late_gets_all_that_its_own_writes_make_large(make_cluster, steps):
+    client, value = make_cluster(logs=1, nodes=1).client(), b"v" * MIB
+    client.pipeline([("SET", "large", value), ("RPUSH", "list", "small"), *[("RPUSH", "list", value)] * 60])
+    client.socket.sendall(b"".join(encode(*command) for command in steps(value) * 60))
+    time.sleep(2.5)
+    assert [client.read() for _ in range(180)].count(value) == 60
 
 
 def test_large_replies_between_writes_are_answered(pair):

@@ -141,11 +141,12 @@ class Comparison:
         self._reference = reference
         self._old = reference.info("server")["redis_version"].startswith("7.0.")
 
-    def difference(self, lockstep: Client, command: Command) -> Optional[str]:
+    def difference(self, lockstep: Client, command: Command, was_sent: bool = False) -> Optional[str]:
+        """`was_sent`: to Lockstep, in a pipeline."""
         if "nosort" in command and self._reference("TYPE", command[1]) == "set":
             return None  # which has no order to keep
         self._reference.send(*command)
-        ours = lockstep.ask(*command)
+        ours = lockstep.read() if was_sent else lockstep.ask(*command)
         theirs = self._reference.read()
         wanted = self._reference.last_raw
         # Redis 7.0 creates a consumer only when it gets something, and 7.2 at once.

@@ -111,6 +111,7 @@ def main() -> None:
     # Gains checks of expiry beside a wrong clock; not measured. Off, as a jump can stop writes while a replica is down.
     # Turn it on after a change to the log's time (journal/one-wrong-clock-expires-keys.md).
     parser.add_argument("--wrong-clock", action="store_true", help="one replica's clocks jump, all through the faults")
+    parser.add_argument("--sync-ms", type=int, help="added to the replicas' syncs, so more reads lie between writes")
     parser.add_argument("--tls", action=argparse.BooleanOptionalAction, default=True, help="between the members")
     parser.add_argument("--players", type=int, default=15000, help="about 3 KB each")
     parser.add_argument("--load", type=int, default=2000, help="the benchmark's operations a second")
@@ -133,6 +134,8 @@ def main() -> None:
                 bed.confine_nodes(options.cgroup_mb << 20)
             if options.cores:
                 bed.pin_nodes(options.cores)
+            if options.sync_ms:
+                bed.slow_down_log(options.sync_ms)
             if options.wrong_clock:
                 bed.derange_a_clock(options.seed)
             bed.form()

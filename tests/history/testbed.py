@@ -18,6 +18,7 @@ from typing import Any, Callable, Iterator, Optional, Sequence
 from harness import PROGRAM, Process, free_port, lockstep, wait_until
 from harness.cgroup import MemoryCgroup
 from harness.clocks import WrongClocks
+from harness.slow_disk import slow_syncs
 
 from .connection import ask_anew
 from .events import Span, now
@@ -85,6 +86,11 @@ class Testbed:
         allowed = itertools.cycle(sorted(os.sched_getaffinity(0)))
         for node in self.nodes:
             node.program[:0] = ["taskset", "-c", ",".join(map(str, itertools.islice(allowed, cores)))]
+
+    def slow_down_log(self, sync_ms: int) -> None:
+        wrapper = slow_syncs(self.logs[0].directory.parent, sync_ms)
+        for replica in self.logs:
+            replica.program[:0] = wrapper
 
     def derange_a_clock(self, seed: int) -> None:
         """From now on, the clocks of one replica jump ahead every few seconds."""

@@ -10,7 +10,7 @@ from .model import History, Violation, grouped
 
 WRITE_DEADLINE_S, OTHER_DEADLINE_S = 2, 5
 CUT_OFF_S = 2
-SILENCE_S = 0.05  # for a node to notice that no more comes
+SILENCE_S = 0.35  # for a connection to notice that its write does not come back
 EARLY_S, LATE_S = 0.25, 2
 RECOVERY_S, VOTING_S = 15, 2
 
@@ -46,14 +46,21 @@ def replies_come_in_time(history: History) -> Iterator[Violation]:
                 headway.append(call.received)
 
 
-def _may_share_doubt(history: History, read: Call, behind: list[Call]) -> bool:
-    """A refusal of the read would speak for a write behind it too. So if that write was in the log when the log
-    stopped, the read shares its doubt. A node that has applied nothing for a while does not let it come to that."""
-    for still in history.spans.get("still", []):
-        if still.covers(read.node) and still.start + SILENCE_S < read.sent and read.received < still.end:
-            return False
+def _may_share_doubt(history: History, read: Call, ahead: list[Call], behind: list[Call]) -> bool:
+    """A refusal of the read would speak for a write behind it too. So if that write is in the log, the read shares the
+    doubt of either neighbour. A connection that has waited for a silent log for a while does not let it come to that.
+    """
+    unanswered = [call for call in ahead if call.writes and call.in_doubt and call.received > read.sent]
+    stops = _in_order(history, "stalled", "paused", "silent")
+    lasting = [call for call in unanswered if _running_seconds(read.node, read.sent, call.received, stops) > SILENCE_S]
+    for still in history.spans.get("still", []) if lasting else []:
+        if still.covers(read.node) and still.start < read.sent and read.received < still.end:
+            if _running_seconds(read.node, max(still.start, lasting[0].sent), read.sent, stops) > SILENCE_S:
+                return False
     write = next((call for call in behind if call.writes), None)
-    return write is not None and write.sent < read.received and write.in_doubt
+    if write is None or write.sent >= read.received or write.code in REFUSALS:
+        return False
+    return write.in_doubt or bool(unanswered)
 
 
 def _may_be_full(history: History, call: Call) -> bool:
@@ -69,7 +76,7 @@ def replies_are_proper(history: History) -> Iterator[Violation]:
     for calls in history.connections.values():
         for index, call in enumerate(calls):
             if call.code == "INDOUBT":
-                proper = call.writes or _may_share_doubt(history, call, calls[index + 1 :])
+                proper = call.writes or _may_share_doubt(history, call, calls[:index], calls[index + 1 :])
             elif call.code == "OOM":
                 adds = call.writes and call.kind != "renew" and (call.kind != "take" or "list" not in call.keys[0])
                 proper = adds and "out of disk" in call.outcome and _may_be_full(history, call)

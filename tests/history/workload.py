@@ -50,6 +50,7 @@ class Workload:
             self.single: 25,
             self.pipeline: 6,
             self.weave: 2,
+            self.multiplex: 0.3,
             self.runs_of_reads: 0.8,
             self.pipeline_in_pieces: 1,
             self.read_late: 0.03 * boost,
@@ -98,6 +99,15 @@ class Workload:
 
     async def weave(self) -> None:
         await self._send(self._woven())
+
+    async def multiplex(self) -> None:
+        """Keeps many calls under way on one connection, and sends each at a moment of its own."""
+        if connection := await self._shared[self._chance.choice(self._nodes)].get():
+            under_way = []
+            for request in (request for _ in range(8) for request in self._woven()):
+                under_way.append(asyncio.create_task(connection.run(self._record, [request])))
+                await asyncio.sleep(self._chance.choice((0, 0, 0, 0.001)))
+            await asyncio.gather(*under_way)
 
     async def runs_of_reads(self) -> None:
         """Long runs between appends. In half of them, a few reads are cold or large, or fail."""
