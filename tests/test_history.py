@@ -188,7 +188,8 @@ def test_the_checker_accepts_an_honest_history():
         ("true replies", {"behind it": dict(outcome="NOTRUN")}),
         (
             "true replies",
-            {"behind it": dict(outcome=OK, values=[3], sent=71, received=72.1), "between": dict(received=72)},
+            {"before it": dict(connection=5)}
+            | {"behind it": dict(outcome=OK, values=[3], sent=71, received=72.1), "between": dict(received=72)},
         ),
         ("true replies", {"still": dict(start=69.98)}),
         ("once", {"reuse": dict(outcome=OK)}),
