@@ -57,6 +57,7 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [Long operations beside short ones](versions.md)
 - [A transaction in parts](transaction-parts.md)
 - [Snapshots for readers on many threads: a plan](snapshots-design.md)
+- [Snapshots that any thread can read](snapshots.md)
 - [Staying inside 256 MB](memory.md)
 - [Keeping within the disk](capacity.md)
 - [Trimming and copying a large board](housekeeping.md)

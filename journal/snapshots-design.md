@@ -1,6 +1,7 @@
 # Snapshots for readers on many threads: a plan
 
-Nothing here is built, except [the split of the transaction](transaction-parts.md) that it starts from. The figures come from throw-away
+[snapshots.md](snapshots.md) says how this was built, and where it proved wrong. It starts from [the split of the transaction](transaction-parts.md).
+The figures come from throw-away
 prototypes on three cores of a machine with a load of 60 to 90, in processor time. Trust their ratios more than their sizes.
 What is only reasoned is marked so.
 

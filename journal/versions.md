@@ -85,4 +85,4 @@ only the first part, and was not built.
 - A riding read can still lose its pin to a later flush, once apply has [waited a second](riding-reads.md#late-riders) for it.
 - A riding read does not stream.
 
-What is called a pin here is now a retained snapshot ([transaction-parts.md](transaction-parts.md)), and [snapshots-design.md](snapshots-design.md) plans its successor.
+What is called a pin here is now a retained snapshot ([transaction-parts.md](transaction-parts.md)), and [chains of versions](snapshots.md) have replaced the history.
