@@ -74,6 +74,7 @@ void measure(const Options& options, View kind) {
   Rng rng(1);
   std::vector<double> read_ns(options.readers);
   std::vector<std::jthread> readers;
+  readers.reserve(options.readers);
   for (double& ns : read_ns) {
     readers.emplace_back([&, thread = readers.size() + 1](const std::stop_token& stop) {
       ns = read_until(stop, *rig.machine, kind, thread);
