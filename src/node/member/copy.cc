@@ -217,7 +217,7 @@ void Copy::receive(feed::Entry entry, machine::Outbox& outbox) {
     upgrade_unchecked_ = true;
   }
   if (is_rebuild(entry)) {
-    members_return_by_ = loop_.now() + kMembersReturnWithin;
+    note_unseating(loop_.now());
     machine_->store().forget_before(mark_of({entry.term, entry.position}));
   }
   machine_->receive(std::move(entry), &outbox);
@@ -242,6 +242,8 @@ bool Copy::awaits_vetting() {
   });
   return true;
 }
+
+void Copy::note_unseating(Instant at) { members_return_by_ = at + kMembersReturnWithin; }
 
 // A rebuild unseats every member, so the first to join again would be all of them, and upgrade past the others.
 bool Copy::awaits_older_members() const {

@@ -77,7 +77,8 @@ class Copy final : private machine::Machine::Listener {
   bool gives_way(Instant now, size_t write_bytes) const { return giving_way_.holds(now, write_bytes); }
   void on_submitted(size_t bytes) { giving_way_.on_write(bytes); }
   void receive(feed::Entry entry, machine::Outbox& outbox);
-  Duration lag() const;  // behind the log
+  Duration lag() const;             // behind the log
+  void note_unseating(Instant at);  // all members may have lost their seats then, as by a rebuild
 
  private:
   Copy(std::shared_ptr<Gate> gate, const Options& options, Owner& owner);

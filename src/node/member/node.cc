@@ -133,6 +133,7 @@ Status Node::adopt_copy(std::shared_ptr<Gate> gate, Caretaker::Opened store) {
     return absl::IsDataLoss(sound) || absl::IsAborted(sound) ? Status() : sound;
   }
   copy_ = Copy::open(std::move(gate), *std::move(store), options_, *this, long_reads_);
+  if (expelled_at_) copy_->note_unseating(*expelled_at_);  // a copy from a peer never sees the rebuild's entry
   if (const Status prepared = prepare_to_skip(copy_->machine()); !prepared.ok()) {
     close_copy();
     return prepared;
@@ -204,6 +205,7 @@ void Node::pace_entries() {
 
 void Node::on_expelled() {
   log_warning("the log no longer counts this node as a member; joining again");
+  expelled_at_ = env_.loop.now();
   lease_.revoke(env_.loop.now());
   share_copy();
   rejoiner_->this_turn();

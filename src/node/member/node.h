@@ -190,6 +190,7 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   std::shared_ptr<feed::Origin> origin_;
   Identity identity_;
   Identity::Health saved_health_ = Identity::Health::kSound;
+  std::optional<Instant> expelled_at_;
   feed::Incarnation incarnation_ = 0;  // 0 until joined
   std::unique_ptr<feed::LogClient> log_;
   std::optional<machine::Outbox> outbox_;
