@@ -7,8 +7,6 @@
 namespace lockstep::raft {
 namespace {
 
-constexpr Position kTimeKeptEvery = 1024;
-
 template <typename... Kinds>
 bool is_one_of(const Control& control) {
   return (std::holds_alternative<Kinds>(control) || ...);

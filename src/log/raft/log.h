@@ -7,6 +7,8 @@
 
 namespace lockstep::raft {
 
+constexpr Position kTimeKeptEvery = 1024;
+
 class Log {
  public:
   explicit Log(Base base);
@@ -45,6 +47,8 @@ class Log {
 
   // Returns the entry's control, if it has one.
   const Control* append(LogRecord record);
+  // The entries before `next` are on disk only. Any not yet appended are of the last term, and have no control.
+  void skip_to(Position next) { tail_.restart(next); }
   void drop_from(Position position);
   void commit_through(Position position);
   void forget_commit();

@@ -190,6 +190,24 @@ TEST_P(Disks, KnownFaultAnEmptyOneVotesOnlyOnceItHasAllThatIsRetained) {
   if (!in_time) GTEST_SKIP() << "known fault: the time grows with the retained log, however small the data";
 }
 
+TEST_P(Disks, DamageThatAStartDoesNotReadIsRepairedSoonAfter) {
+  begin({.retain_bytes = 512 * kMiB});
+  write_megabytes(100);
+  sim::Machine& hurt = replica(leader() + 1);
+  const auto found = [&](Reading reading) {
+    return *scan(hurt.disk(), LogCluster::kDirectory, [](const raft::LogRecord&) {}, reading);
+  };
+  hurt.kill();
+  const Place place = found(Reading::kAll).outline.extents().find(500)->place;
+  hurt.disk().flip_bit(segment_path(LogCluster::kDirectory, place.segment), place.offset);
+  ASSERT_EQ(found(Reading::kAfterOutline).damage, "");
+  ASSERT_NE(found(Reading::kAll).damage, "");
+  hurt.start();
+  world().run_for(3s);
+  expect_all_current();
+  EXPECT_EQ(found(Reading::kAll).damage, "");
+}
+
 TEST_P(Disks, ThoseThatOthersFillToTheLastByteAreStillTrimmed) {
   begin({.retain_bytes = 32 * kMiB});
   write_megabytes(9);

@@ -10,6 +10,7 @@ constexpr Duration kLearnerKeptFor = 10s;  // after the last request to add it
 constexpr Duration kSparingFor = 5min;     // finding out whether it is still needed costs half a second of stalls
 constexpr Duration kDiskHangsAfter = 3s;
 constexpr Duration kPauseMin = 1s;
+constexpr int kRestsPerCheck = 9;  // so that checking old entries takes a tenth of the disk's time
 constexpr Position kCaughtUpWithin = 1000;
 
 raft::Planted planted(io::Chaos& chaos) {
@@ -34,9 +35,12 @@ Driver::Driver(io::Env& env, wire::Endpoint& endpoint, const Options& options, S
       node_service_(env.loop, endpoint, core_, branches_, census_, options, *this),
       work_(env.loop.alarm([this] { work(); })),
       timer_(env.loop.alarm([this] { wake(); })),
+      check_unread_(env.loop.alarm([this] { check_unread(); })),
+      unread_through_(stored.unread_through),
       epoch_(core_.state().term().epoch) {
   core_.set_listed(options.replicas);
   core_.recover_no_sooner_than(home_.settled_at());
+  check_unread_->next_turn();
   wake();
 }
 
@@ -64,6 +68,16 @@ void Driver::read(Position from, Callback<void(raft::Records)> done) {
     if (records.ok()) return done(std::move(*records));
     log_error("cannot read the log: {}", message_of(records.status()));
     damaged_();
+  });
+}
+
+// What the start did not read is read now, so that damage is repaired before the entries are needed.
+void Driver::check_unread() {
+  checked_through_ = std::max(checked_through_, core_.log().base().stamp.position);
+  if (checked_through_ >= unread_through_) return;
+  read(checked_through_ + 1, [this, began = env_.loop.now()](const raft::Records& records) {
+    checked_through_ += std::max<size_t>(records.size(), 1);
+    check_unread_->after(kRestsPerCheck * (env_.loop.now() - began));
   });
 }
 

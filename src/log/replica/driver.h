@@ -38,6 +38,7 @@ class Driver final : private NodeService::Host {
   raft::Now now() { return {env_.loop.now(), env_.loop.wall_ms()}; }
   void work();
   void watch_disk();
+  void check_unread();
   void keep_memento();
   void follow_role();
   void carry_out(raft::Effects effects);
@@ -64,6 +65,9 @@ class Driver final : private NodeService::Host {
   std::optional<Forwarder> forwarder_;
   std::unique_ptr<io::Alarm> work_;
   std::unique_ptr<io::Alarm> timer_;
+  std::unique_ptr<io::Alarm> check_unread_;
+  Position checked_through_ = 0;
+  Position unread_through_;
   Instant timer_at_;
   Instant worked_at_;
   Instant running_since_;  // without a pause

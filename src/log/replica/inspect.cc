@@ -66,7 +66,7 @@ Result<Description> inspect(io::Disk& disk, View directory, bool each_file, Visi
   }
   text += fmt::format("{} segment(s) in use, {} spare\n", contents->segments.size(), contents->unused.size());
   for (const uint64_t segment : each_file ? contents->segments : std::vector<uint64_t>()) {
-    const Extents::Extent* first = contents->extents.first_after_segment(segment - 1);
+    const Extents::Extent* first = contents->outline.extents().first_after_segment(segment - 1);
     const bool used = first != nullptr && first->place.segment == segment;
     text += fmt::format("{}: {}\n", segment_path(directory, segment),
                         used ? fmt::format("from position {}", first->first) : "no entries");

@@ -12,6 +12,7 @@ constexpr uint32_t kFormatVersion = 1;
 struct Place {
   uint64_t segment = 0;
   uint64_t offset = 0;
+  auto operator<=>(const Place&) const = default;
   FIELDS(segment, offset)
 };
 

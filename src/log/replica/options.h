@@ -9,7 +9,7 @@
 namespace lockstep::log {
 
 constexpr uint64_t kRetainBytesMin = 4 * kMiB;
-// Half an hour at 50,000 writes a second. A restart reads it all, so it gets no longer by itself.
+// Half an hour at 50,000 writes a second. An empty replica copies it all, so it gets no longer by itself.
 constexpr uint64_t kDefaultRetainBytesMax = 20 * kGiB;
 
 struct Options {

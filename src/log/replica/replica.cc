@@ -20,7 +20,7 @@ class LogReplica final : public Replica {
         given_(std::move(options)),
         options_(given_),
         resize_(env.loop.alarm([this] { fit_retention(); })),
-        reopen_(env.loop.alarm([this] { stop_unless(open()); })),
+        reopen_(env.loop.alarm([this] { stop_unless(open(Reading::kAll)); })),
         stop_(env.loop.alarm([this] { stop_when_done(); })) {
     endpoint_.set_name(options_.address);
     endpoint_.serve(wire::Service::kAdmin, [this](auto link) { take_call(std::move(link), &LogReplica::on_admin); });
@@ -32,12 +32,12 @@ class LogReplica final : public Replica {
   }
 
   // Opening again is how damage is repaired: the log is cut there, and a new, untrusted incarnation copies the rest.
-  Status open() {
+  Status open(Reading reading) {
     storage_.reset();  // first, since its callbacks refer to the driver
     driver_.reset();
     storage_.emplace(env_, options_.directory, options_.segment_bytes(),
                      [this](size_t writes) { driver_->on_synced(writes); });
-    auto stored = storage_->open();
+    auto stored = storage_->open(reading);
     if (!stored.ok()) return stored.status();
     if (*stored) {
       drive(std::move(**stored));
@@ -225,7 +225,7 @@ Result<std::unique_ptr<Replica>> open_replica(io::Env& env, wire::Endpoint& endp
   RETURN_IF_ERROR(env.disk.make_directory(options.directory));
   RETURN_IF_ERROR(env.disk.lock_directory(options.directory));
   auto replica = std::make_unique<LogReplica>(env, endpoint, std::move(options));
-  RETURN_IF_ERROR(replica->open());
+  RETURN_IF_ERROR(replica->open(Reading::kAfterOutline));
   return replica;
 }
 

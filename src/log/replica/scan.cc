@@ -5,8 +5,6 @@
 namespace lockstep::log {
 namespace {
 
-constexpr size_t kExtentBytes = 512 * kKiB;
-
 class Scanner {
  public:
   Scanner(Contents& contents, Visitor<void(const raft::LogRecord&)> visit) : contents_(contents), visit_(visit) {}
@@ -50,7 +48,7 @@ class Scanner {
       log.append(record);
     }
     log.evict(0, log.last().position);
-    contents_.extents.add(frame, offset);
+    contents_.outline.add(frame, offset);
     contents_.last_checksum = frame.checksum();
     contents_.end = {frame.segment, offset + frame.bytes()};
   }
@@ -100,41 +98,30 @@ Result<Root> salvage_root(io::Disk& disk, View directory) {
   return absl::DataLossError(root.status().message());
 }
 
+// Leaves `contents` as if the frames of the saved outline had been read, provided that their segments are there.
+void skip_outlined(io::Disk& disk, View directory, Contents& contents) {
+  std::optional<Outline> outline = Outline::load(disk, directory, contents.root);
+  if (!outline) return;
+  std::vector<uint64_t> segments;
+  for (const auto* extent = outline->extents().first_after_segment(0); extent != nullptr;
+       extent = outline->extents().first_after_segment(extent->place.segment)) {
+    segments.push_back(extent->place.segment);
+  }
+  if (!std::ranges::includes(contents.unused, segments)) return;
+  contents.end = outline->end();
+  // One whose entries were all replaced has no extent, but is a link in the chain of frames.
+  std::ranges::copy_if(contents.unused, std::back_inserter(contents.segments), [&](uint64_t segment) {
+    return segment >= contents.root.start.segment && segment < contents.end.segment;
+  });
+  contents.log = outline->log_after(contents.root.base);
+  contents.unread_through = contents.log.last().position;
+  contents.last_checksum = outline->last_checksum();
+  contents.outline = *std::move(outline);
+}
+
 }  // namespace
 
-void Extents::add(const Frame& frame, uint64_t offset) {
-  const Position first = frame.records.front().position();
-  const Position end = frame.records.back().position() + 1;
-  while (!extents_.empty() && extents_.back().first >= first) extents_.pop_back();
-  if (!extents_.empty()) {
-    Extent& last = extents_.back();
-    if (last.end == first && last.place.segment == frame.segment && last.place.offset + last.bytes == offset &&
-        last.bytes + frame.bytes() <= kExtentBytes) {
-      last.end = end;
-      last.bytes += frame.bytes();
-      return;
-    }
-    last.end = first;
-  }
-  extents_.push_back({first, end, {frame.segment, offset}, frame.bytes()});
-}
-
-const Extents::Extent* Extents::find(Position position) const {
-  const auto found = std::ranges::upper_bound(extents_, position, {}, &Extent::end);
-  return found != extents_.end() && found->first <= position ? &*found : nullptr;
-}
-
-const Extents::Extent* Extents::first_after_segment(uint64_t segment) const {
-  const auto found =
-      std::ranges::upper_bound(extents_, segment, {}, [](const Extent& extent) { return extent.place.segment; });
-  return found == extents_.end() ? nullptr : &*found;
-}
-
-void Extents::drop_through(Position position) {
-  while (!extents_.empty() && extents_.front().first <= position) extents_.pop_front();
-}
-
-Result<Contents> scan(io::Disk& disk, View directory, Visitor<void(const raft::LogRecord&)> visit) {
+Result<Contents> scan(io::Disk& disk, View directory, Visitor<void(const raft::LogRecord&)> visit, Reading reading) {
   Contents contents;
   const auto names = disk.list(directory);
   if (!names.ok()) return names.status();
@@ -146,7 +133,9 @@ Result<Contents> scan(io::Disk& disk, View directory, Visitor<void(const raft::L
   if (!root.ok() && !absl::IsDataLoss(root.status())) return root.status();
   contents.root = root.value_or(Root{});
   contents.log = raft::Log(contents.root.base);
-  const Place start = contents.end = contents.root.start;
+  contents.end = contents.root.start;
+  if (root.ok() && reading == Reading::kAfterOutline) skip_outlined(disk, directory, contents);
+  const Place start = contents.end;
   if (!root.ok()) {
     contents.damage = message_of(root.status());
   } else if (std::ranges::count(contents.unused, start.segment) == 0) {
@@ -166,6 +155,7 @@ Result<Contents> scan(io::Disk& disk, View directory, Visitor<void(const raft::L
     const auto found = salvage(disk, directory, **file);
     if (!found.ok()) return found.status();
     const uint64_t from = segment == start.segment ? start.offset : 0;
+    ++contents.segments_read;
     scanner.read(contents.saved.cluster, segment, found->bytes, from);
     // It may have held the last frame, which would pass for a torn one.
     if (found->last_bad >= from) {

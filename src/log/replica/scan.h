@@ -1,38 +1,17 @@
-// Reads and checks a whole replica directory, changing nothing.
+// Reads and checks a replica's directory, changing nothing.
 #pragma once
 
-#include <deque>
-
-#include "log/raft/log.h"
-#include "log/replica/layout.h"
+#include "log/replica/outline.h"
 
 namespace lockstep::log {
-
-// Where to find entries: a sparse index, of one item for each run of frames.
-class Extents {
- public:
-  struct Extent {
-    Position first = 0;
-    Position end = 0;  // its frames may hold more, which were replaced
-    Place place;
-    size_t bytes = 0;
-  };
-
-  void add(const Frame& frame, uint64_t offset);
-  const Extent* find(Position position) const;
-  const Extent* first_after_segment(uint64_t segment) const;
-  void drop_through(Position position);  // which ends an extent
-  void clear() { extents_.clear(); }
-
- private:
-  std::deque<Extent> extents_;
-};
 
 struct Contents {
   Root root;
   SavedHardState saved;
   raft::Log log{raft::Base{}};
-  Extents extents;
+  Outline outline;
+  Position unread_through = 0;  // the saved outline stood in for these entries
+  size_t segments_read = 0;
   std::vector<uint64_t> segments;  // those that hold the log, oldest first
   std::vector<uint64_t> unused;    // trimmed, prepared ahead, or beyond damage
   Place end;                       // of the last good frame
@@ -44,7 +23,10 @@ struct Contents {
       raft::kAnyStamp;  // with damage: the log reached no further, as what is readable beyond it shows
 };
 
+enum class Reading : uint8_t { kAll, kAfterOutline };
+
 // A directory that holds no replica gives cluster 0. `visit` sees every record read, also those later replaced.
-Result<Contents> scan(io::Disk& disk, View directory, Visitor<void(const raft::LogRecord&)> visit);
+Result<Contents> scan(io::Disk& disk, View directory, Visitor<void(const raft::LogRecord&)> visit,
+                      Reading reading = Reading::kAll);
 
 }  // namespace lockstep::log

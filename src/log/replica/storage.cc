@@ -13,6 +13,7 @@ constexpr size_t kBufferBytes = 1 * kMiB;
 constexpr size_t kOverlapBufferBytes = 256 * kKiB;  // of each lane but the first
 constexpr size_t kZerosBytes = 256 * kKiB;          // a segment may be this short, if no more fits
 constexpr size_t kReserveBytesMax = 256 * kKiB;     // for the base of 1,000 nodes
+constexpr size_t kSegmentsPerOutline = 4;  // a start reads so many, and the outline of 20 GB is a hundredth of them
 constexpr Duration kPrepareRetry = 1s;
 constexpr Duration kWriteRetry = 100ms;
 constexpr int kWriteTriesMax = 100;
@@ -68,15 +69,15 @@ Status Storage::remove_segments(std::span<const uint64_t> numbers) {
   return env_.disk.sync_directory(directory_);
 }
 
-Result<std::optional<Storage::Stored>> Storage::open() {
-  auto contents = scan(env_.disk, directory_, [](const raft::LogRecord&) {});
+Result<std::optional<Storage::Stored>> Storage::open(Reading reading) {
+  auto contents = scan(env_.disk, directory_, [](const raft::LogRecord&) {}, reading);
   if (!contents.ok()) return contents.status();
   const bool damaged = !contents->damage.empty();
   lost_ = damaged ? std::max(contents->saved.hard_state.lost, {contents->reached}) : std::nullopt;
   if (damaged) log_warning("{}: {}; the other replicas will repair it", directory_, contents->damage);
   if (contents->root.cluster == 0) return std::nullopt;
   RETURN_IF_ERROR(adopt(*contents));
-  return Stored{contents->saved.hard_state, std::move(contents->log)};
+  return Stored{contents->saved.hard_state, std::move(contents->log), contents->unread_through};
 }
 
 Status Storage::adopt(Contents& contents) {
@@ -93,6 +94,7 @@ Status Storage::adopt(Contents& contents) {
   contents.saved.hard_state.lost = std::max(contents.saved.hard_state.lost, lost_);
   hard_states_ = ++contents.saved.count;
   RETURN_IF_ERROR(write_hard_state(*hard_state_file_, contents.saved));
+  if (contents.unread_through == 0) RETURN_IF_ERROR(Outline::discard(disk, directory_));  // it may reach past a cut
 
   if (contents.segments.empty()) contents.segments.push_back(contents.end.segment);
   for (const uint64_t number : contents.segments) {
@@ -103,7 +105,8 @@ Status Storage::adopt(Contents& contents) {
   }
   offset_ = contents.end.offset;
   last_checksum_ = contents.last_checksum;
-  extents_ = std::move(contents.extents);
+  outline_ = std::move(contents.outline);
+  segments_since_outline_ = contents.segments_read;
   Segment& last = segments_.back();
   if (damaged || contents.stragglers) RETURN_IF_ERROR(last.file->resize(last.size = offset_));
   RETURN_IF_ERROR(last.file->sync());  // the process before may have died between its write and its fsync
@@ -170,7 +173,7 @@ void Storage::write_next() {
         *lanes_.front().worker, [this, saved] { return write_hard_state(*hard_state_file_, saved); },
         [this] { finish_write(); });
   } else {
-    extents_.clear();
+    outline_.clear();
     move_root(std::get<raft::Base>(write), {segments_.back().number, offset_}, [this] { finish_write(); });
   }
 }
@@ -201,6 +204,7 @@ bool Storage::begin_frame() {
   if (spare_ && !fits) {
     segments_.push_back(*std::exchange(spare_, std::nullopt));
     offset_ = 0;
+    ++segments_since_outline_;
   }
   frame.segment = segments_.back().number;
   if (overlaps) frame.unsynced_bytes = static_cast<uint32_t>(offset_ - flights_.front()->offset);
@@ -241,13 +245,21 @@ void Storage::finish_flights() {
   for (; !flights_.empty() && flights_.front()->state == Flight::State::kSynced; flights_.pop_front()) {
     const Flight& flight = *flights_.front();
     segments_.back().size = std::max(segments_.back().size, flight.offset + flight.frame.bytes());
-    extents_.add(flight.frame, flight.offset);
+    outline_.add(flight.frame, flight.offset);
     count += flight.frame.records.size();
   }
   if (count == 0) return;
+  if (segments_since_outline_ >= kSegmentsPerOutline) save_outline();
   if (flights_.empty()) tries_without_room_ = 0;
   write_next();
   on_synced_(count);
+}
+
+// If this fails, the next start only takes longer.
+void Storage::save_outline() {
+  segments_since_outline_ = 0;
+  keeper_->run([this, bytes = serialize(outline_)] { Outline::save(env_.disk, directory_, bytes).IgnoreError(); },
+               [] {});
 }
 
 void Storage::wait_for_room(const Status& cause) {
@@ -286,7 +298,7 @@ uint64_t Storage::room() const { return env_.loop.now() < room_until_ ? room_ : 
 
 uint64_t Storage::room_after(Position trimmable) const {
   if (room() == UINT64_MAX) return UINT64_MAX;
-  const Extents::Extent* extent = extents_.find(trimmable + 1);
+  const Extents::Extent* extent = outline_.extents().find(trimmable + 1);
   return room_ - std::min(room_, extent != nullptr ? extent->place.offset : offset_);
 }
 
@@ -351,7 +363,7 @@ void Storage::keep_reserve() const {
 }
 
 void Storage::read(Position from, Callback<void(Result<raft::Records>)> done) {
-  const Extents::Extent* extent = extents_.find(from);
+  const Extents::Extent* extent = outline_.extents().find(from);
   if (extent == nullptr) return reader_->run([] {}, [done = std::move(done)]() mutable { done(raft::Records()); });
   const uint64_t number = extent->place.segment;
   auto records = std::make_shared<Result<raft::Records>>();
@@ -366,7 +378,7 @@ void Storage::read(Position from, Callback<void(Result<raft::Records>)> done) {
 }
 
 uint64_t Storage::bytes_from(Position position) const {
-  const Extents::Extent* extent = extents_.find(position);
+  const Extents::Extent* extent = outline_.extents().find(position);
   if (extent == nullptr && position != 0) return 0;
   uint64_t bytes = offset_;
   for (const Segment& segment : segments_) {
@@ -377,18 +389,18 @@ uint64_t Storage::bytes_from(Position position) const {
 }
 
 uint64_t Storage::entry_bytes_from(Position position) const {
-  const Extents::Extent* extent = extents_.find(position);
+  const Extents::Extent* extent = outline_.extents().find(position);
   return extent == nullptr ? 0 : bytes_from(position) - extent->place.offset;
 }
 
 std::optional<Position> Storage::next_trim() const {
-  const Extents::Extent* kept = extents_.first_after_segment(segments_.front().number);
+  const Extents::Extent* kept = outline_.extents().first_after_segment(segments_.front().number);
   return kept == nullptr ? std::nullopt : std::optional(kept->first - 1);
 }
 
 void Storage::trim(const raft::Base& base) {
-  const Place start = extents_.find(base.stamp.position + 1)->place;
-  extents_.drop_through(base.stamp.position);
+  const Place start = outline_.extents().find(base.stamp.position + 1)->place;
+  outline_.drop_through(base.stamp.position);
   move_root(base, start, [] {});
 }
 

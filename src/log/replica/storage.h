@@ -15,13 +15,14 @@ class Storage {
   struct Stored {
     raft::HardState hard_state;
     raft::Log log;
+    Position unread_through = 0;  // damage up to here shows only in a `read`
   };
 
   // `on_synced` is told how many more writes are durable.
   Storage(io::Env& env, Bytes directory, size_t segment_bytes, Callback<void(size_t)> on_synced);
 
   // Cuts the log at a torn tail or at damage. Nothing, if the directory holds no replica yet.
-  Result<std::optional<Stored>> open();
+  Result<std::optional<Stored>> open(Reading reading = Reading::kAfterOutline);
   // Replaces whatever the directory holds by an empty log. Unless the cluster is new, that counts as having lost
   // entries.
   Result<Stored> format(ClusterId cluster, raft::Base base, bool is_new = false);
@@ -76,6 +77,7 @@ class Storage {
   void finish_flights();
   void wait_for_room(const Status& cause);
   void retry_flights();
+  void save_outline();
   void note_full_disk(uint64_t unused_bytes = 0);
   void stop(const Status& cause);
   void finish_write();
@@ -95,7 +97,8 @@ class Storage {
   std::deque<Segment> segments_;
   uint64_t offset_ = 0;  // in the last of them
   uint64_t last_checksum_ = 0;
-  Extents extents_;
+  Outline outline_;
+  size_t segments_since_outline_ = 0;  // was saved
   std::optional<Segment> spare_;
   bool preparing_ = false;
   Instant prepare_after_;

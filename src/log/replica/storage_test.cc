@@ -18,10 +18,10 @@ constexpr View kDirectory = "/log";
 constexpr size_t kSegmentBytes = 64 * kKiB;
 
 struct Program {
-  explicit Program(io::Env& env)
+  Program(io::Env& env, Reading reading)
       : storage(env, Bytes(kDirectory), kSegmentBytes, [this](size_t count) { synced += count; }) {
     CHECK(env.disk.make_directory(kDirectory).ok());
-    stored = *storage.open();
+    stored = *storage.open(reading);
     if (!stored) stored = *storage.format(7, {});
   }
 
@@ -32,9 +32,9 @@ struct Program {
 
 class Rig {
  public:
-  explicit Rig(uint64_t seed) : world(seed) {
+  explicit Rig(uint64_t seed, Reading reading = Reading::kAfterOutline) : world(seed) {
     lockstep::testing::quiet_logs();
-    machine.boot([](io::Env& env) { return std::make_unique<Program>(env); });
+    machine.boot([reading](io::Env& env) { return std::make_unique<Program>(env, reading); });
   }
 
   Program& program() { return *machine.program<Program>(); }
@@ -105,7 +105,7 @@ TEST(Storage, ACrashLosesOnlyWhatWasNotSynced) {
 }
 
 TEST(Storage, DamageInTheMiddleIsToldFromATornTail) {
-  Rig rig(1);
+  Rig rig(1, Reading::kAll);
   rig.program().storage.write({raft::HardState{}});
   rig.write_synced(30);
   rig.machine.kill();
@@ -119,7 +119,7 @@ TEST(Storage, DamageInTheMiddleIsToldFromATornTail) {
 
   rig.machine.kill();
   rig.machine.disk().restore(image);
-  const Extents::Extent middle = *whole.extents.find(15);
+  const Extents::Extent middle = *whole.outline.extents().find(15);
   rig.machine.disk().flip_bit(segment_path(kDirectory, middle.place.segment), middle.place.offset + 200);
   for (int starts = 0; starts < 2; ++starts) {
     rig.machine.restart();
@@ -164,6 +164,45 @@ TEST(Storage, AGapAmongFramesInFlightIsTornUnlessALaterFrameKnewItSynced) {
     rig.machine.restart();
     EXPECT_EQ(rig.program().stored->log.last().position, 3) << "what lay beyond the gap stays away";
   }
+}
+
+TEST(Storage, AStartFromTheOutlineFindsWhatReadingAllDoes) {
+  int outlined = 0;
+  for (uint64_t seed = 1; seed <= 30; ++seed) {
+    Rig rig(seed);
+    Rng& rng = rig.world.rng();
+    raft::Stamp stamp{{1, 0}, 0};
+    UnixMs time = 0;
+    for (int life = 0; life < 4; ++life) {
+      for (int count = 0; count < 100; ++count) {
+        if (rng.chance(0.03))
+          stamp = {{1, stamp.term.round + 1}, stamp.position - rng.below(std::min<Position>(stamp.position, 30) + 1)};
+        ++stamp.position;
+        const Bytes control =
+            rng.chance(0.1) ? serialize(raft::Control(raft::Join{fmt::format("{}", rng.below(9)), rng()})) : "";
+        rig.program().storage.write({raft::make_record(stamp, ++time, 0, control, {})});
+        rig.world.run_for(1ms);
+      }
+      rig.machine.power_off();
+      const auto found = [&](Reading reading) {
+        return *scan(rig.machine.disk(), kDirectory, [](const raft::LogRecord&) {}, reading);
+      };
+      const Contents all = found(Reading::kAll);
+      const Contents quick = found(Reading::kAfterOutline);
+      outlined += quick.unread_through > 0 ? 1 : 0;
+      EXPECT_LE(quick.segments_read, 8);
+      EXPECT_EQ(quick.segments, all.segments);
+      EXPECT_EQ(serialize(quick.outline), serialize(all.outline));
+      EXPECT_EQ(serialize(quick.log.latest()), serialize(all.log.latest()));
+      EXPECT_EQ(quick.log.latest_time(), all.log.latest_time());
+      ASSERT_EQ(quick.log.last(), all.log.last());
+      stamp = {{1, stamp.term.round + 1}, all.log.last().position};
+      for (Position position = 1; position <= stamp.position; ++position)
+        ASSERT_EQ(quick.log.stamp_at(position), all.log.stamp_at(position));
+      rig.machine.start();
+    }
+  }
+  EXPECT_GT(outlined, 100);
 }
 
 TEST(Storage, ALaterFormatIsRefusedByName) {
