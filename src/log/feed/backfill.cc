@@ -6,6 +6,7 @@ namespace {
 constexpr Duration kReplyPatience = 500ms;
 constexpr Duration kRetryAfter = 20ms;
 constexpr Duration kDonorRound = 300ms;
+constexpr size_t kLinkBytesPerMs = 256 * kKiB;  // a request is for what such a link carries in its round trip
 
 }  // namespace
 
@@ -23,13 +24,23 @@ void Backfill::cancel() {
   if (std::exchange(from_, 0) != 0) call_.reset();
 }
 
+// The leader has the least time to spare, but another zone is slower still.
+const Address& Backfill::choose() {
+  if (failures_ == 0 && !self_.nearby.empty()) return self_.nearby[turn_++ % self_.nearby.size()];
+  if (failures_ == 0 && !self_.nearby_leader.empty()) return self_.nearby_leader;
+  return self_.replicas[turn_++ % self_.replicas.size()];
+}
+
 void Backfill::request() {
   if (!call_) {
-    const auto& choices = failures_ == 0 && !self_.nearby.empty() ? self_.nearby : self_.replicas;
-    call_ = std::make_unique<ServiceCall>(self_.loop, self_.endpoint, choices[turn_++ % choices.size()],
-                                          static_cast<ServiceCall::Listener&>(*this));
+    call_ =
+        std::make_unique<ServiceCall>(self_.loop, self_.endpoint, choose(), static_cast<ServiceCall::Listener&>(*this));
+    quickest_.reset();
   }
-  call_->send(Read{self_.caller, from_});
+  Read read{self_.caller, from_};
+  const auto bytes = std::min<uint64_t>(quickest_.value_or(0us) / 1ms * kLinkBytesPerMs, self_.history_bytes_max);
+  if (bytes > kHistoryBytesUsual && call_->dialect() >= 2) read.bytes = bytes;
+  call_->send(read);
   asked_at_ = self_.loop.now();
   check_->after(kReplyPatience);
 }
@@ -78,6 +89,7 @@ void Backfill::on_reply(ServiceCall& /*call*/, FromService reply, Slice bulk) {
   }
   from_ = 0;
   failures_ = 0;
+  quickest_ = std::min(quickest_.value_or(Duration::max()), self_.loop.now() - asked_at_);
   listener_.on_history(*history, std::move(*records));
 }
 

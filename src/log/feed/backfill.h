@@ -29,6 +29,7 @@ class Backfill final : private ServiceCall::Listener {
  private:
   void on_reply(ServiceCall& call, FromService reply, Slice bulk) override;
   void on_hung_up(ServiceCall& call, const Status& cause) override;
+  const Address& choose();
   void request();
   void try_another();
   void check();
@@ -39,6 +40,7 @@ class Backfill final : private ServiceCall::Listener {
   std::unique_ptr<ServiceCall> call_;
   Position from_ = 0;
   Instant asked_at_;
+  std::optional<Duration> quickest_;  // of this call's replies
   size_t turn_;
   size_t failures_ = 0;
   size_t denials_ = 0;  // in a row

@@ -20,6 +20,9 @@ struct Identity {
   raft::AddressTag origin = 0;
   Duration round_trip{};  // to its last parent
 
+  Address nearby_leader;                        // if it is in this zone
+  size_t history_bytes_max = kHistoryBytesMax;  // in one reply, of which it may hold two
+
   std::set<Address> named;  // as replicas, by the log. The others in `replicas` may be aliases
 
   void learn(const std::vector<Address>& more) {
@@ -35,6 +38,7 @@ struct Identity {
     };
     std::erase_if(replicas, removed);
     std::erase_if(nearby, removed);
+    if (removed(nearby_leader)) nearby_leader.clear();
     learn(present);
   }
   bool joined() const { return caller.incarnation != 0; }

@@ -114,6 +114,7 @@ void Lobby::on_offer(ServiceCall& call, Offer offer) {
   line.denied = line.forked = false;
   line.cluster = call.cluster();
   std::erase(self_.nearby, replica);
+  if (self_.nearby_leader == replica) self_.nearby_leader.clear();
   // An offer from a log that does not know of this start may have been meant for it as it was joining.
   const bool known = !self_.joined() || offer.seat == self_.caller.incarnation;
   // A node that knows the replicas by other names than their own need not call each twice.
@@ -125,6 +126,7 @@ void Lobby::on_offer(ServiceCall& call, Offer offer) {
     return listener_.on_offers();
   }
   if (!offer.leader && offer.zone == self_.caller.zone) self_.nearby.push_back(replica);
+  if (offer.leader && offer.zone == self_.caller.zone) self_.nearby_leader = replica;
   if (informative) offer.leader&& self_.joined() ? self_.learn_all(offer.replicas) : self_.learn(offer.replicas);
   if (!self_.joined() && (offer.leader || self_.loop.now() >= register_at_)) {
     register_at_ = self_.loop.now() + kRegisterInterval;

@@ -53,7 +53,9 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
                          .zone = options.self.zone,
                          .nonce = raft::make_nonce(options.directory_id, env.loop.entropy()),
                          .bookmark = options.bookmark},
-              .origin = origin_->tag()},
+              .origin = origin_->tag(),
+              .history_bytes_max =
+                  std::min<uint64_t>(options.memory_bytes / kMemoryBytesPerRingByte / 2, kHistoryBytesMax)},
         donors_(self_),
         inbox_(self_, listener, [this](Status cause) { end(std::move(cause)); }),
         detour_(self_, inbox_.ring(), listener,

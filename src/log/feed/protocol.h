@@ -135,8 +135,11 @@ struct Testimony {
 struct Read {
   Caller caller;  // without an address: a reader that is no member
   Position from = 0;
-  FIELDS(caller, from)
+  Added<uint64_t> bytes;  // how much is wanted, if more than usual. Not for a replica of dialect 1
+  FIELDS(caller, from, bytes)
 };
+constexpr size_t kHistoryBytesUsual = 1 * kMiB;
+constexpr size_t kHistoryBytesMax = 8 * kMiB;  // but for a single entry
 struct FindDonors {
   Caller caller;
   FIELDS(caller)

@@ -7,8 +7,8 @@ namespace {
 
 constexpr Duration kSweepInterval = 500ms;
 constexpr Duration kDropAfter = 2s;
-constexpr size_t kReadsMax = 4;  // each holds an extent in memory; others wait their turn
-constexpr size_t kHistoryBytesEnough = 1 * kMiB;
+constexpr size_t kReadsMax = 4;            // each holds a reply in memory; others wait their turn
+constexpr Duration kBatchReadFor = 100ms;  // the caller waits only so long
 constexpr size_t kDonorsMin = 2;
 constexpr size_t kDonorsMax = 8;
 constexpr size_t kCallersPerDonor = 4;
@@ -57,6 +57,7 @@ void NodeService::Guest::on_message(View head, raft::Slice /*bulk*/) {
                  },
                  [&](feed::Read& read) {
                    caller = std::move(read.caller);
+                   wants_bytes = read.bytes;
                    if (!std::exchange(wants, read.from) && !reading) service.read_queue_.push_back(number);
                    service.start_reads();
                  },
@@ -193,15 +194,36 @@ void NodeService::start_reads() {
     guest.reading = true;
     ++reads_;
     const raft::Log& log = core_.log();
-    if (from <= log.base().stamp.position || from > readable(guest) || log.tail().has(from)) {
-      reply_with_history(guest, log.tail().range(from, readable(guest), kHistoryBytesEnough));
+    const size_t bytes = std::min<uint64_t>(guest.wants_bytes.value_or(0), feed::kHistoryBytesMax);
+    if (from > log.base().stamp.position && from <= readable(guest) && !log.tail().has(from)) {
+      read_on(guest.number, {from, bytes, loop_.now() + kBatchReadFor});
       continue;
     }
-    host_.read(from, [this, number = guest.number](raft::Records records) {
-      if (const auto reader = guests_.find(number); reader != guests_.end())
-        reply_with_history(reader->second, std::move(records));
-    });
+    raft::Records records = log.tail().range(from, readable(guest), std::max(bytes, feed::kHistoryBytesUsual));
+    if (records.size() > 1 && records.back().size() > feed::kHistoryBytesMax) records.pop_back();
+    reply_with_history(guest, std::move(records));
   }
+}
+
+// Reads one extent after another. Each counts with its padding, which stays in memory too.
+void NodeService::read_on(uint64_t guest, Batch batch) {
+  const Position from = batch.next;
+  host_.read(from, [this, guest, batch = std::move(batch)](raft::Records records) mutable {
+    const auto reader = guests_.find(guest);
+    if (reader == guests_.end()) return;
+    const Position last = readable(reader->second);
+    std::erase_if(records, [&](const raft::LogRecord& record) { return record.position() > last; });
+    const size_t bytes =
+        records.empty() || !core_.log().holds(records.back().stamp) ? 0 : records.front().whole.owner->size();
+    if (bytes > 0 && (batch.records.empty() || bytes <= batch.bytes_left)) {
+      batch.next += records.size();
+      std::ranges::move(records, std::back_inserter(batch.records));
+    }
+    batch.bytes_left -= std::min(bytes, batch.bytes_left);
+    if (bytes > 0 && bytes <= batch.bytes_left && batch.next <= last && loop_.now() < batch.due)
+      return read_on(guest, std::move(batch));
+    reply_with_history(reader->second, std::move(batch.records));
+  });
 }
 
 void NodeService::reply_with_history(Guest& guest, raft::Records records) {

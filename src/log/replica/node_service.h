@@ -50,7 +50,8 @@ class NodeService {
     bool in_lobby = false;
     Position checkpointed = 0;
     std::optional<Position> wants;  // a read that has not begun
-    bool reading = false;           // holds one of `kReadsMax` until its reply has left
+    std::optional<uint64_t> wants_bytes;
+    bool reading = false;  // holds one of `kReadsMax` until its reply has left
   };
 
   void on_hello(Guest& guest, feed::Hello hello);
@@ -59,6 +60,13 @@ class NodeService {
   Position readable(const Guest& guest) const;
   bool settle_membership(Guest& guest);
   void start_reads();
+  struct Batch {
+    Position next = 0;
+    size_t bytes_left = 0;
+    Instant due;
+    raft::Records records;
+  };
+  void read_on(uint64_t guest, Batch batch);
   void reply_with_history(Guest& guest, raft::Records records);
   void finish_reading(Guest& guest);
   feed::Donors donors_for(const feed::Caller& caller);

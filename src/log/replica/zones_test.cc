@@ -1,0 +1,52 @@
+// Stories of a log whose members are in zones that lie far apart.
+#include "testing/log_story.h"
+
+namespace lockstep::log {
+namespace {
+
+class Zones : public lockstep::testing::LogStory {
+ protected:
+  void set_distance(size_t node, size_t to_replica, Duration round_trip) {
+    const sim::Delay delay{round_trip / 2, round_trip / 2};
+    world().network().set_delay(cluster().node_machine(node).name(), replica(to_replica).name(), delay);
+    world().network().set_delay(replica(to_replica).name(), cluster().node_machine(node).name(), delay);
+  }
+  void miss_megabytes(size_t node, size_t count) {
+    cluster().node_machine(node).kill();
+    write_megabytes(count * 3 / 2);  // for only two of the three write
+    world().run_for(1s);
+  }
+  bool catches_up_within(size_t node, Duration limit) {
+    const Position end = cluster().standing(leader())->commit;
+    cluster().node_machine(node).start();
+    return cluster().poll_until([&] { return cluster().node(node)->applied() >= end; }, limit);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, Zones, ::testing::Range<uint64_t>(1, 4));
+
+TEST_P(Zones, ANodeBesideTheLeaderReplaysFromIt) {
+  begin({.zones = 3, .retain_bytes = 256 * kMiB});
+  const size_t home = leader();
+  const auto sent_from_afar = [&] {
+    return world().network().bytes_sent(replica(home + 1).name()) +
+           world().network().bytes_sent(replica(home + 2).name());
+  };
+  for (const size_t far : {home + 1, home + 2}) set_distance(home, far, 60ms);
+  miss_megabytes(home, 10);
+  const uint64_t before = sent_from_afar();
+  ASSERT_TRUE(catches_up_within(home, 10s));
+  EXPECT_LT(sent_from_afar() - before, 1 * kMiB);
+}
+
+TEST_P(Zones, AReplayFromAfarTakesFewRoundTrips) {
+  begin({.retain_bytes = 256 * kMiB});
+  miss_megabytes(0, 64);
+  world().network().timing().window_bytes = 16 * kMiB;
+  for (size_t i = 0; i < 3; ++i) set_distance(0, i, 60ms);
+  const Duration began = world().now();
+  EXPECT_TRUE(catches_up_within(0, 400 * 60ms));
+  fmt::print("TOOK {}\n", (world().now() - began) / 1ms);
+}
+
+}  // namespace
+}  // namespace lockstep::log
