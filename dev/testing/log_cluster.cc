@@ -46,6 +46,7 @@ void LogCluster::boot_replica(size_t i) {
     log::Options options{Bytes(kDirectory), addresses_[i],       list,
                          zone(i),           shape_.retain_bytes, shape_.drop_absent_after};
     if (shape_.labelled) options.directory_id = directory_id;
+    options.leader_zone = shape_.leader_zone;
     if (shape_.mementos) options.memento = &mementos_[&env];
     return std::make_unique<ReplicaProgram>(env, options);
   });

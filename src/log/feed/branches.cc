@@ -69,6 +69,12 @@ uint32_t Branches::room_for(View zone) const {
   return limit - std::min(limit, kin);
 }
 
+bool Branches::has_child_in(View zone, View address) const {
+  return std::ranges::any_of(children_, [&](const Child& child) {
+    return child.place && child.place->zone == zone && child.place->address == address;
+  });
+}
+
 bool Branches::hears_any_of(const std::vector<Address>& addresses) const {
   return std::ranges::any_of(children_, [&](const Child& child) {
     return child.place && (child.paused || loop_.now() - child.heard < 2 * kLivelyFor) &&

@@ -30,6 +30,7 @@ class Branches {
   void dismiss_up_only();
 
   uint32_t room_for(View zone) const;
+  bool has_child_in(View zone, View address) const;
   bool hears_any_of(const std::vector<Address>& addresses) const;  // as a child, of late
   uint32_t weight() const;                                         // with this process
   size_t size() const { return children_.size(); }

@@ -187,16 +187,19 @@ void Leader::on_complaint(const Address& from) {
   yield_again_at_ = now + kYieldRetryAfter;
   state_.vigil.on_yielded();
   hand_over(from);
+  limps_ = true;
 }
 
 bool Leader::followers_are_far() const { return near_at_ ? state_.now.steady - *near_at_ > kFarFor : established(); }
 
-size_t Leader::sound_followers() const {
+bool Leader::is_sound(const Peer& peer) const {
   const Instant now = state_.now.steady;
-  return std::ranges::count_if(peers_, [&](const Peer& peer) {
-    return peer.streaming && peer.trusted && now - peer.heard < kQuorumLostAfter &&
-           !peer.stalls.limps_beside(state_.vigil.own(), now);
-  });
+  return peer.streaming && peer.trusted && now - peer.heard < kQuorumLostAfter &&
+         !peer.stalls.limps_beside(state_.vigil.own(), now);
+}
+
+size_t Leader::sound_followers() const {
+  return std::ranges::count_if(peers_, [&](const Peer& peer) { return is_sound(peer); });
 }
 
 void Leader::on_disconnected(const Address& from) {
@@ -314,7 +317,7 @@ void Leader::hand_over(Address successor) {
   if (handing_over()) return;
   successor_ = std::move(successor);
   handover_until_ = state_.now.steady + kHandoverPatience;
-  handed_over_ = false;
+  handed_over_ = limps_ = false;
 }
 
 uint64_t Leader::request_round(bool urgent) {

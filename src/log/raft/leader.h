@@ -69,8 +69,9 @@ class Leader {
   // That follower, or else the first to have the whole log, is told to stand. The caller appends nothing until that has
   // timed out.
   void hand_over(Address successor = {});
-  bool yields_for_limping() const { return handing_over() && !successor_.empty(); }
-  size_t sound_followers() const;  // they keep up, and do not limp
+  bool yields_for_limping() const { return handing_over() && limps_; }
+  bool is_sound(const Peer& peer) const;  // it answers, and does not limp
+  size_t sound_followers() const;
   bool followers_are_far() const;
 
   void on_ack(const Address& from, Incarnation incarnation, const Ack& ack);
@@ -112,6 +113,7 @@ class Leader {
   Address successor_;
   Instant yield_again_at_;
   bool handed_over_ = false;
+  bool limps_ = false;  // and hands over for that reason
   uint64_t attempts_ = 0;
   size_t backlog_bytes_ = 0;
   Position backlog_after_;

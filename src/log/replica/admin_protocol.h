@@ -36,7 +36,11 @@ struct ChangeReplica {
   bool add = false;
   FIELDS(address, add)
 };
-using AdminRequest = std::variant<Inquire, Form, Restart, RemoveNode, ChangeReplica>;
+struct MoveLeader {
+  raft::Address address;
+  FIELDS(address)
+};
+using AdminRequest = std::variant<Inquire, Form, Restart, RemoveNode, ChangeReplica, MoveLeader>;
 
 // Since this process began.
 struct Counters {

@@ -1,5 +1,7 @@
 #include "log/replica/driver.h"
 
+#include <fmt/ranges.h>
+
 #include "common/base/logging.h"
 
 namespace lockstep::log {
@@ -89,6 +91,7 @@ void Driver::work() {
   follow_role();
   if (sequencer_) set_pace();
   if (sequencer_) sequencer_->work();
+  yield_to_leader_zone();
   raft::Effects effects = core_.flush();
   keep_memento();  // before anyone hears what is stored
   follow_role();
@@ -149,7 +152,9 @@ void Driver::follow_role() {
   if (!forwarder_ && !leader.empty() && !retired_) {
     log_info("following {} in term {}.{}", leader, state.term().epoch, state.term().round);
     forwarder_.emplace(
-        env_.loop, endpoint_, branches_, options_.address, Bytes(leader), [this] { node_service_.offer_to_all(); },
+        env_.loop, endpoint_, branches_,
+        feed::Attach{.address = options_.address, .zone = options_.zone, .up_only = true}, Bytes(leader),
+        [this] { node_service_.offer_to_all(); },
         [this](Instant asked, UnixMs present) {
           wake();
           core_.on_barrier(asked, present);
@@ -178,6 +183,25 @@ void Driver::set_pace() {
     sparing_until_ = now + kSparingFor;
   }
   sequencer_->set_sparing(now < sparing_until_);
+}
+
+bool Driver::could_lead(const raft::Leader::Peer& peer) const {
+  const raft::Log& log = core_.log();
+  return core_.leader()->is_sound(peer) && log.latest().has_replica(peer.address) &&
+         peer.stored + kCaughtUpWithin >= log.commit();
+}
+
+void Driver::yield_to_leader_zone() {
+  if (options_.leader_zone.empty() || options_.leader_zone == options_.zone) return;
+  const raft::Leader::Peer* successor = nullptr;
+  if (const raft::Leader* leader = core_.leader()) {
+    for (const raft::Leader::Peer& peer : leader->peers()) {
+      if (could_lead(peer) && branches_.has_child_in(options_.leader_zone, peer.address)) successor = &peer;
+    }
+  }
+  if (!homing_.is_due(successor != nullptr, core_.state().now.steady)) return;
+  log_info("{} is in the --leader-zone, so it should lead", successor->address);
+  core_.leader()->hand_over(successor->address);
 }
 
 void Driver::carry_out(raft::Effects effects) {
@@ -312,6 +336,29 @@ Status Driver::remove_node(const RemoveNode& request) {
   if (seated && !request.force) RETURN_IF_ERROR(sequencer_->member_manager().prepare_removal(request.address));
   (*leader)->append(raft::Remove{request.address, true});
   return absl::UnavailableError("the removal is not committed yet");
+}
+
+Status Driver::move_leader(const MoveLeader& request) {
+  const auto settled = settled_leader();
+  if (!settled.ok() || request.address == options_.address) return settled.status();
+  raft::Leader& leader = **settled;
+  if (!core_.log().latest().has_replica(request.address)) {
+    return absl::NotFoundError(fmt::format("{} is not one of the replicas, which are {}", quoted(request.address),
+                                           fmt::join(core_.state().replicas(), ",")));
+  }
+  const auto peer = std::ranges::find(leader.peers(), request.address, &raft::Leader::Peer::address);
+  if (peer == leader.peers().end() || !could_lead(*peer))
+    return absl::UnavailableError(
+        fmt::format("{} is down, behind or stalling; see `lockstep status`", request.address));
+  if (!options_.leader_zone.empty() && options_.leader_zone == options_.zone &&
+      !branches_.has_child_in(options_.leader_zone, request.address)) {
+    return absl::FailedPreconditionError(
+        fmt::format("{} is not in the --leader-zone {}, so it would hand the lead back", request.address,
+                    quoted(options_.leader_zone)));
+  }
+  log_info("handing over to {} on an operator's order", request.address);
+  leader.hand_over(request.address);
+  return absl::UnavailableError("the leader is handing over");
 }
 
 Status Driver::change_replica(const ChangeReplica& request) {

@@ -6,6 +6,7 @@
 #include "log/replica/admin_protocol.h"
 #include "log/replica/forwarder.h"
 #include "log/replica/home.h"
+#include "log/replica/homing.h"
 #include "log/replica/node_service.h"
 #include "log/replica/peers.h"
 #include "log/replica/sequencer.h"
@@ -23,6 +24,7 @@ class Driver final : private NodeService::Host {
   // Each takes the next step, and gives Unavailable until the change is committed; so the asker repeats it.
   Status remove_node(const RemoveNode& request);
   Status change_replica(const ChangeReplica& request);
+  Status move_leader(const MoveLeader& request);
 
   Status restart(const Restart& request);
   void retire();
@@ -43,6 +45,8 @@ class Driver final : private NodeService::Host {
   void follow_role();
   void carry_out(raft::Effects effects);
   void set_pace();
+  bool could_lead(const raft::Leader::Peer& peer) const;
+  void yield_to_leader_zone();
   void feed_nodes();
   void trim();
   Result<raft::Leader*> settled_leader();
@@ -61,6 +65,7 @@ class Driver final : private NodeService::Host {
   NodeService node_service_;
   feed::Pulse pulse_{env_.loop};
   Instant sparing_until_;
+  Homing homing_;
   std::optional<Sequencer> sequencer_;
   std::optional<Forwarder> forwarder_;
   std::unique_ptr<io::Alarm> work_;

@@ -8,7 +8,7 @@ constexpr Duration kRedialAfter = 20ms;
 
 }  // namespace
 
-Forwarder::Forwarder(io::Loop& loop, wire::Endpoint& endpoint, feed::Branches& branches, feed::Address self,
+Forwarder::Forwarder(io::Loop& loop, wire::Endpoint& endpoint, feed::Branches& branches, feed::Attach self,
                      feed::Address leader, Task changed, Callback<void(Instant, UnixMs)> timed)
     : loop_(loop),
       endpoint_(endpoint),
@@ -26,8 +26,8 @@ Forwarder::~Forwarder() { branches_.reroute(nullptr, 0, 0); }
 void Forwarder::watch() {
   watch_->after(kWatchInterval);
   if (!uplink_) {
-    uplink_ = std::make_unique<feed::Uplink>(loop_, endpoint_, leader_, feed::Attach{.address = self_, .up_only = true},
-                                             static_cast<feed::Uplink::Listener&>(*this));
+    uplink_ =
+        std::make_unique<feed::Uplink>(loop_, endpoint_, leader_, self_, static_cast<feed::Uplink::Listener&>(*this));
     watches_failing_ = 0;
     return;
   }

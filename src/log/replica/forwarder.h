@@ -9,8 +9,8 @@ class Forwarder final : private feed::Uplink::Listener {
  public:
   // `changed` is called when it gains or loses the way. `timed` is told the latest that the time can have been when it
   // asked.
-  Forwarder(io::Loop& loop, wire::Endpoint& endpoint, feed::Branches& branches, feed::Address self,
-            feed::Address leader, Task changed, Callback<void(Instant, UnixMs)> timed);
+  Forwarder(io::Loop& loop, wire::Endpoint& endpoint, feed::Branches& branches, feed::Attach self, feed::Address leader,
+            Task changed, Callback<void(Instant, UnixMs)> timed);
   ~Forwarder() override;
 
   const feed::Address& leader() const { return leader_; }
@@ -27,7 +27,7 @@ class Forwarder final : private feed::Uplink::Listener {
   io::Loop& loop_;
   wire::Endpoint& endpoint_;
   feed::Branches& branches_;
-  feed::Address self_;
+  feed::Attach self_;
   feed::Address leader_;
   Task changed_;
   Callback<void(Instant, UnixMs)> timed_;

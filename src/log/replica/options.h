@@ -22,6 +22,7 @@ struct Options {
   uint64_t retain_bytes_max = 0;  // if it is more than `retain_bytes`, the log grows toward it with the nodes' disks
   Memento* memento = nullptr;     // the same for each start at this address, until the machine restarts
   uint64_t directory_id = 0;      // if it is given, no copy of the directory has the same
+  Bytes leader_zone;              // where the leader should be, if anywhere
 
   // Nodes with large disks take long to copy, so the log should outlast their pauses.
   uint64_t retain_bytes_for(uint64_t node_disk_bytes) const {

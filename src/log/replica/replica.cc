@@ -187,6 +187,7 @@ class LogReplica final : public Replica {
             [&](const Restart& order) { return outcome(restart(order)); },
             [&](const RemoveNode& order) { return outcome(driver_ ? driver_->remove_node(order) : empty); },
             [&](const ChangeReplica& order) { return outcome(driver_ ? driver_->change_replica(order) : empty); },
+            [&](const MoveLeader& order) { return outcome(driver_ ? driver_->move_leader(order) : empty); },
         },
         *request));
     return true;

@@ -43,9 +43,42 @@ TEST_P(Zones, AReplayFromAfarTakesFewRoundTrips) {
   miss_megabytes(0, 64);
   world().network().timing().window_bytes = 16 * kMiB;
   for (size_t i = 0; i < 3; ++i) set_distance(0, i, 60ms);
-  const Duration began = world().now();
-  EXPECT_TRUE(catches_up_within(0, 400 * 60ms));
-  fmt::print("TOOK {}\n", (world().now() - began) / 1ms);
+  EXPECT_TRUE(catches_up_within(0, 30 * 60ms));  // there are over 100 extents
+}
+
+TEST_P(Zones, TheLeadMovesOnCommand) {
+  begin();
+  cluster().load(2ms, 100);
+  for (const size_t next : {2, 1, 1, 0}) {
+    ASSERT_EQ(cluster().command(MoveLeader{cluster().addresses()[next]}), Status());
+    EXPECT_EQ(leader(), next);
+    world().run_for(1s);
+    EXPECT_LT(cluster().node(0)->take_slowest_write(), 200ms);
+  }
+  EXPECT_TRUE(absl::IsNotFound(cluster().command(MoveLeader{"node0:7000"})));
+  replica(2).kill();
+  EXPECT_THAT(message_of(cluster().command(MoveLeader{cluster().addresses()[2]})), ::testing::HasSubstr("is down"));
+  EXPECT_EQ(leader(), 0);
+}
+
+TEST_P(Zones, TheLeadReturnsToItsZoneAndLaterEachTime) {
+  begin({.zones = 3, .leader_zone = "zone2"});
+  cluster().load(50ms, 100);
+  const auto time_to_return = [&] {
+    const Duration began = world().now();
+    EXPECT_TRUE(cluster().poll_until([&] { return cluster().leader() == 2; }, 2min, 100ms));
+    return world().now() - began;
+  };
+  EXPECT_LT(time_to_return(), 12s);
+  EXPECT_TRUE(absl::IsFailedPrecondition(cluster().command(MoveLeader{cluster().addresses()[0]})));
+  Duration longest{};
+  for (int loss = 0; loss < 2; ++loss) {
+    replica(2).kill();
+    ASSERT_TRUE(cluster().settles_within(2s));
+    replica(2).start();
+    longest = std::max(longest, time_to_return());
+  }
+  EXPECT_GT(longest, 19s);
 }
 
 }  // namespace

@@ -27,12 +27,17 @@ class Log final : public Verb {
     // Gains a feed for this zone's nodes from within it, by an amount that was not measured. Off, as only the operator
     // knows the zones. Turn it on with the nodes' --zone (journal/relay-tree.md).
     flags.text("--zone", options_.zone, "Data nodes in the same zone are fed from here.").shown_as("NAME");
+    // Gains a leader near the writers, and near a majority: see journal/leaders-place.md. Off, as only the operator
+    // knows where that is. Turn it on, alike on every replica, when the zones are unequally far apart.
+    flags.text("--leader-zone", options_.leader_zone, "A replica of this zone leads whenever one is fit to.")
+        .shown_as("NAME");
     flags.integer("--drop-absent-after-s", drop_absent_after_s_,
                   "Drop a data node that has been silent this long, if that is safe.", 5);
     process_.declare(flags, Process::Role::kReplica);
   }
 
   Result<int> run() override {
+    if (!options_.leader_zone.empty() && options_.zone.empty()) return misuse("--leader-zone needs --zone");
     RETURN_IF_ERROR(process_.open());
     const auto address = process_.member_address(listen_);
     if (!address.ok()) return address.status();

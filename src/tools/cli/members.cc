@@ -1,4 +1,4 @@
-// `lockstep remove-node`, `replica add` and `replica remove`: changes to a running cluster's members.
+// `lockstep remove-node`, `replica add`, `replica remove` and `replica lead`: changes to a running cluster's members.
 #include "log/replica/admin.h"
 #include "tools/cli/process.h"
 #include "tools/cli/verb.h"
@@ -62,6 +62,19 @@ class ChangeReplica final : public Verb {
   log::ChangeReplica request_{.add = kAdd};
 };
 
+class MoveLeader final : public Verb {
+ public:
+  void declare(Flags& flags) override {
+    flags.address("address", request_.address, "The replica, as `lockstep status` lists it.").required();
+    process_.declare(flags, Process::Role::kAdmin);
+  }
+  Result<int> run() override { return command(process_, request_, fmt::format("{} leads", request_.address)); }
+
+ private:
+  Process process_;
+  log::MoveLeader request_;
+};
+
 const Registration<RemoveNode> kRemoveNode(
     {.name = "remove-node",
      .summary = "Drop a data node from the cluster.",
@@ -78,6 +91,10 @@ const Registration<ChangeReplica<false>> kRemove(
     {.name = "replica remove",
      .summary = "Remove a replica, running or not. A leader hands over first.",
      .example = "lockstep replica remove 127.0.0.1:7000 --log 127.0.0.1:7001,127.0.0.1:7002,127.0.0.1:7003"});
+const Registration<MoveLeader> kLead(
+    {.name = "replica lead",
+     .summary = "Make a replica the leader. Writes wait for a moment, and none fails.",
+     .example = "lockstep replica lead 127.0.0.1:7001 --log 127.0.0.1:7000,127.0.0.1:7001,127.0.0.1:7002"});
 
 }  // namespace
 }  // namespace lockstep::cli
