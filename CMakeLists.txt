@@ -121,3 +121,7 @@ foreach(source ${SOURCES})
     add_dependencies(fuzzers ${CMAKE_MATCH_1})
   endif()
 endforeach()
+
+# The server's tests run a second time, with connections on client threads.
+add_test(NAME server_test.threads COMMAND server_test --gtest_brief=1)
+set_tests_properties(server_test.threads PROPERTIES TIMEOUT 1800 ENVIRONMENT "RC_PARAMS=seed=1;LOCKSTEP_TEST_THREADS=1")

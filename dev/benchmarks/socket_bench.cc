@@ -21,7 +21,6 @@ ABSL_FLAG(int, connections, 128, "in all");
 ABSL_FLAG(int, pipeline, 1, "requests sent together");
 ABSL_FLAG(int, reply_bytes, 400, "of each reply");
 ABSL_FLAG(int, work_ns, 0, "that each request takes");
-ABSL_FLAG(int, aside_percent, 0, "of requests, those that a client thread can answer");
 ABSL_FLAG(int, rate, 0, "requests a second, at random moments; 0 sends the next on each reply");
 // Gains the cost of connecting: 14,000 requests a second, against 232,000 (journal/sockets.md). Off, as most clients
 // keep their connections. Turn it on to measure accepting.
@@ -62,12 +61,10 @@ class Server {
     run_for(kWarmUp);
     answered_ = 0;
     const double all_before = cpu_us(CLOCK_PROCESS_CPUTIME_ID);
-    const double loop_before = cpu_us(CLOCK_THREAD_CPUTIME_ID);
     run_for(std::chrono::seconds(GetFlag(FLAGS_seconds)));
-    const auto answered = static_cast<double>(answered_.load());
-    fmt::print("{:8.0f} /s  cpu {:5.2f} us  on the loop {:5.2f} us", answered / GetFlag(FLAGS_seconds),
-               (cpu_us(CLOCK_PROCESS_CPUTIME_ID) - all_before) / answered,
-               (cpu_us(CLOCK_THREAD_CPUTIME_ID) - loop_before) / answered);
+    const auto answered = static_cast<double>(answered_);
+    fmt::print("{:8.0f} /s  cpu {:5.2f} us", answered / GetFlag(FLAGS_seconds),
+               (cpu_us(CLOCK_PROCESS_CPUTIME_ID) - all_before) / answered);
     std::ignore = std::fflush(stdout);
     run_for(kWarmUp);
   }
@@ -76,18 +73,12 @@ class Server {
   struct Peer final : Socket::Handler {
     Peer(Server& server, std::unique_ptr<Socket> socket) : server(server), socket(std::move(socket)) {}
 
-    size_t on_data_aside(View bytes, Bytes& replies, size_t /*thread*/) override {
-      if (rng.below(100) >= server.aside_percent_) return 0;
-      answer(bytes, replies);
-      return bytes.size();
-    }
-    void on_data(View bytes) override { answer(bytes, socket->output()); }
-    void answer(View bytes, Bytes& replies) {
+    void on_data(View bytes) override {
       for (received += bytes.size(); received >= kRequestBytes; received -= kRequestBytes) {
         if (server.work_ > 0ns) {
           for (const auto end = Clock::now() + server.work_; Clock::now() < end;) continue;
         }
-        replies += server.reply_;
+        socket->output() += server.reply_;
         ++server.answered_;
       }
     }
@@ -97,7 +88,6 @@ class Server {
     std::unique_ptr<Socket> socket;
     std::list<Peer>::iterator place;
     size_t received = 0;
-    Rng rng{server.peers_.size()};
   };
 
   void run_for(Duration length) {
@@ -108,11 +98,10 @@ class Server {
 
   const Bytes reply_ = Bytes(GetFlag(FLAGS_reply_bytes), 'r');
   const std::chrono::nanoseconds work_{GetFlag(FLAGS_work_ns)};
-  const uint64_t aside_percent_ = GetFlag(FLAGS_aside_percent);
   std::unique_ptr<System> system_ = make_system();
   std::list<Peer> peers_;
   std::unique_ptr<Listener> listener_;
-  std::atomic<uint64_t> answered_ = 0;
+  uint64_t answered_ = 0;
 };
 
 // One thread's share of the load. It never sleeps, so that the server does not pay for waking it.

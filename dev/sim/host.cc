@@ -6,9 +6,6 @@
 namespace lockstep::sim {
 namespace {
 
-constexpr size_t kClientThreads = 3;
-constexpr size_t kAsideBytes = 2 * kKiB;
-
 // Answers on the way back from `in`, if anyone is left there to hear.
 void send_reset(Pipe& in) {
   if (const std::shared_ptr<Pipe> back = in.back.lock()) back->send([&pipe = *back] { pipe.broken = true; });
@@ -18,9 +15,8 @@ void send_reset(Pipe& in) {
 
 class Host::Socket final : public io::Socket {
  public:
-  Socket(Host& host, std::shared_ptr<Pipe> in, std::shared_ptr<Pipe> out, uint16_t port, Bytes peer,
-         io::Traffic traffic = io::Traffic::kMembers)
-      : host_(host), in_(std::move(in)), out_(std::move(out)), port_(port), peer_(std::move(peer)), traffic_(traffic) {
+  Socket(Host& host, std::shared_ptr<Pipe> in, std::shared_ptr<Pipe> out, uint16_t port, Bytes peer)
+      : host_(host), in_(std::move(in)), out_(std::move(out)), port_(port), peer_(std::move(peer)) {
     if (!host_.loop_.running()) return;
     open_ = true;
     host_.sockets_[number_] = this;
@@ -41,11 +37,21 @@ class Host::Socket final : public io::Socket {
     handler_ = &handler;
     read_soon();
   }
+  void leave_loop() override {
+    loop_ = nullptr;
+    ++moves_;
+    send_planned_ = read_planned_ = false;
+  }
+  void join_loop(io::Loop& loop) override {
+    loop_ = &dynamic_cast<Turns&>(loop);
+    send_soon();
+    read_soon();
+  }
   Bytes& output() override {
     send_soon();
     return output_;
   }
-  size_t unsent() const override { return output_.size() - sent_ + std::exchange(sending_aside_, 0); }
+  size_t unsent() const override { return output_.size() - sent_; }
   uint64_t sent() const override { return total_sent_; }
   uint64_t written() const override { return total_sent_ + dropped_ + output_.size() - sent_; }
   void watch_drain() override {
@@ -61,14 +67,6 @@ class Host::Socket final : public io::Socket {
   Bytes local_address() const override { return fmt::format("{}:{}", host_.name_, port_); }
 
   void flush() override {
-    const uint64_t before = total_sent_;
-    send_now();
-    const double chance = traffic_ == io::Traffic::kClients ? host_.network_.timing_.aside_chance : 0;
-    if (chance > 0 && host_.network_.timeline_.rng().chance(chance)) sending_aside_ = total_sent_ - before;
-  }
-
-  void send_now() {
-    sending_aside_ = 0;
     if (!open_ || in_->broken) drop_unsent();
     const sim::Network::Timing& timing = host_.network_.timing_;
     Rng& rng = host_.network_.timeline_.rng();
@@ -137,11 +135,19 @@ class Host::Socket final : public io::Socket {
     out_->send(std::move(arrive), size);
   }
 
+  // What was planned on another thread's loop is void.
+  template <typename Step>
+  Task if_still_here(Step step) {
+    return if_open([this, moves = moves_, step] {
+      if (moves == moves_) step();
+    });
+  }
+
   void send_soon() {
-    if (std::exchange(send_planned_, true)) return;
-    host_.loop_.send_later(if_open([this] {
+    if (loop_ == nullptr || std::exchange(send_planned_, true)) return;
+    loop_->send_later(if_still_here([this] {
       send_planned_ = false;
-      send_now();
+      flush();
       if (unsent() == 0 && !in_->broken && handler_ != nullptr && std::exchange(drain_watched_, false)) {
         handler_->on_drained();
       }
@@ -149,30 +155,11 @@ class Host::Socket final : public io::Socket {
   }
 
   void read_soon() {
-    if (handler_ == nullptr || std::exchange(read_planned_, true)) return;
-    Task on_loop = if_open([this] {
+    if (handler_ == nullptr || loop_ == nullptr || std::exchange(read_planned_, true)) return;
+    loop_->post(if_still_here([this] {
       read_planned_ = false;
       read();
-    });
-    if (traffic_ != io::Traffic::kClients) return host_.loop_.post(std::move(on_loop));
-    host_.loop_.post_aside(
-        [&loop = host_.loop_, aside = if_open([this] { read_aside(); }), on_loop = std::move(on_loop)]() mutable {
-          aside();
-          loop.post(std::move(on_loop));
-        });
-  }
-
-  // A client thread has the first look, at any point where the loop lets one in.
-  void read_aside() {
-    while (!paused_ && !in_->broken && unsent() == 0 && !in_->received.empty()) {
-      Bytes replies;
-      const size_t thread = host_.network_.timeline_.rng().below(kClientThreads);
-      const size_t taken = handler_->on_data_aside(View(in_->received).substr(0, kAsideBytes), replies, thread);
-      if (taken == 0) break;
-      take(taken);
-      output() += replies;
-      send_now();
-    }
+    }));
   }
 
   Bytes take(size_t bytes_max) {
@@ -203,10 +190,10 @@ class Host::Socket final : public io::Socket {
   const std::shared_ptr<Pipe> out_;
   const uint16_t port_;
   const Bytes peer_;
-  const io::Traffic traffic_;
+  Turns* loop_ = &host_.loop_;
+  uint64_t moves_ = 0;
   Handler* handler_ = nullptr;
   Bytes output_;
-  mutable size_t sending_aside_ = 0;
   uint64_t total_sent_ = 0;
   uint64_t dropped_ = 0;
   size_t sent_ = 0;
@@ -221,8 +208,8 @@ class Host::Socket final : public io::Socket {
 
 class Host::Listener final : public io::Listener {
  public:
-  Listener(Host& host, uint16_t port, io::Traffic traffic, Accept accept)
-      : traffic(traffic), host_(host), port_(port), accept_(std::make_shared<Accept>(std::move(accept))) {
+  Listener(Host& host, uint16_t port, Accept accept)
+      : host_(host), port_(port), accept_(std::make_shared<Accept>(std::move(accept))) {
     host_.listeners_[port_] = this;
   }
   ~Listener() override {
@@ -236,8 +223,6 @@ class Host::Listener final : public io::Listener {
       if (const std::shared_ptr<Accept> alive = accept.lock()) (*alive)(std::move(socket));
     });
   }
-
-  const io::Traffic traffic;
 
  private:
   Host& host_;
@@ -258,14 +243,14 @@ uint16_t Host::free_port() {
   return last_port_;
 }
 
-Result<std::unique_ptr<io::Listener>> Host::listen(View address, io::Traffic traffic, Accept accept) {
+Result<std::unique_ptr<io::Listener>> Host::listen(View address, io::Traffic /*traffic*/, Accept accept) {
   const Result<io::Address> parsed = io::Address::parse(address);
   RETURN_IF_ERROR(parsed.status());
   if (parsed->host != name_ && !parsed->is_loopback() && !parsed->is_wildcard()) {
     return failure("cannot listen on {}: this machine is {}", address, name_);
   }
   if (listeners_.contains(parsed->port)) return failure("cannot listen on {}: Address already in use", address);
-  return std::make_unique<Listener>(*this, parsed->port == 0 ? free_port() : parsed->port, traffic, std::move(accept));
+  return std::make_unique<Listener>(*this, parsed->port == 0 ? free_port() : parsed->port, std::move(accept));
 }
 
 std::unique_ptr<io::Socket> Host::connect(View address) {
@@ -292,8 +277,7 @@ void Host::accept(Pipe& in, uint16_t port, const Bytes& peer) {
   const std::shared_ptr<Pipe> out = in.back.lock();
   if (listener == listeners_.end() || !out) return send_reset(in);
   out->send([&pipe = *out] { pipe.established = true; });
-  listener->second->offer(
-      std::make_unique<Socket>(*this, in.shared_from_this(), out, port, peer, listener->second->traffic));
+  listener->second->offer(std::make_unique<Socket>(*this, in.shared_from_this(), out, port, peer));
 }
 
 void Host::reset(const Host& peer) {

@@ -97,7 +97,6 @@ void Loop::end_life() {
   for (Thread& thread : threads_) thread.end();
   exit_status_.reset();
   workers_.clear();
-  asides_.clear();
   behind_disk_.clear();
 }
 
@@ -124,26 +123,6 @@ void Loop::plan_all_turns() {
 void Loop::set_paused(bool paused) {
   paused_ = paused;
   plan_all_turns();
-}
-
-void Loop::post_aside(Task step) {
-  if (!running()) return;
-  asides_.push_back(std::move(step));
-  send_later([this] {
-    while (!asides_.empty()) run_aside();
-  });
-}
-
-void Loop::let_threads_read() {
-  while (!asides_.empty() && timeline().rng().chance(0.25)) run_aside();
-}
-
-// Threads overtake each other.
-void Loop::run_aside() {
-  std::swap(asides_.front(), asides_[timeline().rng().below(asides_.size())]);
-  Task step = std::move(asides_.front());
-  asides_.pop_front();
-  step();
 }
 
 void Loop::note_wait(View what) const {

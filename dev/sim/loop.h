@@ -14,6 +14,7 @@ class Loop final : public Turns, private io::Interleaver {
     Delay turn{1us, 20us};                      // from an event until the process wakes for it
     Delay job{10us, 300us};                     // from a worker being free until its next job runs, all at once
     Delay thread_stop{0us, 20us, 0.002, 20ms};  // of a further thread, in the middle of its turn
+    double thread_load = 0;                     // how busy such a thread says that it is
   };
 
   // `stopped` is called after the turn in which the process asked to stop.
@@ -22,7 +23,6 @@ class Loop final : public Turns, private io::Interleaver {
   Instant now() override;
   UnixMs wall_ms() override;
   std::unique_ptr<io::Worker> worker(View name, io::Urgency urgency) override;
-  void let_threads_read() override;
   uint64_t machine_id() const override { return machine_id_; }
   size_t cores() const override { return cores_; }
   std::unique_ptr<io::Thread> start_thread(View name) override;
@@ -46,7 +46,6 @@ class Loop final : public Turns, private io::Interleaver {
   bool paused() const { return paused_; }
   double clock_rate() const override { return 1 + drift_; }
 
-  void post_aside(Task step);  // of a client thread: runs in this turn or the next, at any `let_threads_read`
   void spend(Duration time) { spent_ += time; }  // a blocking call took this long, which delays its job's `done`
   void note_wait(View what) const;
   Duration spent() const { return spent_; }
@@ -81,7 +80,6 @@ class Loop final : public Turns, private io::Interleaver {
   void interleave() override;
   void wait_for_others() override;
   void plan_all_turns();
-  void run_aside();
 
   Callback<void(int)> stopped_;
   Timing timing_;
@@ -100,7 +98,6 @@ class Loop final : public Turns, private io::Interleaver {
   bool disk_hung_ = false;
   std::vector<Task> behind_disk_;
   std::optional<int> exit_status_;
-  std::deque<Task> asides_;
   io::Chain<Worker> workers_;
   std::deque<Thread> threads_;
 };

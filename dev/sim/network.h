@@ -21,7 +21,6 @@ class Network {
     Duration connect_limit = 60s;
     size_t window_bytes = 256 * kKiB;  // sent and not yet read; past it, `unsent` grows
     double split_chance = 0.1;         // that a send arrives in pieces
-    double aside_chance = 0;           // that a client thread ends a send just after its owner has seen it `unsent`
   };
 
   explicit Network(Timeline& timeline) : timeline_(timeline) {}

@@ -49,6 +49,10 @@ void Thread::stop(int /*status*/) { DIE("a thread cannot stop the process"); }
 bool Thread::stands_still() const { return held_ || main_.paused(); }
 double Thread::clock_rate() const { return main_.clock_rate(); }
 
+Duration Thread::idle_time() const {
+  return std::chrono::duration_cast<Duration>((timeline().now() - started_at_) * (1 - main_.timing().thread_load));
+}
+
 Duration Thread::waking_time() {
   return main_.processor().thawed(timeline().now()) + timeline().draw(main_.timing().turn);
 }
@@ -56,6 +60,7 @@ Duration Thread::waking_time() {
 std::unique_ptr<io::Thread> Thread::start() {
   begin_life();
   held_ = false;
+  started_at_ = timeline().now();
   return std::make_unique<Handle>(*this);
 }
 

@@ -17,8 +17,8 @@ class Thread final : public Turns, private io::Interleaver {
 
   Instant now() override;
   UnixMs wall_ms() override;
+  Duration idle_time() const override;
   std::unique_ptr<io::Worker> worker(View name, io::Urgency urgency) override;
-  void let_threads_read() override {}
   void stop(int status) override;
 
   // For the process's own loop. Events of the timeline refer to a thread, so one that has ended is kept and reused.
@@ -42,7 +42,9 @@ class Thread final : public Turns, private io::Interleaver {
 
   sim::Loop& main_;
   machine::Fiber fiber_;
-  Duration parked_until_{0};  // in true time
+  // In true time.
+  Duration started_at_{0};
+  Duration parked_until_{0};
   uint64_t resumptions_ = 0;
   bool held_ = false;
   bool destroyed_ = false;

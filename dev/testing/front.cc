@@ -92,6 +92,16 @@ bool Front::Node::confirm(const machine::Sight& sight, bool timely) {
          (timely || due.empty());
 }
 
+bool Front::Node::read_aside(const machine::Request& request, Instant now, resp::Reply& reply, size_t thread) {
+  const View key = request.steps[0].args[1];
+  if (!serves_aside(now, thread) || !parts.empty() || cold.contains(key) || due.contains(key)) return false;
+  ++reads_aside;
+  io::interleave();
+  Waiter waiter;
+  machine::Outcome outcome;
+  return read(request, reply, waiter, outcome) == Read::kDone;
+}
+
 void Front::Node::warm(View key) {
   cold.erase(Bytes(key));
   for (const Hold* hold : holds_) hold->wake_if_ready();
@@ -175,10 +185,19 @@ void Front::Client::on_data(View bytes) {
   CHECK(parser_.feed(bytes, [&](View reply) { replies.emplace_back(reply); }));
 }
 
-Front::Front(size_t nodes, server::Options options, View passwords)
+bool Front::threads_are_asked_for() {
+  return std::getenv("LOCKSTEP_TEST_THREADS") != nullptr;  // NOLINT(concurrency-mt-unsafe)
+}
+
+Front::Front(size_t nodes, server::Options options, View passwords, bool threads)
     : servers_(host.env()), options_(std::move(options)), alarm_(servers_.loop.alarm([this] { apply_all(); })) {
   world.network().timing().split_chance = 0;  // so that a pipeline arrives as one
   CHECK(servers_.disk.make_directory("/etc").ok());
+  if (threads) {
+    host.loop().set_cores(3);
+    host.loop().timing().thread_stop.spike_chance = 0;
+    world.chaos().force("a connection leaves the loop at once", 1);
+  }
   if (!passwords.empty()) {
     write_passwords(passwords);
     options_.password_file = kPasswordFile;
@@ -219,7 +238,10 @@ void Front::stir() {
 
 Bytes Front::run(const machine::Request& request, resp::Protocol protocol) {
   data.options.protocol = protocol;
-  return data.run(request);
+  io::Interleaver* interleaver = std::exchange(io::Interleaver::current, nullptr);  // all threads share one runner
+  Bytes reply = data.run(request);
+  io::Interleaver::current = interleaver;
+  return reply;
 }
 
 void Front::apply_all() {

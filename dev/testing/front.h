@@ -29,6 +29,8 @@ class Front {
     feed::NodeState state() override { return condition; }
     Read read(const machine::Request& request, resp::Reply& reply, Waiter& waiter, machine::Outcome& outcome) override;
     bool confirm(const machine::Sight& sight, bool timely) override;
+    bool read_aside(const machine::Request& request, Instant now, resp::Reply& reply, size_t thread) override;
+    bool serves_aside(Instant /*now*/, size_t /*thread*/) override { return condition == feed::NodeState::kServing; }
     std::optional<machine::Refusal> refusal() override;
     bool crowded() override { return front_.log_.size() >= crowded_from; }
     void submit(const machine::Request& request, uint64_t ticket) override;
@@ -71,6 +73,7 @@ class Front {
     std::deque<std::pair<Read, Bytes>> parts;  // while there are any, each read ends as the next says, and writes that
     Duration read_time{0};                     // by which each read moves the servers' clock
     uint64_t reads = 0;
+    uint64_t reads_aside = 0;    // of those
     std::vector<Bytes> fetched;  // the cold keys that reads have met
     uint64_t submitted = 0;
     uint64_t barriers = 0;
@@ -114,7 +117,9 @@ class Front {
   };
 
   // With `passwords`, that is the text of every node's password file.
-  explicit Front(size_t nodes = 1, server::Options options = {}, View passwords = {});
+  explicit Front(size_t nodes = 1, server::Options options = {}, View passwords = {},
+                 bool threads = threads_are_asked_for());
+  static bool threads_are_asked_for();  // by LOCKSTEP_TEST_THREADS, so that every test can run both ways
 
   Node& node(size_t index = 0) { return nodes_[index]; }
   Client& connect(size_t node = 0, bool strict = false);

@@ -8,6 +8,8 @@ namespace lockstep::testing {
 class SlowSocket final : public io::Socket {
  public:
   void start(Handler& /*handler*/) override {}
+  void leave_loop() override {}
+  void join_loop(io::Loop& /*loop*/) override {}
   Bytes& output() override { return output_; }
   size_t unsent() const override { return output_.size(); }
   uint64_t sent() const override { return taken.size(); }

@@ -71,6 +71,8 @@ Member::Member(World& world, const Bytes& name, log::Options options)
 Member::Member(World& world, const Bytes& name, node::Options options)
     : machine(world.add_machine(name)), is_replica(false), node_options(std::move(options)), world_(world) {
   machine.loop().forbid_waits();
+  machine.loop().set_cores(one_of(world.rng(), {1, 2, 2, 4, 4}));
+  machine.loop().timing().thread_load = one_of(world.rng(), {0.0, 0.7, 1.0});
   machine.boot([this](io::Env& env) {
     auto process = std::make_unique<NodeProcess>(*this, env, node_options);
     CHECK(process->endpoint->listen(node_options.self.peer_address).ok() && process->server.start().ok());

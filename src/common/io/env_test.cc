@@ -315,7 +315,7 @@ TEST_P(EnvTest, FilesAreNamedResizedAndSealed) {
 
 INSTANTIATE_TEST_SUITE_P(, EnvTest,
                          ::testing::Values(Setting{"Simulated"}, Setting{"Real", SystemOptions{}},
-                                           Setting{"WithoutIoUring", SystemOptions{.io_uring = false, .threads = 1}},
+                                           Setting{"WithoutIoUring", SystemOptions{.io_uring = false}},
                                            Setting{"OnTmpfs", SystemOptions{}, "/dev/shm"}),
                          [](const auto& setting) { return setting.param.name; });
 

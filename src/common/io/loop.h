@@ -1,6 +1,5 @@
-// A process's one thread of control. Every callback but Socket::Handler::on_data_aside runs on it, never from inside
-// the call that registered it. A turn is: wait for events, run their callbacks, run the deferred tasks, send what was
-// written.
+// A thread of control. Every callback runs on the loop that it was registered with, never from inside the call that
+// registered it. A turn is: wait for events, run their callbacks, run the deferred tasks, send what was written.
 #pragma once
 
 #include "common/base/bytes.h"
@@ -74,10 +73,6 @@ class Loop {
 
   virtual size_t cores() const { return 1; }  // so many threads can run at once, this one included
   virtual std::unique_ptr<Thread> start_thread(View /*name*/) { return nullptr; }
-
-  // Client threads read the loop's state between its callbacks. A long callback lets them in here, whenever what they
-  // read is whole. It costs nothing if none is waiting.
-  virtual void let_threads_read() = 0;
 
   // Ends the process with this exit status at the end of this turn. The first call counts.
   virtual void stop(int status) = 0;

@@ -6,6 +6,8 @@
 
 namespace lockstep::io {
 
+class Loop;
+
 // Destroying a socket closes it and ends its callbacks; that is allowed inside one of them. What the system can take
 // of its output at that moment is still sent.
 class Socket {
@@ -14,11 +16,6 @@ class Socket {
    public:
     virtual ~Handler() = default;
     virtual void on_data(View bytes) = 0;  // the view ends with the call
-    // A client's input is offered here first, on a client thread, while nothing is unsent. The loop stands still
-    // between two steps, but other threads do the same for other sockets: so this may read the loop's state, and change
-    // only what is this connection's or this thread's own. It must be brief, and is called again while it takes
-    // anything. Returns how many bytes it has answered in `replies`. The rest goes to `on_data`.
-    virtual size_t on_data_aside(View /*bytes*/, Bytes& /*replies*/, size_t /*thread*/) { return 0; }
     // How much the next `on_data` should bring at most; never 0. What was already received may exceed it.
     virtual size_t appetite() const { return SIZE_MAX; }
     virtual void on_drained() {}  // `unsent` is zero: once for each `watch_drain`
@@ -29,15 +26,17 @@ class Socket {
 
   virtual ~Socket() = default;
   virtual void start(Handler& handler) = 0;
+  // A started socket goes to another thread by these two, with nothing lost. The first may be called in a callback.
+  // In between it takes only its const calls, and may be destroyed.
+  virtual void leave_loop() = 0;
+  virtual void join_loop(Loop& loop) = 0;
 
   // Append to this buffer; it is sent at the end of the turn. Ask again in each callback: asking is what schedules the
   // send, and bytes appended in one callback may be cut off again until it returns. The owner bounds it by `unsent`.
   virtual Bytes& output() = 0;
   virtual size_t unsent() const = 0;
-  virtual uint64_t sent() const = 0;  // in all
-  // All the output so far: sent, unsent, or dropped after a failure. Unlike a sum of those two, it holds still while
-  // another thread sends.
-  virtual uint64_t written() const = 0;
+  virtual uint64_t sent() const = 0;     // in all
+  virtual uint64_t written() const = 0;  // all the output so far: sent, unsent, or dropped after a failure
   virtual void watch_drain() = 0;
   virtual void flush() = 0;  // sends now, for what must leave before this turn's other work
   // Drops what is `unsent`, and ends the stream behind the rest. Input still arrives.
@@ -60,8 +59,7 @@ class Listener {
   virtual Bytes address() const = 0;  // with the port that was chosen, if 0 was asked for
 };
 
-// Client threads receive clients' many small requests, and clients are the first to be turned
-// away when descriptors run short.
+// Clients wait their turn behind members, and are the first to be turned away when descriptors run short.
 enum class Traffic : uint8_t { kMembers, kClients };
 
 class Network {

@@ -10,6 +10,11 @@ namespace lockstep::io {
 
 class BufferPool {
  public:
+  static BufferPool& of_this_thread() {
+    thread_local BufferPool pool;
+    return pool;
+  }
+
   Bytes take() {
     if (spare_.empty()) return {};
     Bytes buffer = std::move(spare_.back());
@@ -27,7 +32,7 @@ class BufferPool {
 
  private:
   static constexpr size_t kBufferBytesMax = 256 * kKiB;
-  static constexpr size_t kSpareBytesMax = 2 * kMiB;
+  static constexpr size_t kSpareBytesMax = kMiB;
 
   std::vector<Bytes> spare_;
   size_t spare_bytes_ = 0;
@@ -35,30 +40,17 @@ class BufferPool {
 
 class OutputBuffer {
  public:
-  explicit OutputBuffer(BufferPool& pool) : pool_(pool) {}
-
   Bytes& tail() {
-    if (!borrowed_ && bytes_.empty()) bytes_ = pool_.take();
+    if (!borrowed_ && bytes_.empty()) bytes_ = BufferPool::of_this_thread().take();
     borrowed_ = true;
     return bytes_;
   }
   View unsent() const { return View(bytes_).substr(sent_); }
 
-  // Takes all that is unsent, and puts it in front again.
-  Bytes release() {
-    borrowed_ = false;
-    return std::exchange(bytes_.erase(0, std::exchange(sent_, 0)), {});
-  }
-  void put_back(Bytes earlier) {
-    bytes_ = std::move(earlier.append(unsent()));
-    sent_ = 0;
-    borrowed_ = true;
-  }
-
   void consume(size_t length) {
     sent_ += length;
     if (sent_ == bytes_.size()) {
-      if (std::exchange(borrowed_, false)) pool_.give(std::exchange(bytes_, {}));
+      if (std::exchange(borrowed_, false)) BufferPool::of_this_thread().give(std::exchange(bytes_, {}));
       bytes_.clear();
       sent_ = 0;
     } else if (sent_ > bytes_.size() / 2) {
@@ -74,7 +66,6 @@ class OutputBuffer {
   uint64_t dropped() const { return dropped_; }  // in all
 
  private:
-  BufferPool& pool_;
   Bytes bytes_;
   size_t sent_ = 0;
   uint64_t dropped_ = 0;

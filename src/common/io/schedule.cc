@@ -68,7 +68,7 @@ void Schedule::run_timers() {
 void Schedule::run_deferred() { ring_all(this_turn_); }
 
 void Schedule::ring_all(Chain<Entry>& entries) {
-  for (; !entries.empty(); clock_.let_threads_read()) entries.front().ring();
+  while (!entries.empty()) entries.front().ring();
 }
 
 void Schedule::clear() {

@@ -18,8 +18,8 @@ class System {
 };
 
 struct SystemOptions {
-  bool io_uring = true;             // where the kernel allows it
-  size_t threads = usable_cores();  // that serve Traffic::kClients, the loop's included; at most kClientThreadsMax
+  bool io_uring = true;           // where the kernel allows it
+  size_t cores = usable_cores();  // see Loop::cores
 };
 
 std::unique_ptr<System> make_system(const SystemOptions& options = {});

@@ -11,7 +11,6 @@ namespace {
 
 constexpr size_t kHandshakeBytesMax = 16 * kKiB;
 constexpr size_t kWaitingBytesMax = 2 * kKiB;
-constexpr int kOffersAside = 4;  // a record may hold hundreds of requests, and the loop waits meanwhile
 constexpr char kAlertRecord = SSL3_RT_ALERT;
 constexpr char kHandshakeRecord = SSL3_RT_HANDSHAKE;
 
@@ -46,8 +45,7 @@ const BIO_METHOD* SecureSocket::transport() {
       return *length == 0 ? 0 : 1;
     });
     BIO_meth_set_write_ex(method, [](BIO* bio, const char* bytes, size_t size, size_t* length) {
-      const SecureSocket& self = *static_cast<SecureSocket*>(BIO_get_data(bio));
-      (self.replies_aside_ != nullptr ? *self.replies_aside_ : self.inner_->output()).append(bytes, size);
+      static_cast<SecureSocket*>(BIO_get_data(bio))->inner_->output().append(bytes, size);
       *length = size;
       return 1;
     });
@@ -58,11 +56,8 @@ const BIO_METHOD* SecureSocket::transport() {
 }
 
 SecureSocket::SecureSocket(Shared& shared, std::unique_ptr<io::Socket> inner, Doorkeeper* doorkeeper, const Bytes& host)
-    : shared_(shared),
-      inner_(std::move(inner)),
-      doorkeeper_(doorkeeper),
-      encrypt_(shared.loop.alarm([this] { encrypt(); })),
-      report_(shared.loop.alarm([this] { report(); })) {
+    : shared_(shared), inner_(std::move(inner)), doorkeeper_(doorkeeper) {
+  make_alarms(shared.loop);
   shared_.sockets.push_back(*this);
   inner_->start(*this);
   if (doorkeeper_ != nullptr) return;
@@ -110,6 +105,24 @@ void SecureSocket::start(io::Socket::Handler& handler) {
   pause_reading(paused_);
 }
 
+void SecureSocket::make_alarms(io::Loop& loop) {
+  encrypt_ = loop.alarm([this] { encrypt(); });
+  report_ = loop.alarm([this] { report(); });
+}
+
+void SecureSocket::leave_loop() {
+  encrypt();
+  encrypt_.reset();
+  report_.reset();
+  inner_->leave_loop();
+}
+
+void SecureSocket::join_loop(io::Loop& loop) {
+  make_alarms(loop);
+  inner_->join_loop(loop);
+  pause_reading(paused_);
+}
+
 void SecureSocket::pause_reading(bool paused) {
   paused_ = paused;
   const bool held = paused_ || handler_ == nullptr;
@@ -135,16 +148,12 @@ void SecureSocket::flush() {
   inner_->flush();
 }
 
-std::optional<Status> SecureSocket::write_records(View plain) {
-  size_t written = 0;
-  if (plain.empty() || SSL_write_ex(ssl_.get(), plain.data(), plain.size(), &written) == 1) return std::nullopt;
-  return absl::UnavailableError(fmt::format("{}: {}", peer_address(), last_error()));
-}
-
 void SecureSocket::encrypt() {
   if (!established_ && !failed_) return;
   const View plain = output_.unsent();
-  if (std::optional<Status> ending = failed_ ? std::nullopt : write_records(plain)) end(*std::move(ending));
+  size_t written = 0;
+  if (!failed_ && !plain.empty() && SSL_write_ex(ssl_.get(), plain.data(), plain.size(), &written) != 1)
+    end(absl::UnavailableError(fmt::format("{}: {}", peer_address(), last_error())));
   failed_ ? output_.drop() : output_.consume(plain.size());
   if (std::exchange(drain_owed_, false)) inner_->watch_drain();
 }
@@ -158,15 +167,10 @@ void SecureSocket::on_data(View bytes) {
   if (failed_ || peer_finished_) return;
   arriving_ = bytes;
   if (established_) {
-    shared_.plain.clear();
-    if (std::optional<Leftover> left = std::exchange(leftover_, std::nullopt)) {
-      shared_.plain = left->plain;
-      arriving_.remove_prefix(left->ending ? arriving_.size() : 1);
-      if (left->ending) end(*std::move(left->ending));
-    }
-    decrypt(shared_.plain);
-    if (!shared_.plain.empty()) handler_->on_data(shared_.plain);
-    return;
+    Bytes plain = io::BufferPool::of_this_thread().take();
+    decrypt(plain);
+    if (!plain.empty()) handler_->on_data(plain);
+    return io::BufferPool::of_this_thread().give(std::move(plain));
   }
 
   if (Status progress = shake_hands(); !progress.ok()) return end(std::move(progress));
@@ -175,26 +179,6 @@ void SecureSocket::on_data(View bytes) {
   decrypt(early_);
   pause_reading(paused_);
   if (doorkeeper_ != nullptr) std::exchange(doorkeeper_, nullptr)->on_handshake_ended(absl::OkStatus());
-}
-
-size_t SecureSocket::on_data_aside(View bytes, Bytes& replies, size_t thread) {
-  const bool open = established_ && handler_ != nullptr && !failed_ && !peer_finished_;
-  if (!open || leftover_ || !output_.unsent().empty() || bytes.size() < 2) return 0;
-  replies_aside_ = &replies;
-  arriving_ = bytes;
-  Leftover left;
-  left.ending = read_records(left.plain);
-  Bytes answers;
-  for (int offers = 0; offers < kOffersAside && !left.plain.empty() && !left.ending; ++offers) {
-    const size_t taken = handler_->on_data_aside(left.plain, answers, thread);
-    if (taken == 0) break;
-    left.plain.erase(0, taken);
-  }
-  if (!left.ending) left.ending = write_records(answers);
-  replies_aside_ = nullptr;
-  if (left.plain.empty() && !left.ending) return bytes.size();
-  leftover_ = std::move(left);
-  return bytes.size() - 1;
 }
 
 Status SecureSocket::shake_hands() {
@@ -221,10 +205,6 @@ Status SecureSocket::shake_hands() {
 }
 
 void SecureSocket::decrypt(Bytes& into) {
-  if (std::optional<Status> ending = read_records(into)) end(*std::move(ending));
-}
-
-std::optional<Status> SecureSocket::read_records(Bytes& into) {
   std::array<char, SSL3_RT_MAX_PLAIN_LENGTH> record;
   while (!arriving_.empty()) {
     size_t length = 0;
@@ -234,10 +214,9 @@ std::optional<Status> SecureSocket::read_records(Bytes& into) {
     }
     const int error = SSL_get_error(ssl_.get(), 0);
     if (error == SSL_ERROR_WANT_READ) break;
-    if (error == SSL_ERROR_ZERO_RETURN) return absl::OkStatus();
-    return absl::UnavailableError(fmt::format("{}: {}", peer_address(), last_error()));
+    if (error == SSL_ERROR_ZERO_RETURN) return end(absl::OkStatus());
+    return end(absl::UnavailableError(fmt::format("{}: {}", peer_address(), last_error())));
   }
-  return std::nullopt;
 }
 
 void SecureSocket::on_closed(const Status& cause) {

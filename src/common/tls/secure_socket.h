@@ -29,8 +29,6 @@ class SecureSocket final : public io::Socket, public io::ChainLink, io::Socket::
     Bytes hint;           // what to check, when a handshake fails
     Bytes plain_refusal;  // sent to a peer that connects without TLS
     io::Chain<SecureSocket> sockets;
-    io::BufferPool buffers;
-    Bytes plain;
   };
 
   // Follows an accepted connection's handshake. The last call may destroy the socket.
@@ -51,6 +49,8 @@ class SecureSocket final : public io::Socket, public io::ChainLink, io::Socket::
   void end(Status cause);
 
   void start(io::Socket::Handler& handler) override;
+  void leave_loop() override;
+  void join_loop(io::Loop& loop) override;
   Bytes& output() override;
   size_t unsent() const override { return output_.unsent().size() + inner_->unsent(); }
   uint64_t sent() const override { return inner_->sent(); }
@@ -68,17 +68,14 @@ class SecureSocket final : public io::Socket, public io::ChainLink, io::Socket::
  private:
   static const BIO_METHOD* transport();
   void on_data(View bytes) override;
-  size_t on_data_aside(View bytes, Bytes& replies, size_t thread) override;
   size_t appetite() const override;
   void on_drained() override;
   void on_closed(const Status& cause) override;
 
+  void make_alarms(io::Loop& loop);
   void open_session();
   void end_session();
   Status shake_hands();
-  // Each returns how the connection has ended, if it has.
-  std::optional<Status> read_records(Bytes& into);
-  std::optional<Status> write_records(View plain);
   void decrypt(Bytes& into);
   void encrypt();
   void report();
@@ -91,14 +88,7 @@ class SecureSocket final : public io::Socket, public io::ChainLink, io::Socket::
   std::unique_ptr<io::Alarm> encrypt_;
   std::unique_ptr<io::Alarm> report_;
   View arriving_;  // what OpenSSL has yet to take of the bytes in `on_data`
-  // What a client thread has decrypted and not answered. It leaves its last byte untaken, which brings the loop here.
-  struct Leftover {
-    Bytes plain;
-    std::optional<Status> ending;
-  };
-  std::optional<Leftover> leftover_;
-  Bytes* replies_aside_ = nullptr;  // where OpenSSL writes, while a client thread is here
-  io::OutputBuffer output_{shared_.buffers};
+  io::OutputBuffer output_;
   Bytes hello_;  // came before the handshake could begin
   Bytes early_;  // came with the end of the handshake
   size_t handshake_bytes_ = 0;

@@ -17,7 +17,6 @@ struct Clock final : io::Loop {
   std::unique_ptr<io::Alarm> alarm(Task /*task*/) override { return nullptr; }
   std::unique_ptr<io::Worker> worker(View /*name*/, io::Urgency /*urgency*/) override { return nullptr; }
   void post(Task /*task*/) override {}
-  void let_threads_read() override {}
   void stop(int /*status*/) override {}
 
   Instant time;

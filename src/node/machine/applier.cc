@@ -5,6 +5,7 @@
 #include "common/base/logging.h"
 #include "common/base/planted.h"
 #include "common/base/prefetch.h"
+#include "common/io/interleave.h"
 #include "node/commands/tally.h"
 #include "node/machine/behaviour.h"
 #include "node/machine/capacity.h"
@@ -193,7 +194,7 @@ bool Applier::apply(Queued& queued) {
   ++counters_.operations;
   if (queued.is_delivered) answer(*queued.own);
   operations_.pop_front();
-  env_.loop.let_threads_read();
+  io::interleave();
   return true;
 }
 

@@ -107,11 +107,13 @@ class Backend {
   virtual SnapshotPtr snapshot() { return nullptr; }
   // Whether a trial's reply is what its read would give now. Now and then it is wrongly false.
   virtual bool confirm(const Sight& sight, bool timely) = 0;
-  // As `read`, on a client thread (io::Socket::Handler::on_data_aside), for one command that arrived before `now`.
+  // As `read`, on a client thread, for one command that arrived before `now`.
   // Returns false unless the node serves and the read is hot and short, and draws nothing.
   virtual bool read_aside(const Request& /*request*/, Instant /*now*/, resp::Reply& /*reply*/, size_t /*thread*/) {
     return false;
   }
+  // Whether the node serves, as far as a client thread can tell.
+  virtual bool serves_aside(Instant /*now*/, size_t /*thread*/) { return false; }
   // Keys with these hashes are about to be looked up: lets the processor fetch them side by side. Any thread.
   virtual void expect_keys(int /*database*/, std::span<const uint64_t> /*hashes*/, size_t /*thread*/) {}
 

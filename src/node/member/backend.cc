@@ -67,6 +67,11 @@ bool Node::read_aside(const machine::Request& request, Instant now, resp::Reply&
       request, {thread, copy->lease.log_time(now), copy->lease.log_time_doubt_ms(now, wall)}, reply, outcome);
 }
 
+bool Node::serves_aside(Instant now, size_t thread) {
+  const SharedCopy::Reader copy(shared_copy_, thread);
+  return copy && copy->lease.is_current(now, env_.loop.wall_ms());
+}
+
 void Node::share_copy() {
   const bool may_serve = usable() && !disputed() && !lease_.is_withheld();
   may_serve ? shared_copy_.offer({&copy_->machine(), lease_.terms()}) : shared_copy_.withdraw();

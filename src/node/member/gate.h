@@ -31,7 +31,6 @@ class Gate final : private io::Loop, private io::Disk {
   Duration idle_time() const override { return outer_.loop.idle_time(); }
   std::unique_ptr<io::Alarm> alarm(Task task) override;
   std::unique_ptr<io::Worker> worker(View name, io::Urgency urgency) override;
-  void let_threads_read() override { outer_.loop.let_threads_read(); }
   void post(Task task) override { outer_.loop.post(std::move(task)); }
   void stop(int status) override { outer_.loop.stop(status); }
 

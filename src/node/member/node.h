@@ -35,6 +35,7 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   machine::SnapshotPtr snapshot() override { return copy_ ? copy_->machine().snapshot() : nullptr; }
   bool confirm(const machine::Sight& sight, bool timely) override;
   bool read_aside(const machine::Request& request, Instant now, resp::Reply& reply, size_t thread) override;
+  bool serves_aside(Instant now, size_t thread) override;
   void expect_keys(int database, std::span<const uint64_t> hashes, size_t thread) override;
   std::optional<machine::Refusal> refusal() override;
   View hindrance() const override;

@@ -9,8 +9,6 @@ using machine::Refusal;
 // there. JavaScript's numbers hold these exactly.
 constexpr uint64_t kFirstIdMax = uint64_t{1} << 52;
 constexpr Duration kIdleSweepPeriod = 1s;
-constexpr Duration kTurnMax = 5ms;
-constexpr Duration kYieldedShare = 1ms;  // of a turn, for all connections with long pipelines together
 // While draining, connections that never fall idle are refused from the first time on, and closed at the second.
 constexpr Duration kDrainServing = 1s;
 constexpr Duration kDrainMax = kDrainServing + kWriteReplyMax + 500ms;
@@ -33,7 +31,7 @@ bool may_keep_receiving(const Session& session, const PubSub& pubsub) {
 }  // namespace
 
 Clients::Clients(io::Env& environment, machine::Backend& node, Options chosen)
-    : loop(environment.loop),
+    : Home(environment.loop, 0),
       backend(node),
       options(std::move(chosen)),
       started(loop.now()),
@@ -54,17 +52,17 @@ Clients::Clients(io::Env& environment, machine::Backend& node, Options chosen)
       diagnostics(loop),
       pause(loop,
             [this] {
-              while (!awaiting_unpause_.empty()) wake(awaiting_unpause_.front());
+              if (pause.holds_any()) threads.fetch_all();
+              wake_all(awaiting_unpause_);
             }),
+      threads(*this, environment.chaos),
       network_(environment.network),
-      woken_alarm_(loop.alarm([this] { run_woken(); })),
-      yielded_alarm_(loop.alarm([this] { run_yielded(); })),
       sweep_alarm_(loop.alarm([this] { sweep(); })),
       coarse_now_(started),
       rate_since_(started),
       last_id_(run_id % kFirstIdMax) {}
 
-Clients::~Clients() = default;
+Clients::~Clients() { threads.fetch_all(); }
 
 Status Clients::start() {
   RETURN_IF_ERROR(users.start());
@@ -92,7 +90,7 @@ void Clients::accept(std::unique_ptr<io::Socket> socket, Port port) {
   Connection& connection = connections_.try_emplace(connections_.end(), ++last_id_, *this, std::move(socket))->second;
   Session& session = connection.session();
   session.id = last_id_;
-  session.created = session.last_active = coarse_now_;
+  session.created = session.last_active = coarse_now();
   session.port = port;
   session.strict = is_routed(port);
   if (port == Port::kCluster)
@@ -104,9 +102,9 @@ void Clients::accept(std::unique_ptr<io::Socket> socket, Port port) {
 
 // So that connections which never log in cannot keep out one that will.
 bool Clients::drop_anonymous() {
-  const auto oldest = std::ranges::find_if(followed_, &Connection::is_stranger);
-  if (oldest == followed_.end()) return false;
-  remove(*oldest);
+  const auto oldest = std::ranges::find_if(followed(), &Connection::is_stranger);
+  if (oldest == followed().end()) return false;
+  remove(*locate(oldest->session().id));
   return true;
 }
 
@@ -118,6 +116,7 @@ void Clients::log_out(Session& session) const {
 }
 
 void Clients::review_logins() {
+  threads.fetch_all();
   for (auto& [id, connection] : connections_) {
     Session& session = connection.session();
     if (!session.logged_in) continue;
@@ -131,29 +130,30 @@ void Clients::review_logins() {
   }
 }
 
-bool Clients::defaults_to_strict(const Session& session) const {
-  return !session.chose_consistency &&
-         backend.settings().default_consistency == keyspace::Settings::Consistency::kStrict;
+bool Clients::is_strict_by_default() const {
+  return backend.settings().default_consistency == keyspace::Settings::Consistency::kStrict;
+}
+
+const std::map<uint64_t, Connection>& Clients::connections() const {
+  CHECK(threads.is_held());
+  return connections_;
 }
 
 Connection* Clients::find(uint64_t id) {
+  Connection* connection = locate(id);
+  if (connection != nullptr) threads.fetch(*connection);
+  return connection;
+}
+
+Connection* Clients::locate(uint64_t id) {
   const auto found = connections_.find(id);
   return found == connections_.end() ? nullptr : &found->second;
 }
 
 uint64_t Clients::output_bytes() const {
   uint64_t bytes = closed_output_bytes_;
-  for (const auto& [id, connection] : connections_) bytes += connection.socket().sent();
+  for (const auto& [id, connection] : connections()) bytes += connection.socket().sent();
   return bytes;
-}
-
-void Clients::count_error(View text, Tally* failed) {
-  constexpr size_t kCodesMax = 128;  // scripts can make up their own
-  ++counters.errors;
-  if (failed != nullptr) ++failed->failed;
-  const View code = text.substr(0, std::min<size_t>(text.find_first_not_of("ABCDEFGHIJKLMNOPQRSTUVWXYZ_"), 32));
-  if (code.empty() || (counters.errors_by_code.size() >= kCodesMax && !counters.errors_by_code.contains(code))) return;
-  ++counters.errors_by_code[Bytes(code)];
 }
 
 void Clients::end_pushes(Connection& connection) {
@@ -184,29 +184,13 @@ std::optional<Refusal> Clients::write_refusal() {
   return !cause && tickets_.size() >= kInFlightMax ? Refusal::kTryAgain : cause;
 }
 
-void Clients::wake(Connection& connection) {
-  connection.WaitHook::unlink();
-  woken_.push_back(connection);
-  woken_alarm_->this_turn();
+void Clients::submit(Connection& connection, const machine::Request& request, uint64_t request_number) {
+  ++connection.placement.tickets;
+  backend.submit(request, tickets_.add({connection.session().id, request_number}));
 }
 
-void Clients::hurry(Connection& connection) {
-  connection.WaitHook::unlink();
-  deferred_.push_front(connection);
-  yielded_alarm_->next_turn();
-}
-
-void Clients::enqueue(Connection& connection, Wait reason) {
-  if (connection.WaitHook::is_linked()) return;  // it was woken while it ran
+void Clients::await(Connection& connection, Wait reason) {
   switch (reason) {
-    case Wait::kNextTurn:
-      yielded_alarm_->next_turn();
-      return deferred_.push_back(connection);
-    case Wait::kTurn:
-      yielded_alarm_->next_turn();
-      return yielded_.push_back(connection);
-    case Wait::kBarrier:
-      return awaiting_barrier_.push_back(connection);
     case Wait::kRoom:
       return awaiting_room_.push_back(connection);
     case Wait::kMemory:
@@ -235,23 +219,7 @@ void Clients::run_woken() {
     }
   }
   awaiting_room_.splice(awaiting_room_.begin(), too_large);
-  while (!woken_.empty()) woken_.front().advance();
-}
-
-bool Clients::turn_is_over() const { return turn_spent_ >= kTurnMax; }
-
-void Clients::run_yielded() {
-  turn_spent_ = 0us;
-  Queue due;
-  due.swap(yielded_);
-  const Instant end = loop.now() + kYieldedShare;
-  while (!due.empty() && loop.now() < end) due.front().advance();
-  yielded_.splice(yielded_.begin(), due);
-  turn_spent_ = 0us;
-  due.swap(deferred_);
-  while (!due.empty() && !turn_is_over()) due.front().advance();
-  deferred_.splice(deferred_.begin(), due);
-  if (!yielded_.empty() || !deferred_.empty()) yielded_alarm_->next_turn();
+  Home::run_woken();
 }
 
 std::pair<Connection*, uint64_t> Clients::holder_of(uint64_t ticket) {
@@ -259,21 +227,36 @@ std::pair<Connection*, uint64_t> Clients::holder_of(uint64_t ticket) {
   return {find(holder.connection), holder.number};
 }
 
+std::pair<Connection*, uint64_t> Clients::release(uint64_t ticket) {
+  const Tickets::Holder holder = tickets_.holder_of(ticket);
+  tickets_.release(ticket);
+  Connection* connection = locate(holder.connection);
+  if (connection != nullptr) --connection->placement.tickets;
+  return {connection, holder.number};
+}
+
 void Clients::before_apply(uint64_t ticket) {
   if (in_flight.tried_units == 0) return;
-  if (const auto [connection, number] = holder_of(ticket); connection != nullptr) connection->before_apply(number);
+  const Tickets::Holder holder = tickets_.holder_of(ticket);
+  Connection* connection = locate(holder.connection);
+  if (connection != nullptr && connection->placement.thread == nullptr) connection->before_apply(holder.number);
 }
 
 void Clients::on_applied(uint64_t ticket, View reply, const machine::Outcome& outcome) {
   tracker.set_author(0);
-  if (const auto [connection, number] = holder_of(ticket); connection != nullptr)
-    connection->on_applied(number, reply, outcome);
-  tickets_.release(ticket);
+  const auto [connection, number] = release(ticket);
+  if (connection == nullptr || threads.pass_reply(*connection, number, reply, outcome)) return;
+  threads.fetch(*connection);
+  if (outcome.bounced && connection->awaits(number)) threads.drop_leftovers(*connection);  // they are refused with it
+  connection->on_applied(number, reply, outcome);
 }
 
+// What its thread has sent behind it is lost too, since that could not be placed before or after it.
 void Clients::on_lost(uint64_t ticket) {
-  if (const auto [connection, number] = holder_of(ticket); connection != nullptr) connection->on_lost(number);
-  tickets_.release(ticket);
+  const auto [connection, number] = release(ticket);
+  if (connection == nullptr) return;
+  threads.fetch(*connection);
+  connection->on_lost(std::max(number, connection->awaits(number) ? threads.drop_leftovers(*connection) : 0));
 }
 
 void Clients::release_room(uint64_t ticket) {
@@ -291,11 +274,8 @@ Instant Clients::renewed_expiry(uint64_t ticket) {
 }
 
 void Clients::on_barrier(uint64_t number) {
-  barrier_passed_ = std::max(barrier_passed_, number);
-  for (auto next = awaiting_barrier_.begin(); next != awaiting_barrier_.end();) {
-    Connection& connection = *next++;
-    if (connection.barrier() <= number) wake(connection);
-  }
+  pass_barrier(number);
+  threads.on_barrier(number);
   if (locator.on_barrier(number)) on_progress();
 }
 
@@ -305,13 +285,21 @@ void Clients::on_gap() {
   liveness.on_gap();
   watch_keeper.announced.on_gap();
   for (auto& [id, connection] : connections_) {
-    if (connection.session().subscribed) connection.leave();
+    if (connection.placement.thread == nullptr && connection.session().subscribed) connection.leave();
   }
 }
 
+void Clients::follow_request_limits() {
+  const auto limits = request_limits_in(std::min<uint64_t>(options.memory_bytes, backend.least_memory_bytes()));
+  if (limits.bytes == options.request_limits.bytes) return;
+  const ClientThreads::Hold hold(threads);
+  options.request_limits = limits;
+}
+
 void Clients::on_progress() {
-  diagnostics.end_batch();
-  options.request_limits = request_limits_in(std::min<uint64_t>(options.memory_bytes, backend.least_memory_bytes()));
+  applied_batch = {};
+  follow_request_limits();
+  threads.publish_conditions();
   waiters.on_progress();
   census.on_progress();
   liveness.on_progress();
@@ -323,8 +311,7 @@ void Clients::on_progress() {
     if (serving) tracker.on_expiry_lag(backend.expiry_lag(), loop.now());
   }
   if (awaiting_progress_.empty() && awaiting_room_.empty()) return;
-  woken_.splice(woken_.end(), awaiting_progress_);
-  woken_alarm_->this_turn();
+  wake_all(awaiting_progress_);
 }
 
 machine::Observer::Backlog Clients::reply_backlog() const {
@@ -333,7 +320,7 @@ machine::Observer::Backlog Clients::reply_backlog() const {
 }
 
 void Clients::on_events(std::span<const keyspace::Event> events) {
-  if (pubsub.any()) delivery.on_events(events, backend.settings().notified_events, barrier_passed_);
+  if (pubsub.any()) delivery.on_events(events, backend.settings().notified_events, barrier_passed());
   if (tracker.any()) tracker.on_events(events);
   if (waiters.any()) waiters.on_events(events);
 }
@@ -370,11 +357,6 @@ void Clients::on_stall(uint64_t origin, const machine::Request& request, const m
   diagnostics.note_stall(member != members.end() ? member->client_address : "", request, outcome, length);
 }
 
-void Clients::start_following(Connection& connection) {
-  followed_.push_back(connection);
-  sweep_often();
-}
-
 void Clients::sweep_often() {
   if (!std::exchange(sweeping_often_, true)) sweep_alarm_->after(kSweepPeriod);
 }
@@ -387,30 +369,30 @@ uint64_t Clients::note_write() {
 
 // One timer keeps every connection's deadlines, so that a request sets none.
 void Clients::sweep() {
-  const Instant last_sweep = std::exchange(coarse_now_, loop.now());
-  const Duration period = sweeping_often_ ? coarse_now_ - last_sweep : 0us;
-  hot_reads.collect();
-  if (coarse_now_ - rate_since_ >= 1s) {
+  const Instant now = loop.now();
+  const Duration period = sweeping_often_ ? now - coarse_now() : 0us;
+  coarse_now_ = now;
+  if (now - rate_since_ >= 1s) {
     const uint64_t commands = counters.commands - std::min(counters.commands, rate_commands_);
-    commands_per_second_ = commands * Duration(1s) / (coarse_now_ - rate_since_);
+    commands_per_second_ = commands * Duration(1s) / (now - rate_since_);
     rate_commands_ = counters.commands;
     rate_since_ = coarse_now_;
   }
   if (draining()) continue_draining();
   const bool serving = !read_refusal();
-  for (auto next = followed_.begin(); next != followed_.end();) {
-    next++->sweep(coarse_now_, period, serving);
-  }
+  each_followed([&](Connection& connection) { connection.sweep(now, period, serving); });
   on_progress();
   memory.sweep();
-  sweeping_often_ = ++sweeps_ < sweeping_until_ || !followed_.empty() || draining();
+  sweeps_ += 1;
+  sweeping_often_ = sweeps_ < sweeping_until_ || !followed().empty() || draining();
   sweep_alarm_->after(sweeping_often_ ? kSweepPeriod : kIdleSweepPeriod);
   if (!drained_ || !connections_.empty() || liveness.is_leaving()) return;
   farewells_.drop_all();
-  if (farewells_.size() == 0 || coarse_now_ - *draining_since_ >= kDeliveryMax) std::exchange(drained_, nullptr)();
+  if (farewells_.size() == 0 || now - *draining_since_ >= kDeliveryMax) std::exchange(drained_, nullptr)();
 }
 
 void Clients::drain(Task done) {
+  threads.fetch_all();
   liveness.leave();
   listeners_.clear();
   draining_since_ = loop.now();
@@ -420,7 +402,7 @@ void Clients::drain(Task done) {
 }
 
 void Clients::continue_draining() {
-  const Duration elapsed = coarse_now_ - *draining_since_;
+  const Duration elapsed = coarse_now() - *draining_since_;
   refusing_all_ = elapsed >= kDrainServing;
   if (elapsed < kDrainMax) return;
   for (auto& [id, connection] : connections_) connection.close();

@@ -1,4 +1,7 @@
-// All connections, what they share, and who goes next.
+// All connections and what they share. It is also the home of those that are on the loop.
+//
+// A connection on a client thread may use only what is const or Relaxed here, or is changed under a
+// ClientThreads::Hold.
 #pragma once
 
 #include <map>
@@ -9,7 +12,6 @@
 #include "node/server/connection/connection.h"
 #include "node/server/connection/in_flight.h"
 #include "node/server/farewells.h"
-#include "node/server/hot_reads.h"
 #include "node/server/named_clients.h"
 #include "node/server/options.h"
 #include "node/server/pause.h"
@@ -21,6 +23,7 @@
 #include "node/server/routes.h"
 #include "node/server/routing/locator.h"
 #include "node/server/routing/sentinel_events.h"
+#include "node/server/threads/client_threads.h"
 #include "node/server/tickets.h"
 #include "node/server/transactions/watch_keeper.h"
 #include "node/server/users.h"
@@ -28,28 +31,7 @@
 
 namespace lockstep::server {
 
-struct Counters {
-  uint64_t connections = 0;
-  uint64_t rejected_connections = 0;
-  uint64_t commands = 0;
-  uint64_t input_bytes = 0;
-  uint64_t refused = 0;
-  uint64_t writes = 0;  // applied and answered
-  uint64_t write_wait_us = 0;
-  uint64_t slow_writes = 0;
-  uint64_t passed_reads = 0;    // behind a write in the log, which let later requests start
-  uint64_t repeated_reads = 0;  // of those: their trials did not stand
-  uint64_t snapshot_reads = 0;  // of those: they were unanswered when the next write was applied
-  uint64_t reads_in_doubt = 0;
-  uint64_t unplaced_subscriptions = 0;  // taken without the log
-  uint64_t in_doubt = 0;
-  uint64_t evicted = 0;  // connections closed for not reading
-  uint64_t failed_logins = 0;
-  uint64_t errors = 0;
-  std::map<Bytes, uint64_t, std::less<>> errors_by_code;
-};
-
-class Clients final : private machine::Submitter, private machine::Observer {
+class Clients final : public Home, private machine::Submitter, private machine::Observer {
  public:
   Clients(io::Env& environment, machine::Backend& node, Options chosen);
   ~Clients() override;
@@ -57,12 +39,10 @@ class Clients final : private machine::Submitter, private machine::Observer {
   Status start();
   void drain(Task done);
 
-  io::Loop& loop;
   machine::Backend& backend;
-  Options options;  // only `request_limits` changes
+  Options options;  // only `request_limits` changes, under a hold
   const Instant started;
   const uint64_t run_id;
-  Counters counters;
   ClientMemory memory;
   Routes routes;
   InFlightTotals in_flight;
@@ -81,18 +61,15 @@ class Clients final : private machine::Submitter, private machine::Observer {
   Diagnostics diagnostics;
   Pause pause;
   HotKeys hot_keys;
-  HotReads hot_reads{*this};
   WatchKeeper watch_keeper{*this};
+  ClientThreads threads;
   std::map<Bytes, Bytes, std::less<>> inert_settings;  // what CONFIG SET was given for settings without effect
 
-  // Scratch space, which only the connection that is running uses.
-  resp::Arguments arguments;
-  Bytes discarded;
-
-  const std::map<uint64_t, Connection>& connections() const { return connections_; }
-  const ConnectionList<SweepHook>& followed() const { return followed_; }
-  Connection* find(uint64_t id);
-  size_t blocked() const { return std::ranges::count_if(followed_, &Connection::blocked); }
+  const std::map<uint64_t, Connection>& connections() const;  // only while the threads are held
+  size_t connection_count() const { return connections_.size(); }
+  Connection* find(uint64_t id);    // and bring it to the loop
+  Connection* locate(uint64_t id);  // wherever it is
+  size_t blocked() const { return std::ranges::count_if(followed(), &Connection::blocked); }
   uint64_t output_bytes() const;
   void log_out(Session& session) const;     // or in as the default user, if that needs no password
   void end_pushes(Connection& connection);  // its subscriptions, tracking and MONITOR
@@ -100,36 +77,32 @@ class Clients final : private machine::Submitter, private machine::Observer {
     return session.port == Port::kSentinel ? sentinel_events.subscriptions : pubsub;
   }
   void remove(Connection& connection);
-  void count_error(View text, Tally* failed);  // null if the command never started
 
-  bool defaults_to_strict(const Session& session) const;  // by the cluster's setting
-  std::optional<machine::Refusal> read_refusal();
-  std::optional<machine::Refusal> write_refusal();
-  void submit(const machine::Request& request, Tickets::Holder holder) {
-    backend.submit(request, tickets_.add(holder));
+  Read read(const machine::Request& request, resp::Reply& reply, Waiter& waiter, machine::Outcome& outcome) override {
+    return backend.read(request, reply, waiter, outcome);
   }
+  bool confirm(const machine::Sight& sight, bool timely) override { return backend.confirm(sight, timely); }
+  std::optional<machine::Refusal> read_refusal() override;
+  uint64_t request_barrier() override { return backend.request_barrier(); }
+  bool is_strict_by_default() const override;
+  std::optional<machine::Refusal> write_refusal() override;
+  bool gives_way(size_t write_bytes) override { return backend.gives_way(write_bytes); }
+  bool log_is_crowded() override { return backend.crowded(); }
+  View hindrance() const override { return backend.hindrance(); }
+  size_t spool_room() const override { return memory.spool().sure_room(); }
+  void submit(Connection& connection, const machine::Request& request, uint64_t request_number) override;
+  uint64_t note_write() override;
+  Tally& own(Tally& tally) override { return tally; }
+
   size_t requests_in_flight() const { return tickets_.size(); }
-  uint64_t barrier_passed() const { return barrier_passed_; }
+  bool keeps_all_on_loop() { return pause.holds_any() || diagnostics.monitored() || draining() || read_refusal(); }
   bool draining() const { return draining_since_.has_value(); }
   bool refuses_all() const { return refusing_all_; }  // since it has been draining for a while
   Instant coarse_now() const { return coarse_now_; }  // as of the last sweep: at most a second old
   uint64_t sweeps() const { return sweeps_; }
-  uint64_t note_write();  // returns that count, and keeps the sweeps frequent for kPipelineSweeps more
   uint64_t commands_per_second() const { return commands_per_second_; }
 
-  // Requests run for only so long in one turn of the loop, however many connections have some.
-  bool turn_is_over() const;
-  void spend(Duration length) { turn_spent_ += length; }
-  void wake(Connection& connection);   // it advances later in this turn
-  void hurry(Connection& connection);  // it waits for a turn, and is the first to have the next
-  void enqueue(Connection& connection, Wait reason);
-  void follow(Connection& connection) {
-    if (!connection.SweepHook::is_linked()) start_following(connection);
-  }
-
  private:
-  using Queue = ConnectionList<WaitHook>;
-
   void on_applied(uint64_t ticket, View reply, const machine::Outcome& outcome) override;
   void on_lost(uint64_t ticket) override;
   void before_apply(uint64_t ticket) override;
@@ -151,39 +124,31 @@ class Clients final : private machine::Submitter, private machine::Observer {
   void on_discard(const machine::Guard& guard, uint64_t watch) override { watch_keeper.on_discard(guard, watch); }
 
   std::pair<Connection*, uint64_t> holder_of(uint64_t ticket);  // null if it has gone, and the request's number
+  std::pair<Connection*, uint64_t> release(uint64_t ticket);    // likewise, but that one stays where it is
   void accept(std::unique_ptr<io::Socket> socket, Port port);
   bool drop_anonymous();
   void review_logins();
-  void run_woken();
-  void run_yielded();
-  void sweep_often();
-  void start_following(Connection& connection);
+  void run_woken() override;
+  void await(Connection& connection, Wait reason) override;
+  void count_key(uint64_t key) override { hot_keys.count(key); }
+  void follow_request_limits();
+  void sweep_often() override;
   void sweep();
   void continue_draining();
 
   io::Network& network_;
   std::vector<std::unique_ptr<io::Listener>> listeners_;
-  std::unique_ptr<io::Alarm> woken_alarm_;
-  std::unique_ptr<io::Alarm> yielded_alarm_;
   std::unique_ptr<io::Alarm> sweep_alarm_;
 
-  // A connection is in at most one of these, so the limit on connections bounds them.
-  Queue woken_;
-  Queue deferred_;
-  Queue yielded_;
-  Queue awaiting_barrier_;
   Queue awaiting_room_;
   Queue awaiting_progress_;
   Queue awaiting_unpause_;
-  ConnectionList<SweepHook> followed_;
 
   Tickets tickets_;
-  uint64_t barrier_passed_ = 0;
-  Instant coarse_now_;
+  Relaxed<Instant> coarse_now_;
   bool sweeping_often_ = false;
-  uint64_t sweeps_ = 0;
+  Relaxed<uint64_t> sweeps_;
   uint64_t sweeping_until_ = 0;
-  Duration turn_spent_{0};
   Instant rate_since_;
   uint64_t rate_commands_ = 0;
   uint64_t commands_per_second_ = 0;

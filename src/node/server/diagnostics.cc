@@ -103,18 +103,21 @@ std::vector<Bytes> Brief::words() const {
 
 Duration Diagnostics::note_applied(const Connection& connection, const InFlight& request,
                                    const machine::Outcome& outcome) {
-  if (!batch_time_) batch_time_ = loop_.now();
-  const Duration duration = std::max(*batch_time_, request.arrival) - request.arrival;
+  Batch& batch = connection.home().applied_batch;
+  if (!batch.time || *batch.time < stall_ended_at_.get()) batch.time = loop_.now();
+  const Duration duration = std::max(*batch.time, request.arrival) - request.arrival;
   if (outcome.blocked) return duration;
-  request.tally->add_time(duration, 1);
+  connection.home().own(*request.tally).add_time(duration, 1);
   note_spike(kLoggedEvent, duration);
   if (!is_slow(duration)) return duration;
+  std::unique_lock lock(mutex_);
   if (!slow_log.empty() && outcome.version != 0 && slow_log.front().stalled_at == outcome.version) {
     slow_log.front().address = connection.socket().peer_address();
     slow_log.front().client_name = connection.session().name;
-  } else if (!batch_noted_ &&
-             is_slow(*batch_time_ - std::min(*batch_time_, std::max(request.arrival, stall_ended_at_)))) {
-    batch_noted_ = settings.slower_than_us > 0;
+  } else if (!batch.noted &&
+             is_slow(*batch.time - std::min(*batch.time, std::max(request.arrival, stall_ended_at_.get())))) {
+    lock.unlock();
+    batch.noted = settings.slower_than_us > 0;
     add_slow(duration, request.brief.words(), connection.socket().peer_address(), connection.session().name);
   }
   return duration;
@@ -122,7 +125,7 @@ Duration Diagnostics::note_applied(const Connection& connection, const InFlight&
 
 void Diagnostics::note_stall(View node, const machine::Request& request, const machine::Outcome& outcome,
                              Duration length) {
-  batch_time_ = stall_ended_at_ = loop_.now();
+  stall_ended_at_ = loop_.now();
   if (!outcome.bounced) add_slow(length, Brief(request, true).words(), Bytes(node), {}, outcome.version);
 }
 
@@ -148,6 +151,7 @@ void Diagnostics::note_local(const Connection& connection, Duration duration, Vi
 
 void Diagnostics::note_spike(View event, Duration duration) {
   if (settings.latency_threshold_ms > 0 && duration / 1ms >= settings.latency_threshold_ms) {
+    const std::lock_guard lock(mutex_);
     Spikes& record = spikes[event];
     const int64_t second = loop_.wall_ms() / 1000;
     if (record.samples.empty() || record.samples.back().first != second) record.samples.emplace_back(second, 0);
@@ -160,6 +164,7 @@ void Diagnostics::note_spike(View event, Duration duration) {
 void Diagnostics::add_slow(Duration duration, std::vector<Bytes> words, Bytes address, Bytes client_name,
                            keyspace::Version stalled_at) {
   if (words.empty()) return;
+  const std::lock_guard lock(mutex_);
   slow_log.push_front({slow_count_++, loop_.wall_ms() / 1000, duration, std::move(words), std::move(address),
                        std::move(client_name), stalled_at});
   while (std::ssize(slow_log) > settings.slow_entries) slow_log.pop_back();
@@ -168,10 +173,12 @@ void Diagnostics::add_slow(Duration duration, std::vector<Bytes> words, Bytes ad
 void Diagnostics::set_monitoring(Connection& connection, bool on) {
   connection.session().monitoring = on;
   if (on) {
+    connection.clients().threads.fetch_all();
     monitors_.emplace(connection.session().id, &connection);
   } else {
     monitors_.erase(connection.session().id);
   }
+  monitored_ = !monitors_.empty();
 }
 
 void Diagnostics::show(const Call& call, bool secret) {

@@ -5,7 +5,9 @@
 #include <array>
 #include <deque>
 #include <map>
+#include <mutex>
 
+#include "common/base/relaxed.h"
 #include "common/io/loop.h"
 #include "node/machine/request.h"
 #include "node/server/tally.h"
@@ -57,6 +59,11 @@ class Diagnostics {
     int64_t worst_ms = 0;
   };
 
+  struct Batch {  // of one thread's replies from the log
+    std::optional<Instant> time;
+    bool noted = false;
+  };
+
   // Commands that take constant time are only sampled, unless the threshold is low enough to catch them.
   class Stopwatch {
    public:
@@ -96,17 +103,14 @@ class Diagnostics {
   bool is_slow(Duration duration) const {
     return settings.slower_than_us >= 0 && duration.count() >= settings.slower_than_us;
   }
-  void end_batch() {
-    batch_time_.reset();
-    batch_noted_ = false;
-  }
 
   bool notes_fast_commands() const { return settings.slower_than_us >= 0 && settings.slower_than_us < 1000; }
-  bool monitored() const { return !monitors_.empty(); }
+  bool monitored() const { return monitored_; }
   void set_monitoring(Connection& connection, bool on);
   void show(const Call& call, bool secret);
   void show(const Connection& connection, const commands::ScriptTrace& trace);
 
+  // Only under a ClientThreads::Hold.
   Settings settings;
   std::deque<SlowEntry> slow_log;  // the newest first
   std::map<View, Spikes> spikes;
@@ -119,11 +123,11 @@ class Diagnostics {
                 keyspace::Version stalled_at = 0);
 
   io::Loop& loop_;
-  std::optional<Instant> batch_time_;
-  bool batch_noted_ = false;
-  Instant stall_ended_at_;
+  std::mutex mutex_;  // among the threads that note something
+  Relaxed<Instant> stall_ended_at_;
   int64_t slow_count_ = 0;
   std::map<uint64_t, Connection*> monitors_;
+  Relaxed<bool> monitored_;
 };
 
 }  // namespace lockstep::server

@@ -87,7 +87,8 @@ bool would_overtake_waiter(Call& call) {
   if (pushes || call.command->has(commands::kHidden)) return false;
   bool any = false;
   commands::for_each_key(*call.command, call.args, [&](size_t index) {
-    any = any || waiters.handing_over(call.session.database, call.args[index]);
+    any = any || (waiters.may_hand_over(call.args[index], call.clients.coarse_now()) &&
+                  (!call.connection.home().is_loop() || waiters.handing_over(call.session.database, call.args[index])));
   });
   return any && call.connection.waited() < kHandOverWaitMax;
 }
@@ -106,19 +107,24 @@ Flow route(Call& call, const commands::Command* command) {
   Route& route = call.clients.routes.of(*call.command);
   const Handler& handler = route.handler;
   if (call.connection.has_written()) return handler.stepwise(call);
+  Redirection* redirection = call.session.redirection.get();
+  const bool is_ordinary = route.reach == Reach::kData && (redirection == nullptr || redirection->lets_stay(call));
+  if (!is_ordinary && !call.connection.require_loop(Wait::kLoopToBegin)) return Flow::kLater;
+  if (is_ordinary) redirection = nullptr;
+  Home& home = call.connection.home();
   if (const auto error = objection(call, handler)) {
-    ++route.tally.rejected;
+    ++home.own(route.tally).rejected;
     return reject(call, *error);
   }
   const bool awaits_barrier = is_strict_look(call, handler) && !call.connection.has_job();
   call.monitored = call.clients.diagnostics.monitored();
-  call.strict = call.strict || call.clients.defaults_to_strict(call.session);
-  Redirection* redirection = call.session.redirection.get();
+  call.strict = call.strict || home.defaults_to_strict(call.session);
   if (call.connection.first_try() || (redirection != nullptr && redirection->holds(*call.command))) {
-    if (call.clients.pause.holds(call) && call.connection.can_be_held()) return call.connection.wait(Wait::kPause);
+    if (home.is_loop() && call.clients.pause.holds(call) && call.connection.can_be_held())
+      return call.connection.wait(Wait::kPause);
     if (const std::optional<Flow> flow = redirection != nullptr ? redirection->route(call) : std::nullopt) return *flow;
-    ++route.tally.calls;
-    call.clients.hot_keys.note(*call.command, call.args, call.session.database);
+    ++home.own(route.tally).calls;
+    home.sample_keys(*call.command, call.args, call.session.database);
     call.session.last_command = call.command;
     call.session.tally = &route.tally;
     if (call.monitored) call.clients.diagnostics.show(call, handler.has(kSecret));
@@ -134,9 +140,9 @@ Flow route(Call& call, const commands::Command* command) {
     if (!passed) return Flow::kLater;
     if (passed->failed()) return call.forward(*passed);
   }
-  if (!handler.has(kControl)) call.clients.hot_reads.collect();  // it may show figures, or reset them
+  const std::optional<ClientThreads::Hold> hold = call.clients.threads.hold_for(*call.command);
   if (handler.stepwise != nullptr) return handler.stepwise(call);
-  Diagnostics::Stopwatch stopwatch(call.clients.diagnostics, route.tally, call.command->has(commands::kFast));
+  Diagnostics::Stopwatch stopwatch(call.clients.diagnostics, home.own(route.tally), call.command->has(commands::kFast));
   call.run(handler.at_once);
   stopwatch.stop(call, handler.has(kSecret));
   return Flow::kDone;
@@ -179,19 +185,20 @@ Flow dispatch(Connection& connection, const commands::Command* command, resp::Ar
   try {
     return route(call, command);
   } catch (const CommandError& error) {
-    call.clients.count_error(error.text, call.session.tally);
+    connection.home().count_error(error.text, call.session.tally);
     connection.reply().error(error.text);
     return Flow::kDone;
   }
 }
 
 Flow reject(Connection& connection, View error) {
-  if (connection.session().in_multi()) connection.session().transaction->rejected = true;
+  const Session& session = connection.session();
+  if (session.in_multi()) session.transaction->rejected = true;
   // CLIENT CACHING NO was for this command. To go on tracking after CLIENT CACHING YES does no harm.
-  if (Tracker::Client* client = connection.clients().tracker.find(connection.session().id);
+  if (Tracker::Client* client = session.tracking ? connection.clients().tracker.find(session.id) : nullptr;
       client != nullptr && client->mode == Tracker::Mode::kOptOut)
     client->exception = false;
-  connection.clients().count_error(error, nullptr);
+  connection.home().count_error(error, nullptr);
   connection.reply().error(error);
   return Flow::kDone;
 }

@@ -71,6 +71,7 @@ void NamedClients::answer(Position wanted) {
 
 // If not all fit, the first of each name goes before the second of any: a large pool must not hide a worker.
 std::vector<NamedClient> NamedClients::own(size_t bytes_max, size_t& bytes) const {
+  const ClientThreads::Hold hold(clients_.threads);
   std::map<View, size_t> seen;
   std::multimap<size_t, const Connection*> by_rank;
   for (const auto& [id, connection] : clients_.connections()) {

@@ -21,7 +21,8 @@ class Pause {
   void begin_for(View host, Duration length);
 
   bool active() const { return writes_until_ != kNever; }
-  bool holds(const Call& call) const { return (active() || !hosts_until_.empty()) && covers(call); }
+  bool holds_any() const { return active() || !hosts_until_.empty(); }
+  bool holds(const Call& call) const { return holds_any() && covers(call); }
 
  private:
   static constexpr Instant kNever = Instant::min();

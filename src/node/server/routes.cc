@@ -21,6 +21,17 @@ Handler usual_handler(const commands::Command& command) {
   return {};
 }
 
+Reach reach_of(const commands::Command& command, const Handler& handler) {
+  const auto is_among = [&](std::initializer_list<View> names) {
+    const View container = command.name.substr(0, command.name.find('|'));
+    return std::ranges::any_of(names, [&](View name) { return name == command.name || name == container; });
+  };
+  if (!handler.exists() || is_among({"ping", "echo", "select", "strict", "once", "multi", "exec", "discard"}))
+    return Reach::kData;
+  const bool sees_all = is_among({"info", "config", "slowlog", "latency", "client|list", "client|kill", "object|freq"});
+  return sees_all ? Reach::kAllThreads : Reach::kLoop;
+}
+
 }  // namespace
 
 View Call::rules_for(std::span<const machine::Step> steps) const {
@@ -34,6 +45,7 @@ void Call::run(void (*handler)(Call&), size_t held_bytes) {
   const size_t room =
       std::max(kRoomLeast, std::min(budget.total() / 2, budget.total() - std::min(budget.total(), budget.used())));
   reply_weight_max = room - std::min(room, held_bytes) + Budget::kLeastBytes + 2 * Transaction::weight_of(args);
+  const std::optional<ClientThreads::Hold> hold = clients.threads.hold_for(*command);
   const size_t start = out().size();
   try {
     handler(*this);
@@ -71,7 +83,10 @@ Routes::Routes() {
         pubsub_handlers, sentinel_handlers, sync_handlers, tracking_handlers, transaction_handlers, wait_handlers}) {
     for (const Handler& handler : list()) routes_.at(commands::find_command(handler.name)).handler = handler;
   }
-  for (const auto& [command, route] : routes_) CHECK(!command->has(commands::kLocal) || route.handler.exists());
+  for (auto& [command, route] : routes_) {
+    CHECK(!command->has(commands::kLocal) || route.handler.exists());
+    route.reach = reach_of(*command, route.handler);
+  }
 }
 
 }  // namespace lockstep::server

@@ -107,7 +107,15 @@ std::vector<Handler> wait_handlers();
 Flow run_blocking(Call& call);
 void run_unsupported(Call& call);
 
+// What a command may touch besides its own connection.
+enum class Reach : uint8_t {
+  kData,        // so any thread can run it
+  kLoop,        // what only the loop uses
+  kAllThreads,  // what client threads use too, so they are held while it runs
+};
+
 struct Route {
+  Reach reach = Reach::kLoop;
   Handler handler;  // if there is none, the command goes to the backend as it is
   Tally tally;
 };

@@ -17,7 +17,7 @@ void Server::drain(Task done) { clients_->drain(std::move(done)); }
 std::vector<machine::Figure> Server::figures() const { return figures_of(*clients_); }
 
 std::vector<std::pair<const commands::Command*, Tally>> Server::tallies() const {
-  clients_->hot_reads.collect();
+  const ClientThreads::Hold hold(clients_->threads);
   std::vector<std::pair<const commands::Command*, Tally>> called;
   clients_->routes.each_tally([&](const commands::Command& command, const Tally& tally) {
     if (tally.calls + tally.rejected > 0) called.emplace_back(&command, tally);

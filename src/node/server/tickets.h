@@ -5,6 +5,8 @@
 #include <deque>
 #include <utility>
 
+#include "common/base/relaxed.h"
+
 namespace lockstep::server {
 
 class Tickets {
@@ -18,21 +20,21 @@ class Tickets {
 
   uint64_t add(Holder holder) {
     holders_.push_back(holder);
-    ++size_;
+    size_ = size_ + 1;
     return first_ + holders_.size() - 1;
   }
   Holder holder_of(uint64_t ticket) const { return ticket != kNone ? holders_[ticket - first_] : Holder(); }
   void release(uint64_t ticket) {  // they come back in any order
     if (ticket == kNone) return;
     holders_[ticket - first_] = {};
-    --size_;
+    size_ = size_ - 1;
     for (; !holders_.empty() && holders_.front().connection == 0; ++first_) holders_.pop_front();
   }
   size_t size() const { return size_; }
 
  private:
   std::deque<Holder> holders_;
-  size_t size_ = 0;  // at most kInFlightMax
+  Relaxed<size_t> size_;  // at most kInFlightMax
   uint64_t first_ = kNone + 1;
 };
 

@@ -76,6 +76,10 @@ Waiters::Waiters(io::Loop& loop, machine::Backend& backend, Announcer& announcer
       bytes_max_(bytes_max),
       alarm_(loop.alarm([this] { give_turns(); })) {}
 
+bool Waiters::may_hand_over(View key, Instant about_now) const {
+  return about_now < ready_at_[hash64(key) % ready_at_.size()].get() + kGrace;
+}
+
 bool Waiters::handing_over(int database, View key) const {
   const auto found = keys_.at(database).find(key);
   return found != keys_[database].end() && std::ranges::any_of(found->second, [&](const Queue& queue) {
@@ -174,7 +178,7 @@ void Waiters::remove(Name name) {
     if (!queue->by_age.empty()) {
       if (was_oldest && queue->ready_since) {
         queue->ready_since.reset();  // the next one gets a grace of its own
-        mark_ready(*queue);
+        mark_ready(*queue, place.key);
       }
       continue;
     }
@@ -213,7 +217,7 @@ void Waiters::on_events(std::span<const keyspace::Event> events) {
   const auto upheaval = std::ranges::find(events.rbegin(), events.rend(), keyspace::kDatabase, &keyspace::Event::kind);
   if (upheaval != events.rend()) {
     for (auto& [name, waiter] : waiters_) {
-      for (const auto& [place, queue] : waiter.queues) mark_ready(*queue);
+      for (const auto& [place, queue] : waiter.queues) mark_ready(*queue, place.key);
     }
   }
   for (const keyspace::Event& event : events.last(upheaval - events.rbegin())) {
@@ -222,7 +226,7 @@ void Waiters::on_events(std::span<const keyspace::Event> events) {
     if (key == keys_[event.database].end()) continue;
     for (Queue& queue : key->second) {
       const Effect effect = effect_of(event, queue.kind, queue.grouped());
-      if (effect == Effect::kMayHaveData) mark_ready(queue);
+      if (effect == Effect::kMayHaveData) mark_ready(queue, key->first);
       if (effect == Effect::kHasNone) queue.ready_since.reset();
     }
   }
@@ -236,8 +240,11 @@ void Waiters::on_progress() {
 }
 
 // The grace runs from when the oldest waiter could first have tried, so more data does not prolong it.
-void Waiters::mark_ready(Queue& queue) {
-  if (!queue.ready_since) queue.ready_since = last_ready_ = loop_.now();
+void Waiters::mark_ready(Queue& queue, View key) {
+  if (!queue.ready_since) {
+    last_ready_ = queue.ready_since.emplace(loop_.now());
+    ready_at_[hash64(key) % ready_at_.size()] = *queue.ready_since;
+  }
   if (!std::exchange(queue.listed, true)) ready_.push_back(&queue);
   alarm_->this_turn();
 }

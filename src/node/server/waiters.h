@@ -10,6 +10,7 @@
 #include <map>
 #include <set>
 
+#include "common/base/relaxed.h"
 #include "node/server/notes.h"
 
 namespace lockstep::server {
@@ -57,7 +58,8 @@ class Waiters {
   size_t bytes() const { return bytes_; }
   bool any() const { return !locals_.empty() || !waiters_.empty(); }
   // Whether a waiter is just now claiming an element of a list or sorted set: of any, perhaps, or of this one.
-  bool handing_over(Instant about_now) const { return about_now < last_ready_ + kGrace; }
+  bool handing_over(Instant about_now) const { return about_now < last_ready_.get() + kGrace; }
+  bool may_hand_over(View key, Instant about_now) const;  // these two are for any thread
   bool handing_over(int database, View key) const;
 
   size_t awaited_keys(bool by_groups_only) const;  // by this node's clients
@@ -99,7 +101,7 @@ class Waiters {
   void drop_absent(Name overtaker, const std::vector<feed::Incarnation>& absent);
   void drop_departed_nodes();
   void wake_copies(const machine::Once& once);
-  void mark_ready(Queue& queue);
+  void mark_ready(Queue& queue, View key);
   void give_turns();
   bool give_turn(const Queue& queue, Instant now);
 
@@ -110,7 +112,8 @@ class Waiters {
   std::unique_ptr<io::Alarm> alarm_;
   uint64_t last_number_ = 0;
   uint64_t last_age_ = 0;
-  Instant last_ready_ = Instant::min();
+  Relaxed<Instant> last_ready_ = Instant::min();
+  std::array<Relaxed<Instant>, 1024> ready_at_;  // the same, by the hash of the key
   size_t bytes_ = 0;
   size_t remote_bytes_ = 0;  // as if they shared no queue
   std::map<uint64_t, Local*> locals_;

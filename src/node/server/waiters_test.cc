@@ -97,6 +97,7 @@ TEST_F(ThreeNodes, AfterAPushTheElementIsSeenWhereItsWaitersPutIt) {
 TEST_F(ThreeNodes, ASubscriberHearsNothingFromBeforeItSubscribed) {
   front_.stall_log();
   other_.send("PUBLISH news old");
+  ASSERT_TRUE(front_.world.run_until([&] { return front_.node(2).submitted > 0; }, 1s));
   Client& subscriber = block(0, "SUBSCRIBE news");
   front_.stall_log(false);
   EXPECT_EQ(subscriber.receive(2, 1s), R"(["subscribe", "news", 1])");

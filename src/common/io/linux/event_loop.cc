@@ -90,9 +90,7 @@ void EventLoop::stop(int status) {
 }
 
 int EventLoop::run() {
-  lock_.unlock();
   while (!exit_status_) turn();
-  lock_.lock();
   return *std::exchange(exit_status_, std::nullopt);
 }
 
@@ -157,10 +155,7 @@ void EventLoop::run_posted() {
     const std::lock_guard lock(mutex_);
     running_.swap(posted_);
   }
-  for (Task& task : running_) {
-    task();
-    lock_.pass();
-  }
+  for (Task& task : running_) task();
   running_.clear();
 }
 
@@ -176,23 +171,15 @@ void EventLoop::arm_timer() {
 }
 
 int EventLoop::look_for_events() {
-  constexpr Duration kShortestSleep = 20us;  // a wait that ends sooner found its events ready
   const bool free = !schedule_.busy() && senders_.empty();
-  const bool assisting = assistant_ != nullptr && assistant_->holds_work();
-  if (free && !assisting) arm_timer();
+  if (free) arm_timer();
   const Instant began = now();
   weigh_load(began);
-  const bool may_sleep = leave_turn(free && !assisting ? std::optional(began) : std::nullopt);
+  const bool may_sleep = leave_turn(free ? std::optional(began) : std::nullopt);
   int count = ask_epoll(may_sleep);
   if (enter_turn()) {  // the holder may have destroyed watches, so those events are void, the timer's too
     armed_for_ = Instant::max();
     count = exit_status_ ? -1 : ask_epoll(false);
-  }
-  if (may_sleep) {
-    const Instant ended = now();
-    if (ended - began > kShortestSleep) last_rest_ = ended;
-  } else if (free && assisting && count == 0) {
-    assistant_->on_spare_time();
   }
   return count == kEventsPerTurn ? add_prompt_events() : count;
 }
@@ -229,21 +216,16 @@ void EventLoop::turn() {
   const int count = look_for_events();
   if (count < 0) return;  // interrupted, as after a pause, and then the sockets must be seen before the timers
 
-  lock_.lock();
   schedule_.begin_turn();
   for (events_ = std::span(event_space_).first(count); !events_.empty();) {
     const epoll_event event = events_.front();
     events_ = events_.subspan(1);
     if (event.data.ptr != nullptr) static_cast<Watch*>(event.data.ptr)->ready_(event.events);
-    lock_.pass();
   }
   run_posted();
   schedule_.run_timers();
   schedule_.run_deferred();
-  if (assistant_ != nullptr) assistant_->before_sends();
   send_all();
-  lock_.unlock();
-  if (assistant_ != nullptr) assistant_->after_sends();
 }
 
 // Those that join meanwhile are for the next turn.

@@ -11,7 +11,6 @@
 #include <vector>
 
 #include "common/io/linux/descriptor.h"
-#include "common/io/linux/phase_lock.h"
 #include "common/io/schedule.h"
 
 namespace lockstep::io {
@@ -48,17 +47,6 @@ class EventLoop final : public Loop {
     virtual void send_gathered() = 0;
   };
 
-  // Takes work off the loop, and is told how each turn goes.
-  class Assistant {
-   public:
-    virtual ~Assistant() = default;
-    virtual bool holds_work() const = 0;  // then the loop does not sleep, but offers its spare time
-    virtual void before_sends() = 0;
-    // These two are called without the lock.
-    virtual void after_sends() = 0;
-    virtual void on_spare_time() = 0;
-  };
-
   explicit EventLoop(size_t cores = 1);
 
   Instant now() override;
@@ -68,7 +56,6 @@ class EventLoop final : public Loop {
   Duration idle_time() const override;
   std::unique_ptr<Alarm> alarm(Task task) override { return schedule_.alarm(std::move(task)); }
   std::unique_ptr<Worker> worker(View name, Urgency urgency) override;
-  void let_threads_read() override { lock_.pass(); }
   void post(Task task) override;
   size_t cores() const override { return cores_; }
   std::unique_ptr<Thread> start_thread(View name) override;
@@ -83,9 +70,10 @@ class EventLoop final : public Loop {
   void send_later(Sender& sender) {
     if (!sender.is_linked()) senders_.push_back(sender);
   }
-  void set_assistant(Assistant* assistant) { assistant_ = assistant; }
-  PhaseLock& lock() { return lock_; }               // held by the loop, except between its turns
-  Instant last_rest() const { return last_rest_; }  // when it last had nothing to do
+  std::span<char> input_space(size_t bytes) {  // which all its sockets share
+    if (input_.size() < bytes) input_.resize(bytes);
+    return {input_.data(), bytes};
+  }
   bool busy(Instant now) const { return now < busy_until_.load(std::memory_order_relaxed); }  // from any thread
 
  private:
@@ -103,7 +91,6 @@ class EventLoop final : public Loop {
   void run_posted();
 
   const size_t cores_;
-  PhaseLock lock_;
   Descriptor epoll_;
   Descriptor prompt_epoll_;  // also has the prompt watches, and is asked when the first has more than a turn takes
   Descriptor timer_;
@@ -115,8 +102,7 @@ class EventLoop final : public Loop {
   Schedule schedule_{*this};
   Instant armed_for_ = Instant::max();
   Chain<Sender> senders_;
-  Assistant* assistant_ = nullptr;
-  Instant last_rest_;
+  Bytes input_;
   Instant weighed_at_ = now();
   Duration idle_then_{0};
   std::atomic<Instant> busy_until_{};

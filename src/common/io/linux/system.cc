@@ -60,10 +60,7 @@ class Signals {
 class LinuxSystem final : public System {
  public:
   explicit LinuxSystem(const SystemOptions& options)
-      : loop_(options.threads),
-        crew_(loop_, std::min(options.threads, kClientThreadsMax)),
-        disk_(make_local_disk(options.io_uring)),
-        network_(make_tcp_network(loop_, crew_)) {}
+      : loop_(options.cores), disk_(make_local_disk(options.io_uring)), network_(make_tcp_network(loop_)) {}
 
   Env& env() override { return env_; }
   int run() override { return loop_.run(); }
@@ -74,7 +71,6 @@ class LinuxSystem final : public System {
 
  private:
   EventLoop loop_;
-  Crew crew_;
   std::unique_ptr<Disk> disk_;
   std::unique_ptr<Network> network_;
   Chaos chaos_;

@@ -66,8 +66,8 @@ class TcpListener final : public Listener {
 
 class TcpNetwork final : public Network {
  public:
-  TcpNetwork(EventLoop& loop, Crew& crew)
-      : shared_{loop, crew}, resolver_(loop, "resolver", Urgency::kPrompt, kResolverThreadsMax) {}
+  explicit TcpNetwork(EventLoop& loop)
+      : loop_(loop), resolver_(loop, "resolver", Urgency::kPrompt, kResolverThreadsMax) {}
 
   Result<std::unique_ptr<Listener>> listen(View address, Traffic traffic, Accept accept) override {
     const Result<Address> parsed = Address::parse(address);
@@ -77,20 +77,18 @@ class TcpNetwork final : public Network {
     Result<Descriptor> descriptor = listen_on(resolved->front());
     RETURN_IF_ERROR(descriptor.status());
 
-    if (traffic == Traffic::kClients) shared_.crew.enlist();
     const int reserve = std::min(descriptors_ / 8, 1024) * (traffic == Traffic::kClients ? 2 : 1);
     auto accepted = [this, traffic, accept = std::move(accept)](Descriptor connection,
                                                                 const SocketAddress& peer) mutable {
-      auto socket = std::make_unique<PolledSocket>(shared_, traffic, peer.text());
+      auto socket = std::make_unique<PolledSocket>(loop_, traffic, peer.text());
       socket->attach(std::move(connection));
       accept(std::move(socket));
     };
-    return std::make_unique<TcpListener>(shared_.loop, std::move(*descriptor), descriptors_ - reserve,
-                                         std::move(accepted));
+    return std::make_unique<TcpListener>(loop_, std::move(*descriptor), descriptors_ - reserve, std::move(accepted));
   }
 
   std::unique_ptr<Socket> connect(View address) override {
-    auto socket = std::make_unique<PolledSocket>(shared_, Traffic::kMembers, Bytes(address));
+    auto socket = std::make_unique<PolledSocket>(loop_, Traffic::kMembers, Bytes(address));
     const Result<Address> parsed = Address::parse(address);
     if (!parsed.ok()) {
       socket->attach(parsed.status());
@@ -118,14 +116,12 @@ class TcpNetwork final : public Network {
   }
 
   const int descriptors_ = claim_descriptors();
-  PolledSocket::Shared shared_;
+  EventLoop& loop_;
   ThreadPool resolver_;
 };
 
 }  // namespace
 
-std::unique_ptr<Network> make_tcp_network(EventLoop& loop, Crew& crew) {
-  return std::make_unique<TcpNetwork>(loop, crew);
-}
+std::unique_ptr<Network> make_tcp_network(EventLoop& loop) { return std::make_unique<TcpNetwork>(loop); }
 
 }  // namespace lockstep::io

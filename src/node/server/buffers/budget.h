@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "common/base/bytes.h"
+#include "common/base/relaxed.h"
 
 namespace lockstep::server {
 
@@ -18,12 +19,12 @@ class Budget {
 
   size_t total() const { return total_; }
   size_t used() const { return used_; }
-  void change(size_t from_bytes, size_t to_bytes) { used_ = used_ - from_bytes + to_bytes; }
+  void change(size_t from_bytes, size_t to_bytes) { used_ += to_bytes - from_bytes; }
 
   // What one connection may hold before it has to wait: a multiple of what is free, as in a switch's shared packet
   // buffer. One connection alone gets most of the pool, and any number of them leave some for a newcomer. The pool is
   // half of the total, which keeps the other half for one request or reply of the largest size.
-  size_t allowance() const { return std::max(kLeastBytes, 4 * (total_ / 2 - std::min(used_, total_ / 2))); }
+  size_t allowance() const { return std::max(kLeastBytes, 4 * (total_ / 2 - std::min(used(), total_ / 2))); }
 
   // For what can wait: a read's reply. It is no use waiting for the input behind that read to go.
   bool admits(size_t bytes, size_t own_input_bytes = 0) const {
@@ -33,7 +34,7 @@ class Budget {
   // For what cannot: a published message.
   bool fits(size_t bytes) const { return bytes <= kLeastBytes || calm() || used_ + bytes <= total_; }
   // What is left before even the quarter over is gone, which only replies from the log may take.
-  size_t overdraft() const { return total_ + (total_ / 4) - std::min(used_, total_ + (total_ / 4)); }
+  size_t overdraft() const { return total_ + (total_ / 4) - std::min(used(), total_ + (total_ / 4)); }
   // For a client that frees its replies' memory only once the rest of its pipeline has been taken. It may never read,
   // so those that it has already may take only a small part of what is left.
   bool takes_refusals(size_t held_bytes) const { return used_ + 32 * held_bytes < total_ / 2 * 5; }
@@ -45,7 +46,7 @@ class Budget {
 
  private:
   size_t total_;
-  size_t used_ = 0;
+  Relaxed<size_t> used_;
 };
 
 }  // namespace lockstep::server

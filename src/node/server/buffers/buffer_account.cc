@@ -7,7 +7,8 @@ namespace lockstep::server {
 void BufferAccount::set(size_t bytes, Visitor<Instant()> now) {
   if (bytes == bytes_) return;
   if (!is_counted() && bytes > Budget::kUncountedBytes) moved_at_ = now();
-  pool_.charge(std::exchange(bytes_, bytes), bytes);
+  const size_t before = std::exchange(bytes_, bytes);
+  on_loop_ ? pool_.charge(before, bytes) : pool_.count(before, bytes);
 }
 
 void BufferAccount::sample(const Sample& sample, Instant now) {

@@ -15,6 +15,7 @@ class BufferAccount {
   size_t bytes() const { return bytes_; }
   bool is_counted() const { return bytes_ > Budget::kUncountedBytes; }
   void set(size_t bytes, Visitor<Instant()> now);
+  void set_on_loop(bool on_loop) { on_loop_ = on_loop; }
 
   struct Sample {
     uint64_t received = 0;  // in all
@@ -27,6 +28,7 @@ class BufferAccount {
 
  private:
   BufferPool& pool_;
+  bool on_loop_ = true;
   size_t bytes_ = 0;
   Instant moved_at_;
   uint64_t received_then_ = 0;

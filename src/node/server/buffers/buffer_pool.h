@@ -15,7 +15,9 @@ class BufferPool {
   const Budget& budget() const { return budget_; }
   Spool& spool() { return spool_; }
   const Spool& spool() const { return spool_; }
-  virtual void charge(size_t from_bytes, size_t to_bytes) { budget_.change(from_bytes, to_bytes); }
+  virtual void charge(size_t from_bytes, size_t to_bytes) { count(from_bytes, to_bytes); }
+  // The same from any thread. What follows from it has to wait for the loop's next sweep.
+  void count(size_t from_bytes, size_t to_bytes) { budget_.change(from_bytes, to_bytes); }
 
  private:
   Budget budget_;

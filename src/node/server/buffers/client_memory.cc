@@ -25,10 +25,10 @@ void ClientMemory::await(Connection& connection) {
   waiting_.push_back(connection);
 }
 
-size_t ClientMemory::reply_room() const {
+size_t ClientMemory::reply_room(size_t spool_room) const {
   if (budget().overdraft() == 0) return 0;  // the spool cannot take each connection's last few kilobytes
-  const size_t room = std::min(budget().overdraft(), budget().total() / 4) + spool().sure_room();
-  return room - std::min(room, clients_.in_flight.promised_bytes);
+  const size_t room = std::min(budget().overdraft(), budget().total() / 4) + spool_room;
+  return room - std::min(room, clients_.in_flight.promised_bytes.get());
 }
 
 void ClientMemory::sweep() {
@@ -48,7 +48,7 @@ void ClientMemory::charge(size_t from_bytes, size_t to_bytes) {
 }
 
 size_t ClientMemory::unseen_bytes() const {
-  return clients_.connections().size() * kUnseenBytesPerConnection + largest_bytes_ * kCopiesOfLargeValue +
+  return clients_.connection_count() * kUnseenBytesPerConnection + largest_bytes_ * kCopiesOfLargeValue +
          clients_.waiters.bytes();
 }
 

@@ -15,11 +15,12 @@ class ClientMemory final : public BufferPool {
   void note_growth();                  // the node is told once it adds up
   void await(Connection& connection);  // room for its reply
   void sweep();
-  size_t reply_room() const;  // in memory and in the spool, that has not been promised to a request in the log
+  // In memory and in the spool, that has not been promised to a request in the log. For any thread.
+  size_t reply_room(size_t spool_room) const;
 
   // Requests that outgrow their allowance take turns: one is favoured until it has run, so that they cannot deadlock.
   bool may_upload(Connection& connection);
-  bool favoured(const Connection& connection) const { return favoured_ == &connection; }
+  bool favoured(const Connection& connection) const { return favoured_ == &connection; }  // for any thread
   void end_upload(Connection& connection) {
     if (favoured(connection) || connection.UploadHook::is_linked()) leave_uploads(connection);
   }
@@ -32,7 +33,7 @@ class ClientMemory final : public BufferPool {
   void report();
 
   Clients& clients_;
-  Connection* favoured_ = nullptr;
+  Relaxed<Connection*> favoured_;
   ConnectionList<WaitHook> waiting_;
   ConnectionList<UploadHook> uploads_;
   std::unique_ptr<io::Alarm> share_alarm_;

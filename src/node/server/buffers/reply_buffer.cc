@@ -143,7 +143,8 @@ bool ReplyBuffer::may_spool() const {
 }
 
 bool ReplyBuffer::spool_keeps_up() const {
-  return !pool_.spool().is_short() && pool_.spool().unwritten_bytes() < pool_.budget().total() / 8;
+  return owner_.can_spool() && !pool_.spool().is_short() &&
+         pool_.spool().unwritten_bytes() < pool_.budget().total() / 8;
 }
 
 bool ReplyBuffer::pack_refusals() {

@@ -19,7 +19,8 @@ class ReplyBuffer {
    public:
     virtual ~Owner() = default;
     virtual std::function<void()> spool_waker() = 0;  // for when the disk is done. It may outlive the connection
-    virtual void on_replies_lost() = 0;               // the spool cannot read them back
+    virtual bool can_spool() const { return true; }
+    virtual void on_replies_lost() = 0;  // the spool cannot read them back
   };
 
   ReplyBuffer(Owner& owner, io::Socket& socket, BufferPool& pool, Unanswered& unanswered)
@@ -94,7 +95,7 @@ class ReplyBuffer {
  private:
   size_t bytes_behind_socket() const;
   Bytes& outgoing() { return queue_ ? queue_->tail() : socket_.output(); }
-  bool spool(PushQueue& queue) { return queue.move_to(pool_.spool(), owner_.spool_waker()); }
+  bool spool(PushQueue& queue) { return owner_.can_spool() && queue.move_to(pool_.spool(), owner_.spool_waker()); }
   void send_invalidations();
   bool may_need_spool(Push push) const { return push.behind_write && !queue_has_room(); }
 

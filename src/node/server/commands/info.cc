@@ -190,12 +190,13 @@ void last_save(Call& call) { call.reply().integer(call.clients.loop.wall_ms() / 
 }  // namespace
 
 std::vector<machine::Figure> figures_of(Clients& clients) {
+  const ClientThreads::Hold hold(clients.threads);
   const Counters& counters = clients.counters;
   const auto uptime = static_cast<uint64_t>((clients.loop.now() - clients.started) / 1s);
   const auto topics = [&](TopicKind kind) { return clients.pubsub.topics(kind).size(); };
   return {{"server", "uptime_in_seconds", uptime},
           {"server", "uptime_in_days", uptime / (24h / 1s)},
-          {"clients", "connected_clients", clients.connections().size()},
+          {"clients", "connected_clients", clients.connection_count()},
           {"clients", "maxclients", clients.options.connections_max},
           {"clients", "blocked_clients", clients.blocked()},
           {"clients", "total_blocking_keys", clients.waiters.awaited_keys(false)},
@@ -219,6 +220,10 @@ std::vector<machine::Figure> figures_of(Clients& clients) {
           {"stats", "writes", counters.writes, true},
           {"stats", "write_wait_us", counters.write_wait_us, true},
           {"stats", "slow_writes", counters.slow_writes, true},
+          {"lockstep", "client_threads", clients.threads.in_use()},
+          {"lockstep", "connections_on_threads", clients.threads.connections()},
+          {"lockstep", "connections_returned", counters.returned, true},
+          {"lockstep", "connections_fetched", counters.fetched, true},
           {"lockstep", "unplaced_subscriptions", counters.unplaced_subscriptions, true},
           {"lockstep", "passed_reads", counters.passed_reads, true},
           {"lockstep", "repeated_reads", counters.repeated_reads, true},

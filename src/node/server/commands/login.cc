@@ -69,7 +69,7 @@ void hello(Call& call) {
 Flow ping(Call& call) {
   if (call.args.size() > 2) refuse(commands::wrong_arity("ping"));
   if (const auto cause = call.connection.read_refusal()) return call.connection.refuse(*cause);
-  Diagnostics::Stopwatch stopwatch(call.clients.diagnostics, *call.session.tally, true);
+  Diagnostics::Stopwatch stopwatch(call.clients.diagnostics, call.connection.home().own(*call.session.tally), true);
   resp::Reply reply = call.reply();
   if (call.session.subscribed && call.session.protocol == resp::Protocol::kResp2) {
     reply.array(2);

@@ -133,6 +133,8 @@ bool turn_down(Call& call, const Transaction& transaction, std::span<const Step>
 Flow run_transaction(Call& call, const Transaction& transaction) {
   std::vector<View> args;
   const std::vector<Step> steps = transaction.steps(args);
+  const bool merges = needs_merging(call, steps);
+  if ((merges || is_routed(call.session.port)) && !call.connection.require_loop()) return Flow::kLater;
   if (!call.connection.has_written() && turn_down(call, transaction, steps)) return Flow::kDone;
   const std::vector<keyspace::Watch> watches = transaction.watches();
   machine::Request request = call.request(steps);
@@ -153,7 +155,7 @@ Flow run_transaction(Call& call, const Transaction& transaction) {
     }
     intent.logged = finding == Finding::kWatchesMet;
   }
-  return needs_merging(call, steps) ? run_and_merge(call, request, intent) : call.connection.execute(request, intent);
+  return merges ? run_and_merge(call, request, intent) : call.connection.execute(request, intent);
 }
 
 Flow exec(Call& call) {

@@ -24,12 +24,17 @@ bool is_headway(View reply, const machine::Outcome* outcome) {
 void Pipeline::on_applied(uint64_t number, View reply, const machine::Outcome& outcome) {
   give_up_logged_before(number);  // they were skipped
   if (InFlight* request = unanswered_.find(number))
-    outcome.bounced ? refuse_from(*request) : complete(*request, reply, outcome);
+    outcome.bounced ? refuse_from(*request, Refusal::kTryAgain, kNoTurn) : complete(*request, reply, outcome);
   go_on_after_replies();
 }
 
 void Pipeline::on_lost(uint64_t number) {
   give_up_logged_before(number + 1);
+  go_on_after_replies();
+}
+
+void Pipeline::on_turned_away(Refusal cause) {
+  if (!unanswered_.in_log().empty()) refuse_from(*unanswered_.in_log().front(), cause, {});
   go_on_after_replies();
 }
 
@@ -64,7 +69,7 @@ void Pipeline::complete(InFlight& request, View reply, const machine::Outcome& o
 
 void Pipeline::note_applied(const InFlight& request, const machine::Outcome& outcome) {
   const Duration waited = clients_.diagnostics.note_applied(connection_, request, outcome);
-  Counters& counters = clients_.counters;
+  Counters& counters = home_->counters;
   if (request.writes) {
     ++counters.writes;
     counters.write_wait_us += waited.count();
@@ -74,8 +79,8 @@ void Pipeline::note_applied(const InFlight& request, const machine::Outcome& out
   reply_room_.on_reply(outcome.reply_weight, clients_.coarse_now());
 }
 
-// It has bounced for good, so nothing behind it takes effect either.
-void Pipeline::refuse_from(InFlight& request) {
+// It never takes effect, and nor does anything behind it.
+void Pipeline::refuse_from(InFlight& request, Refusal cause, View text) {
   bool watched = false;
   for (const InFlight* at : unanswered_.in_log()) {
     if (at->writes) refusals_.on_write_without_effect();
@@ -83,7 +88,7 @@ void Pipeline::refuse_from(InFlight& request) {
   }
   for (Started* next = &request; next != nullptr;) {
     Started& refused = *std::exchange(next, unanswered_.after(*next));
-    fail(refused, refusal_reply(Refusal::kTryAgain, kNoTurn, watched));
+    fail(refused, refusal_reply(cause, text, watched));
   }
 }
 
@@ -103,18 +108,18 @@ void Pipeline::give_up_first_read() {
 // Ends these requests without their commands' own replies. One with no write behind it is refused, and since a refusal
 // speaks for all that is behind it, `end` must then be null.
 void Pipeline::give_up(Started& start, const Started* end) {
-  const Refusal cause = clients_.write_refusal().value_or(Refusal::kTryAgain);
+  const Refusal cause = home_->write_refusal().value_or(Refusal::kTryAgain);
   for (Started* next = &start; next != end;) {
     Started& request = *std::exchange(next, unanswered_.after(*next));
     if (request.is_settled) continue;
     if (request.is_logged && static_cast<InFlight&>(request).writes) {
       refusals_.cover(cause, inbox_.received());  // it cannot be placed before or after this write any more
       doubted_ = true;
-      ++clients_.counters.in_doubt;
+      ++home_->counters.in_doubt;
       clients_.watch_keeper.on_doubt(connection_);
       fail(request, error_reply(kWriteInDoubt));
     } else if (unanswered_.has_write_behind(request)) {
-      ++clients_.counters.reads_in_doubt;
+      ++home_->counters.reads_in_doubt;
       fail(request, error_reply(kReadInDoubt));
     } else {
       fail(request, refusal_reply(cause, {}));
@@ -137,7 +142,7 @@ void Pipeline::fail(Started& request, View error) {
 void Pipeline::settle(Started& request, View reply, const machine::Outcome* outcome) {
   unanswered_.settle(request);
   request.is_headway = is_headway(reply, outcome);
-  if (reply.starts_with('-')) clients_.count_error(reply.substr(1), request.tally);
+  if (reply.starts_with('-')) home_->count_error(reply.substr(1), request.tally);
   if (&request == &unanswered_.first()) return send_first(reply, outcome);
   if (!request.is_logged) static_cast<TriedRead&>(request).waiter = {};
   if (reply.data() != request.reply.data()) request.reply = reply;
@@ -162,7 +167,7 @@ void Pipeline::send_settled() {
     send_first(unanswered_.first().reply, nullptr);
   }
   if (may_be_stale && session_.tracking) clients_.tracker.invalidate_for(session_.id);
-  if (std::exchange(made_headway_, false)) note_headway(clients_.loop.now());
+  if (std::exchange(made_headway_, false)) note_headway(home_->loop.now());
 }
 
 void Pipeline::go_on_after_replies() {

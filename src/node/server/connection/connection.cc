@@ -16,6 +16,11 @@ constexpr Duration kLookAheadAfter = 250ms;
 constexpr size_t kLookAheadBytes = 4 * kMiB;
 constexpr size_t kArgumentsKept = 4096;
 
+constexpr Duration kSocketCost = 8us;  // of a receive and a send, roughly
+// Beyond these a connection belongs on the loop, which keeps the deadlines and shares out the memory.
+constexpr uint8_t kStillSweepsMax = 5;
+constexpr size_t kThreadInputBytesMax = 512 * kKiB;
+
 }  // namespace
 
 Connection::Connection(Clients& clients, std::unique_ptr<io::Socket> socket)
@@ -34,10 +39,6 @@ void Connection::on_data(View bytes) {
   account();
 }
 
-size_t Connection::on_data_aside(View bytes, Bytes& replies, size_t thread) {
-  return phase_ == Phase::kOpen && !replies_.is_queued() ? answer_aside(bytes, replies, thread) : 0;
-}
-
 void Connection::on_closed(const Status& cause) {
   hung_up_ = true;
   if (!cause.ok()) phase_ = Phase::kDead;
@@ -52,22 +53,68 @@ size_t Connection::appetite() const {
 
 void Connection::advance() {
   WaitHook::unlink();
+  if (home().is_loop()) clients().threads.submit_leftovers(*this);
   end_wait(!paused_);
   replies_.release_invalidations();
   if (replies_.is_queued()) replies_.flush();
   run_requests();
   keep_input();
-  if (clients().arguments.views.capacity() > kArgumentsKept) clients().arguments.views = std::vector<View>();
-  if (!clients().discarded.empty()) Bytes().swap(clients().discarded);
-  if (finished()) return clients().remove(*this);
+  if (home().arguments.views.capacity() > kArgumentsKept) home().arguments.views = std::vector<View>();
+  if (!home().discarded.empty()) Bytes().swap(home().discarded);
+  if (home().is_loop() && finished()) return clients().remove(*this);
   account();
-  // Another thread may have sent the last reply just in between, and then no drain is being watched for.
-  if (finished()) clients().remove(*this);
+  if (home().is_loop() && finished()) return clients().remove(*this);  // that has sent its last reply
+  clients().threads.place(*this);
 }
+
+bool Connection::needs_loop() const {
+  return phase_ != Phase::kOpen || hung_up_ || waits_for() == Wait::kPause || waits_for() >= Wait::kRoom ||
+         still_sweeps_ == kStillSweepsMax || inbox().rest().size() > kThreadInputBytesMax ||
+         (paused_ && waits_for() == Wait::kInput) || (account_.is_counted() && clients().memory.budget().crowded());
+}
+
+bool Connection::can_leave_loop() const {
+  return placement.stay.is_over(session().commands, in_flight()) && is_ordinary() && still_sweeps_ <= 1 &&
+         !was_jammed_ && !cornered_ && !replies_.is_queued() && !replies_.has_draft() && !UploadHook::is_linked() &&
+         !clients().memory.favoured(*this) && !clients().watch_keeper.holds(*this);
+}
+
+void Connection::leave_home() {
+  forget_home();
+  socket_->flush();
+  socket_->leave_loop();
+  WaitHook::unlink();
+  SweepHook::unlink();
+}
+
+void Connection::enter(Home& home) {
+  set_home(home);
+  account_.set_on_loop(home.is_loop());
+  socket_->join_loop(home.loop);
+  wake();
+}
+
+size_t Connection::take_replies() {
+  size_t bytes = 0;
+  home().applied_batch = {};
+  for (const Exchange::Reply& reply : placement.exchange.take_replies()) {
+    on_applied(reply.number, reply.text, reply.outcome());
+    if (reply.text.size() > Budget::kLeastBytes) bytes += reply.text.size();
+  }
+  return bytes;
+}
+
+void Connection::sample_progress() {
+  if (!home().is_loop()) socket_->flush();
+  const bool has_sent = std::exchange(sent_at_sweep_, socket_->sent()) != socket_->sent();
+  still_sweeps_ = has_sent && replies_.unsent() == 0 ? 0 : std::min<uint8_t>(still_sweeps_ + 1, kStillSweepsMax);
+}
+
+bool Connection::can_spool() const { return home().is_loop(); }
 
 void Connection::run_requests() {
   if (inbox().rest().empty() && !has_due_read()) return;
-  if (clients().turn_is_over()) return void(wait(was_quick_ ? Wait::kNextTurn : Wait::kTurn));
+  if (home().turn_is_over()) return void(wait(was_quick_ ? Wait::kNextTurn : Wait::kTurn));
   const Instant started = now();
   const bool may_start = run_due_reads(cornered_);
   for (unsigned count = 1; may_start && !inbox().rest().empty(); ++count) {
@@ -80,9 +127,10 @@ void Connection::run_requests() {
     if (count % kRequestsPerLeaseCheck == 0) recheck_lease();
   }
   if (!inbox().rest().empty()) look_ahead();
-  const Duration took = clients().loop.now() - started;
+  const Duration took = home().loop.now() - started;
   was_quick_ = took <= kSlice;
-  clients().spend(took);
+  home().spend(took);
+  placement.account.charge(took + kSocketCost);
 }
 
 // Some clients read nothing until they have sent a whole pipeline. So behind unsent replies the connection goes on
@@ -126,7 +174,7 @@ void Connection::on_replies_lost() {
 }
 
 void Connection::evict() {
-  ++clients().counters.evicted;
+  ++home().counters.evicted;
   phase_ = Phase::kDead;
   wake();
 }
@@ -203,7 +251,7 @@ void Connection::account() {
   const bool leisurely = waits_for() != Wait::kDrain && replies_.can_wait();
   if (!leisurely && (replies_.is_queued() || output_bytes() > Budget::kSmallBytes)) replies_.flush();
   const size_t output = replies_.held_bytes();
-  account_.set(request_held_bytes() + output + replies_.draft_bytes(), [this] { return clients().loop.now(); });
+  account_.set(request_held_bytes() + output + replies_.draft_bytes(), [this] { return home().loop.now(); });
   const bool ending = phase_ != Phase::kOpen || hung_up_ || clients().draining();
   if (((output > 0 && !leisurely) || waits_for() == Wait::kDrain || ending) &&
       (replies_.unsent() > 0 || waits_for() == Wait::kDrain) && !replies_.awaits_spool()) {
@@ -214,15 +262,16 @@ void Connection::account() {
     if (!pause) on_reading_resumed(socket_->unread() > 0);
   }
   if (account_.is_counted() || in_flight() > 0 || waits_for() != Wait::kInput || paused_ || !session().logged_in) {
-    clients().follow(*this);
+    home().follow(*this);
   } else {
     SweepHook::unlink();
+    still_sweeps_ = 0;
   }
 }
 
 bool Connection::may_read() {
   const size_t backlog = inbox().rest().size();
-  const bool uploading = waits_for() == Wait::kInput && backlog >= Budget::kLeastBytes;
+  const bool uploading = waits_for() == Wait::kInput && !blocked() && backlog >= Budget::kLeastBytes;
   // The favoured request keeps its turn while it waits to run, or such requests would pile up.
   if (backlog < Budget::kLeastBytes || phase_ != Phase::kOpen || !(uploading || clients().memory.favoured(*this)))
     clients().memory.end_upload(*this);
@@ -235,12 +284,13 @@ bool Connection::may_read() {
     return in_flight() == 0 && backlog < kLookAheadBytes && clients().memory.budget().calm() &&
            waited() >= kLookAheadAfter;
   }
-  return uploading && clients().memory.may_upload(*this);
+  return uploading && home().is_loop() && clients().memory.may_upload(*this);
 }
 
 void Connection::sweep(Instant now, Duration period, bool serving) {
   set_now(now);
   replies_.sample();
+  sample_progress();
   // No reply could reach a client that has yet to read the earlier ones, so that time does not count.
   if (replies_.is_unread() || waits_for() == Wait::kDrain) excuse(std::min(period, 2 * kSweepPeriod));
   end_overdue(now);
@@ -263,7 +313,7 @@ void Connection::sweep(Instant now, Duration period, bool serving) {
   if (!cornered) replies_.end_packing();
   if (std::exchange(cornered_, cornered) != cornered) return wake();
   if (waits_for() == Wait::kInput && paused_ && !inbox().rest().empty() && has_waited(kWriteWaitMax)) abandon_upload();
-  if ((waits_for() == Wait::kTurn || waits_for() == Wait::kNextTurn) && is_pressed()) return clients().hurry(*this);
+  if ((waits_for() == Wait::kTurn || waits_for() == Wait::kNextTurn) && is_pressed()) return home().hurry(*this);
   const bool timed = waits_for() >= Wait::kDisk && waits_for() <= Wait::kProgress;
   if ((timed && has_waited(kWriteWaitMax)) || (waits_for() >= Wait::kDisk && !serving)) return wake();
   was_jammed_ = (was_jammed_ && replies_.is_unread()) || is_jammed();

@@ -1,5 +1,5 @@
 // One client: a Pipeline on a socket. This class decides when to read on, when to run requests and when to close, by
-// the connection's share of the loop and of the memory, and by how fast its client reads.
+// the connection's share of its thread and of the memory, and by how fast its client reads.
 #pragma once
 
 #include <boost/intrusive/list.hpp>
@@ -7,6 +7,7 @@
 #include "common/io/network.h"
 #include "node/server/buffers/buffer_account.h"
 #include "node/server/connection/pipeline.h"
+#include "node/server/threads/placement.h"
 
 namespace lockstep::server {
 
@@ -46,22 +47,33 @@ class Connection final : public WaitHook,
 
   // For Clients.
 
-  void advance();  // may destroy it
+  void advance();  // may destroy it, or hand it to another thread
   void sweep(Instant now, Duration period, bool serving);
   bool stalled(Instant now, Duration length = kStall) const { return account_.is_stalled(now, length); }
   // Just before it is destroyed. Null if no reply can be on its way to a client that might still send.
   std::unique_ptr<io::Socket> release_socket();
   void shed();  // gives up its memory; may destroy it
 
+  // For ClientThreads.
+
+  Placement placement;
+  bool needs_loop() const;
+  void note_need_of_loop() { placement.stay.on_need(session().commands); }
+  bool can_leave_loop() const;
+  void leave_home();
+  void enter(Home& home);
+  size_t take_replies();   // from its exchange. Returns the bytes of those that are not short
+  void sample_progress();  // at each sweep
+
  private:
   enum class Phase : uint8_t { kOpen, kClosing, kDead };
 
   void on_data(View bytes) override;
-  size_t on_data_aside(View bytes, Bytes& replies, size_t thread) override;
   void on_drained() override { advance(); }
   void on_closed(const Status& cause) override;
   size_t appetite() const override;
   std::function<void()> spool_waker() override;
+  bool can_spool() const override;
   void on_replies_lost() override;
   bool is_deaf() override { return paused_ && !may_read(); }
   bool has_unread_input() const override { return paused_ && socket_->unread() > 0; }
@@ -80,6 +92,8 @@ class Connection final : public WaitHook,
   std::unique_ptr<io::Socket> socket_;
   ReplyBuffer replies_;
   BufferAccount account_;
+  uint64_t sent_at_sweep_ = 0;
+  uint8_t still_sweeps_ = 0;  // in a row, at which nothing more had been sent or something could not be
   Phase phase_ = Phase::kOpen;
   bool hung_up_ = false;
   bool leaving_ = false;

@@ -3,6 +3,7 @@
 
 #include <boost/intrusive/list_hook.hpp>
 
+#include "common/base/relaxed.h"
 #include "node/server/connection/pending_writes.h"
 #include "node/server/diagnostics.h"
 #include "node/server/pubsub/tracker.h"
@@ -46,10 +47,10 @@ struct InFlight final : Started {
 };
 
 // Over all connections of the node.
-struct InFlightTotals {
-  size_t shut_out = 0;        // connections that have nothing in flight, and wait for the others to make way
-  size_t promised_bytes = 0;  // for replies, beyond what each connection's socket takes at once
-  uint64_t tried_units = 0;   // of the reads between writes, which apply may have to run again
+struct alignas(64) InFlightTotals {
+  Relaxed<size_t> shut_out;        // connections that have nothing in flight, and wait for the others to make way
+  Relaxed<size_t> promised_bytes;  // for replies, beyond what each connection's socket takes at once
+  Relaxed<uint64_t> tried_units;   // of the reads between writes, which apply may have to run again
 };
 
 }  // namespace lockstep::server

@@ -60,7 +60,7 @@ std::optional<Refusal> Pipeline::read_refusal() {
   if (const auto cause = refusals_.covering(inbox_.offset())) return cause;
   if (blocked() && is_deaf()) return Refusal::kTryAgain;
   if (serving_) return std::nullopt;
-  const std::optional<Refusal> cause = clients_.read_refusal();
+  const std::optional<Refusal> cause = home_->read_refusal();
   serving_ = !cause;
   return cause;
 }
@@ -73,22 +73,22 @@ bool Pipeline::can_be_held() {
 // One barrier serves all that had arrived when it was asked for.
 bool Pipeline::strict_barrier_passed() {
   if (end_of_first() > barrier_until_) {
-    barrier_ = clients_.backend.request_barrier();
+    barrier_ = home_->request_barrier();
     barrier_until_ = inbox_.received();
   }
-  return barrier_ <= clients_.barrier_passed();
+  return barrier_ <= home_->barrier_passed();
 }
 
 // Waits or refuses, unless the first request may go to the log now.
 std::optional<Flow> Pipeline::hold_back(const Intent& intent) {
   if (unanswered_.in_log().size() >= kInFlightPerConnectionMax) return wait(Wait::kReplies);
-  const std::optional<Refusal> cause = clients_.write_refusal();
+  const std::optional<Refusal> cause = home_->write_refusal();
   if (cause && *cause != Refusal::kTryAgain) return refuse(*cause);
   if (intent.writes && refusals_.bars_writes()) return turn_away();
   // What is in flight is no younger. So it is answered in time, and that may yet be headway.
   if (now() - clock_start() >= kWriteWaitMax)
     return unanswered_.empty() ? refuse(Refusal::kTryAgain) : wait(Wait::kReplies);
-  if (cause || (intent.writes && clients_.backend.gives_way(write_bytes()))) return wait(Wait::kRoom);
+  if (cause || (intent.writes && home_->gives_way(write_bytes()))) return wait(Wait::kRoom);
   if (must_make_way()) {
     set_shut_out(unanswered_.empty());
     return wait(unanswered_.empty() ? Wait::kProgress : Wait::kReplies);
@@ -100,12 +100,12 @@ std::optional<Flow> Pipeline::hold_back(const Intent& intent) {
 // A long pipeline would take all the room that its own replies free, so it lets those go first who have nothing there.
 bool Pipeline::must_make_way() {
   if (unanswered_.in_log().size() < kInFlightWhileCrowded && first_.bytes <= kRequestBytesWhileCrowded) return false;
-  return (!unanswered_.empty() && clients_.in_flight.shut_out > 0) || clients_.backend.crowded();
+  return (!unanswered_.empty() && clients_.in_flight.shut_out > 0) || home_->log_is_crowded();
 }
 
 void Pipeline::set_shut_out(bool shut_out) {
   if (std::exchange(shut_out_, shut_out) == shut_out) return;
-  shut_out ? ++clients_.in_flight.shut_out : --clients_.in_flight.shut_out;
+  shut_out ? clients_.in_flight.shut_out += 1 : clients_.in_flight.shut_out -= 1;
 }
 
 std::optional<size_t> Pipeline::room_for_reply(size_t needed) {
@@ -113,7 +113,7 @@ std::optional<size_t> Pipeline::room_for_reply(size_t needed) {
   return reply_room_.choose({.needed = needed,
                              .promised = unanswered_.promised_bytes(),
                              .unsent = output_bytes(),
-                             .free = memory.reply_room(),
+                             .free = memory.reply_room(home_->spool_room()),
                              .in_flight = clients_.requests_in_flight(),
                              .calm = memory.budget().calm()},
                             clients_.coarse_now());
@@ -152,13 +152,13 @@ Flow Pipeline::submit(const machine::Request& request, const Intent& intent) {
   logged->effect = PendingWrites::effect_of(request);
   logged->brief = Brief(request, clients_.diagnostics.notes_fast_commands());
   InFlight& submitted = unanswered_.add(std::move(logged));
-  if (intent.writes) refusals_.on_write_logged(clients_.note_write());
+  if (intent.writes) refusals_.on_write_logged(home_->note_write());
   wrote_ = wrote_ || intent.writes;
   machine::Request own = request;
   own.reply_room = promise_room(submitted.number, 0).value_or(Budget::kLeastBytes);
   own.connection = 1 + session_.id % kConnectionNumbers;
   own.expires = submitted.arrival + kWriteWaitMax;
-  session_.tracking ? submit_tracked(own, submitted) : clients_.submit(own, {session_.id, submitted.number});
+  session_.tracking ? submit_tracked(own, submitted) : home_->submit(connection_, own, submitted.number);
   return Flow::kDone;
 }
 
@@ -178,10 +178,10 @@ void Pipeline::submit_tracked(machine::Request request, InFlight& submitted) {
     submitted.tracked_keys = std::make_unique<TrackedKeys>(tracker.on_submit(session_.id, request));
   const Bytes author = serialize(Note(Author{session_.id}));
   if (submitted.writes && request.note.empty() && tracker.find(session_.id)->ignores_own_writes) request.note = author;
-  clients_.submit(request, {session_.id, submitted.number});
+  home_->submit(connection_, request, submitted.number);
 }
 
-Duration Pipeline::waited() { return clients_.loop.now() - clock_start(); }
+Duration Pipeline::waited() { return home_->loop.now() - clock_start(); }
 
 Flow Pipeline::wait_in_time(Wait reason, View refusal_text) {
   return !first_.first_try && is_late() ? refuse(Refusal::kTryAgain, refusal_text) : wait(reason);
@@ -194,6 +194,7 @@ bool Pipeline::is_late() {
 }
 
 Flow Pipeline::refuse(Refusal cause, View text) {
+  if (cause != Refusal::kTryAgain && !require_loop()) return Flow::kLater;  // only the loop knows the node's state
   // Some libraries ask a sentinel or the map for another node only when they lose their connection. But on a new one,
   // they would go on with a transaction that has lost its WATCH, unless they are just beginning it again.
   const Transaction* transaction = session_.transaction.get();
@@ -209,7 +210,7 @@ Flow Pipeline::refuse(Refusal cause, View text) {
   wrote_ = owes_write();
   first_.set_back = true;
   Bytes refusal = refusal_reply(cause, text);
-  clients_.count_error(View(refusal).substr(1), nullptr);
+  home_->count_error(View(refusal).substr(1), nullptr);
   if (first_.asking) {
     keep_answer(std::move(refusal), {});
   } else {
@@ -224,9 +225,9 @@ Flow Pipeline::refuse(Refusal cause, View text) {
 Bytes Pipeline::refusal_reply(Refusal cause, View text, bool watched) {
   using Resend = Refusals::Resend;
   const Resend resend = watched || session_.is_watching() ? Resend::kNothing : Resend::kAnything;
-  ++clients_.counters.refused;
-  if (text.empty() && cause == Refusal::kTryAgain) text = clients_.backend.hindrance();
-  return error_reply(refusals_.refuse(cause, text, resend, inbox_.offset(), inbox_.received(), clients_.loop.now()));
+  ++home_->counters.refused;
+  if (text.empty() && cause == Refusal::kTryAgain) text = home_->hindrance();
+  return error_reply(refusals_.refuse(cause, text, resend, inbox_.offset(), inbox_.received(), home_->loop.now()));
 }
 
 }  // namespace lockstep::server

@@ -20,6 +20,7 @@
 namespace lockstep::server {
 
 class Clients;
+class Home;
 
 constexpr View kNoMemory = "the node's client buffers are full";
 constexpr View kSlowDisk = "the node's disk is slow to answer";
@@ -38,10 +39,12 @@ enum class Wait : uint8_t {
   kReplies,   // to what it has in the log
   kDisk,
   kBarrier,
-  kRoom,      // in the log
-  kMemory,    // for a reply
-  kProgress,  // of the applied position
-  kSignal,    // its job will call `wake`
+  kRoom,         // in the log
+  kMemory,       // for a reply
+  kProgress,     // of the applied position
+  kSignal,       // its job will call `wake`
+  kLoop,         // it is on a client thread, and can go on only on the loop
+  kLoopToBegin,  // the same, before its command has been counted
 };
 
 class Pipeline {
@@ -53,6 +56,7 @@ class Pipeline {
   virtual ~Pipeline() { set_shut_out(false); }
 
   Clients& clients() const { return clients_; }
+  Home& home() const { return *home_; }
   Session& session() { return session_; }
   const Session& session() const { return session_; }
 
@@ -81,6 +85,7 @@ class Pipeline {
   Flow refuse(machine::Refusal cause, View text = {});
   bool strict_barrier_passed();  // asks for one if need be
   Flow wait(Wait reason);
+  bool require_loop(Wait reason = Wait::kLoop);       // returns whether it is there. If not, it waits to get there
   Flow wait_in_time(Wait reason, View refusal_text);  // refuses instead, once its deadline has come
   Duration waited();
   void restart_clock() { clock_.restart(now()); }  // after a wait that the client asked for
@@ -116,10 +121,12 @@ class Pipeline {
   void before_apply(uint64_t number);
   void on_applied(uint64_t number, View reply, const machine::Outcome& outcome);
   void on_lost(uint64_t number);
+  bool awaits(uint64_t number) const { return unanswered_.find(number) != nullptr; }
   Instant renewed_expiry(uint64_t number) const;
   void release_room(uint64_t number);
   std::optional<uint64_t> promise_room(uint64_t number, size_t needed);
 
+  void on_turned_away(machine::Refusal cause);  // none of what it has in flight has reached the log, or ever will
   uint64_t barrier() const { return barrier_; }
   size_t needed_bytes() const { return first_.needed_bytes; }
 
@@ -133,12 +140,15 @@ class Pipeline {
   Instant now() { return now_ ? *now_ : read_clock(); }  // the clock is read once for each request, if at all
   void set_now(std::optional<Instant> now) { now_ = now; }
 
+  bool is_ordinary() const;  // nothing in its state ties it to the loop
+  void forget_home();
+  void set_home(Home& home) { home_ = &home; }
+
   void receive(View bytes, bool filled_buffer);  // they are only borrowed, until `keep_input`
   void keep_input() {
     inbox_.keep(parser_.awaited_bytes());
     preview_.shrink();
   }
-  size_t answer_aside(View bytes, Bytes& replies, size_t thread);  // see io::Socket::Handler::on_data_aside
   void on_reading_resumed(bool input_was_left);
   void abandon_upload();  // refuses the request that is still arriving
 
@@ -235,7 +245,7 @@ class Pipeline {
   Instant start_of(const Started& request) const { return clock_.renewed(request.arrival); }
   void complete(InFlight& request, View reply, const machine::Outcome& outcome);
   void note_applied(const InFlight& request, const machine::Outcome& outcome);
-  void refuse_from(InFlight& request);
+  void refuse_from(InFlight& request, machine::Refusal cause, View text);
   void give_up_logged_before(uint64_t number);
   void give_up_first_read();
   void give_up(Started& start, const Started* end);
@@ -248,6 +258,7 @@ class Pipeline {
   void keep_answer(Bytes reply, const machine::Outcome& outcome);
 
   Clients& clients_;
+  Home* home_;
   Connection& connection_;
   ReplyBuffer& replies_;
   Inbox inbox_;

@@ -52,14 +52,15 @@ std::optional<Flow> Pipeline::run_read(const machine::Request& request) {
   const size_t start = bytes.size();
   resp::Reply writer(bytes, request.protocol);
   machine::Outcome outcome;
-  Diagnostics::Stopwatch stopwatch(clients_.diagnostics, *session_.tally,
+  Diagnostics::Stopwatch stopwatch(clients_.diagnostics, home_->own(*session_.tally),
                                    request.steps.size() == 1 && request.steps[0].command->has(commands::kFast));
   const bool was_long = first_.waiter.is_long();
   first_.waiter.takes_parts = !first_.asking && !first_.parts_failed && session_.reply_mode == ReplyMode::kOn;
   machine::Request own = request;
   own.timely = is_timely();
-  const Read result = clients_.backend.read(own, writer, first_.waiter, outcome);
+  const Read result = home_->read(own, writer, first_.waiter, outcome);
   if (!was_long && first_.waiter.is_long()) note_read(request, {}, false);  // so later changes invalidate its reply
+  if ((result == Read::kLong || first_.waiter.is_long()) && !require_loop()) return Flow::kLater;
   if (result == Read::kCrowded) return refuse(Refusal::kTryAgain, kNoRoomForCheckpoint);
   first_.mid_reply = result == Read::kPart && first_.waiter.footing == Footing::kRehearsed;
   if (first_.mid_reply) return wait(Wait::kDisk);
@@ -80,7 +81,7 @@ void Pipeline::end_read(const machine::Request& request, const machine::Outcome&
                         bool was_long) {
   if (first_.is_unbounded)
     unanswered_.pending_writes().on_unbounded_read(!was_long && bytes.size() - start <= Budget::kSmallBytes);
-  if (!replies_.has_draft() && bytes[start] == '-') clients_.count_error(View(bytes).substr(start + 1), session_.tally);
+  if (!replies_.has_draft() && bytes[start] == '-') home_->count_error(View(bytes).substr(start + 1), session_.tally);
   if (first_.asking) {
     keep_answer(std::move(bytes), outcome);
   } else if (replies_.has_draft()) {
@@ -124,9 +125,9 @@ Flow Pipeline::continue_reply() {
   if (!has_room_for(first_.needed_bytes)) return wait(Wait::kMemory);
   resp::Reply writer(out(), session_.protocol);
   machine::Outcome outcome;
-  const Read result = clients_.backend.read({}, writer, first_.waiter, outcome);
+  const Read result = home_->read({}, writer, first_.waiter, outcome);
   if (result != Read::kDone && result != Read::kPart && result != Read::kCold) {
-    ++clients_.counters.evicted;
+    ++home_->counters.evicted;
     close();  // the replies before it still leave
   }
   first_.mid_reply = result != Read::kDone;

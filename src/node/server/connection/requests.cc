@@ -13,7 +13,7 @@ constexpr Duration kWriteTurnWaitMax = kWriteWaitMax / 3 * 2;
 }  // namespace
 
 Pipeline::Pipeline(Clients& clients, Connection& connection, ReplyBuffer& replies)
-    : clients_(clients), connection_(connection), replies_(replies), unanswered_(clients.in_flight) {
+    : clients_(clients), home_(&clients), connection_(connection), replies_(replies), unanswered_(clients.in_flight) {
   first_.waiter.wake = [](void* owner) { static_cast<Pipeline*>(owner)->wake(); };
   first_.waiter.owner = this;
 }
@@ -21,7 +21,7 @@ Pipeline::Pipeline(Clients& clients, Connection& connection, ReplyBuffer& replie
 void Pipeline::receive(View bytes, bool filled_buffer) {
   now_.reset();
   note_if_settled();
-  clients_.counters.input_bytes += bytes.size();
+  home_->counters.input_bytes += bytes.size();
   session_.last_active = clients_.coarse_now();
   refusals_.on_input(inbox_.received(), bytes.size(), unanswered_.empty() && inbox_.rest().empty(),
                      !inbox_.rest().empty(), filled_buffer, [this] { return now(); });
@@ -29,16 +29,30 @@ void Pipeline::receive(View bytes, bool filled_buffer) {
   inbox_.add(bytes, parser_.awaited_bytes());
 }
 
-size_t Pipeline::answer_aside(View bytes, Bytes& replies, size_t thread) {
-  if (!unanswered_.empty() || !inbox_.rest().empty() || parser_.skipping() || refusals_.in_pipeline()) return 0;
-  const size_t taken = clients_.hot_reads.answer(session_, bytes, replies, thread);
-  inbox_.pass(taken);
-  return taken;
+bool Pipeline::require_loop(Wait reason) {
+  connection_.note_need_of_loop();
+  if (!home_->is_loop()) wait(reason);
+  return home_->is_loop();
 }
 
-void Pipeline::on_reading_resumed(bool input_was_left) {
-  clock_.on_reading_resumed(input_was_left, clients_.loop.now());
+bool Pipeline::is_ordinary() const {
+  const Transaction* transaction = session_.transaction.get();
+  return session_.logged_in && session_.port != Port::kSentinel && session_.reply_mode == ReplyMode::kOn &&
+         !session_.subscribed && !session_.monitoring && !session_.tracking && !session_.rdb_only &&
+         (transaction == nullptr || (transaction->watched() == 0 && !transaction->unguarded && !transaction->bound)) &&
+         !refusals_.bars_writes() && !refusals_.covering(inbox_.offset()) && !first_.job && !first_.answer &&
+         !first_.waiter.hold && wait_ != Wait::kBarrier && unanswered_.reserved_bytes() == 0;
 }
+
+// Holds and barriers belong to one thread, so its reads begin again on the next.
+void Pipeline::forget_home() {
+  preview_.drop_trials();
+  first_.trial.reset();
+  first_.waiter.hold.reset();
+  barrier_until_ = 0;
+}
+
+void Pipeline::on_reading_resumed(bool input_was_left) { clock_.on_reading_resumed(input_was_left, home_->loop.now()); }
 
 void Pipeline::end_wait(bool can_read_on) {
   now_.reset();
@@ -55,7 +69,7 @@ size_t Pipeline::request_held_bytes() const {
          (session_.transaction ? session_.transaction->held_bytes() : 0);
 }
 
-Instant Pipeline::read_clock() { return now_.emplace(clients_.loop.now()); }
+Instant Pipeline::read_clock() { return now_.emplace(home_->loop.now()); }
 
 // Of the first request, which is sent with its last byte.
 Instant Pipeline::clock_start() {
@@ -83,13 +97,13 @@ resp::RequestParser::Result Pipeline::parse_first(const commands::Command*& comm
   if (Preview::Parsed* parsed = first_.bytes == 0 && !parser_.skipping() ? preview_.next() : nullptr) {
     first_.trial = std::move(parsed->trial);
     if (parsed->arguments > 0 && parsed->bytes + parsed->arguments * resp::kArgumentOverheadBytes <= limits.bytes) {
-      preview_.arguments_of(*parsed, clients_.arguments);
+      preview_.arguments_of(*parsed, home_->arguments);
       command = parsed->command;
       return {Found::kRequest, parsed->bytes};
     }
   }
-  const resp::RequestParser::Result result = parser_.parse(inbox_.rest(), limits, clients_.arguments);
-  result.found == Found::kRequest ? void(command = commands::lookup(clients_.arguments.views)) : first_.trial.reset();
+  const resp::RequestParser::Result result = parser_.parse(inbox_.rest(), limits, home_->arguments);
+  result.found == Found::kRequest ? void(command = commands::lookup(home_->arguments.views)) : first_.trial.reset();
   return result;
 }
 
@@ -102,7 +116,7 @@ bool Pipeline::run_next() {
     return found == Found::kOversized;
   }
   first_.bytes = consumed;
-  if (clients_.arguments.views.empty()) {
+  if (home_->arguments.views.empty()) {
     inbox_.take(std::exchange(first_.bytes, 0));
     return true;
   }
@@ -110,8 +124,8 @@ bool Pipeline::run_next() {
   was_let_in_ = was_let_in_ || session_.logged_in;
   const bool hands_over = first_.answer && replies_.unsent() + first_.answer->reply.size() > kUnsentBytes;
   if (hands_over) replies_.start_queue();
-  const Flow flow = first_.mid_reply ? continue_reply() : dispatch(connection_, command, clients_.arguments.views);
-  first_.first_try = flow == Flow::kDone || wait_ == Wait::kPause;
+  const Flow flow = first_.mid_reply ? continue_reply() : dispatch(connection_, command, home_->arguments.views);
+  first_.first_try = flow == Flow::kDone || wait_ == Wait::kPause || (first_.first_try && wait_ == Wait::kLoopToBegin);
   if (flow == Flow::kDone) finish_request();
   if (!defers_pushes()) replies_.release_late_pushes();
   replies_.recount();
@@ -138,7 +152,7 @@ void Pipeline::finish_request() {
   if (!first_.set_back && unanswered_.empty() && !session_.in_multi()) note_headway(now());
   inbox_.take(std::exchange(first_.bytes, 0));
   ++session_.commands;
-  ++clients_.counters.commands;
+  ++home_->counters.commands;
   clients_.memory.end_upload(connection_);
   replies_.drop_draft();
   first_.clear();
@@ -166,8 +180,8 @@ void Pipeline::abandon_upload() {
 
 Bytes& Pipeline::out() {
   if (session_.reply_mode == ReplyMode::kOn) return stream();
-  clients_.discarded.clear();
-  return clients_.discarded;
+  home_->discarded.clear();
+  return home_->discarded;
 }
 
 void Pipeline::note_if_settled() {
@@ -183,10 +197,10 @@ bool Pipeline::owes_write() {
 
 Flow Pipeline::wait(Wait reason) {
   wait_ = reason;
-  clients_.enqueue(connection_, reason);
+  home_->enqueue(connection_, reason);
   return Flow::kLater;
 }
 
-void Pipeline::wake() { clients_.wake(connection_); }
+void Pipeline::wake() { home_->wake(connection_); }
 
 }  // namespace lockstep::server

@@ -24,8 +24,8 @@ TriedRead* as_open_read(Started* request) {
 }
 
 // It lasts until the next call on this thread, and no longer than the read.
-machine::Request& request_of(const TriedRead& read) {
-  thread_local machine::Operation operation;
+machine::Request& request_of(const TriedRead& read, Home& home) {
+  machine::Operation& operation = home.rerun;
   CHECK(operation.decode(Decoder(View(read.request.data(), read.request.size())).string()));
   operation.request.protocol = read.protocol;
   operation.request.traced = read.traced;
@@ -68,7 +68,7 @@ void Pipeline::before_apply(uint64_t number) {
     if (!snapshot) snapshot = clients_.backend.snapshot();
     read->waiter.snapshot = snapshot;
     read->waiter.footing = Footing::kSnapshot;
-    ++clients_.counters.snapshot_reads;
+    ++home_->counters.snapshot_reads;
     if (!snapshot) fail(*read, error_reply(kReadInDoubt));
   }
   send_settled();
@@ -77,14 +77,14 @@ void Pipeline::before_apply(uint64_t number) {
 
 // At a point, inside apply. `units` counts the work that is done there.
 bool Pipeline::settle_here(TriedRead& read, uint64_t& units) {
-  if (clients_.backend.confirm(read.sight, read.is_timely)) {
+  if (home_->confirm(read.sight, read.is_timely)) {
     answer(read, read.reply, nullptr, false);
     return true;
   }
   if (units >= kUnitsAtOneGo) return false;
   View reply;
   machine::Outcome outcome;
-  const Read result = run_briefly(request_of(read), read, reply, outcome);
+  const Read result = run_briefly(request_of(read, *home_), read, reply, outcome);
   read.waiter.hold.reset();  // it may be long until it is run again
   units += result == Read::kLong ? kUnitsAtOneGo : outcome.units + 1 + reply.size() / kKiB;
   // By this node's clock it might tell a later time than the requests behind it.
@@ -95,7 +95,7 @@ bool Pipeline::settle_here(TriedRead& read, uint64_t& units) {
       reply.size() > room && !window_takes(reply.size() - room)) {
     return false;
   }
-  ++clients_.counters.repeated_reads;
+  ++home_->counters.repeated_reads;
   answer(read, reply, outcome.trace, false);
   return true;
 }
@@ -107,7 +107,7 @@ void Pipeline::answer(TriedRead& read, View reply, const commands::ScriptTrace* 
   if (read.is_unbounded)
     unanswered_.pending_writes().on_unbounded_read(!is_late && reply.size() <= Budget::kSmallBytes);
   std::vector<Bytes> keys;
-  if (is_cached) keys = Tracker::keys_of(request_of(read));
+  if (is_cached) keys = Tracker::keys_of(request_of(read, *home_));
   const std::unique_ptr<machine::ReadHold> owner_of_trace = std::move(read.waiter.hold);
   settle(read, reply);
   if (is_cached) clients_.tracker.remember(session_.id, keys);
@@ -120,9 +120,9 @@ bool Pipeline::run_due_reads(bool is_cornered) {
   while (has_due_read()) {
     auto& read = static_cast<TriedRead&>(unanswered_.first());
     if (read.awaits_point && !unanswered_.in_log().empty()) return true;
-    const Flow flow = clients_.loop.now() - start > kSlice ? wait(Wait::kTurn)
-                      : read.awaits_point                  ? make_point()
-                                                           : rerun(read, is_cornered);
+    const Flow flow = home_->loop.now() - start > kSlice ? wait(Wait::kTurn)
+                      : read.awaits_point                ? make_point()
+                                                         : rerun(read, is_cornered);
     if (flow == Flow::kLater) return false;
     send_settled();
   }
@@ -131,7 +131,7 @@ bool Pipeline::run_due_reads(bool is_cornered) {
 
 // The write that was expected to give the read its point has not gone to the log.
 Flow Pipeline::make_point() {
-  const std::optional<Refusal> cause = clients_.write_refusal();
+  const std::optional<Refusal> cause = home_->write_refusal();
   if (cause == Refusal::kTryAgain) return wait(Wait::kProgress);
   if (!cause) return submit({}, {.logged = true, .tells_time = true});
   give_up_first_read();
@@ -155,7 +155,7 @@ Flow Pipeline::rerun(TriedRead& read, bool is_cornered) {
   resp::Reply writer(replies_.has_draft() ? replies_.draft() : reply, read.protocol);
   machine::Outcome outcome;
   read.waiter.takes_parts = !read.parts_failed;
-  const Read result = clients_.backend.read(request_of(read), writer, read.waiter, outcome);
+  const Read result = home_->read(request_of(read, *home_), writer, read.waiter, outcome);
   if (result == Read::kPart && !replies_.has_draft()) replies_.begin_draft(reply, 0);
   if (result == Read::kPart || result == Read::kCold) return wait(Wait::kDisk);
   if (result != Read::kDone) return rerun_afresh(read, result, was_long);
@@ -164,7 +164,7 @@ Flow Pipeline::rerun(TriedRead& read, bool is_cornered) {
     return wait(Wait::kMemory);
   }
   if (replies_.has_draft()) replies_.send_draft();
-  ++clients_.counters.repeated_reads;
+  ++home_->counters.repeated_reads;
   answer(read, reply, outcome.trace, was_long || read.waiter.snapshot);
   return Flow::kDone;
 }

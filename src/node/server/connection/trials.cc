@@ -30,17 +30,18 @@ bool Pipeline::window_takes(size_t bytes) const {
 
 void Pipeline::warm_next_keys() {
   if (inbox_.rest().size() == first_.bytes) return;
-  preview_.visit_next_keys([&](auto hashes) { clients_.backend.expect_keys(session_.database, hashes, 0); });
+  preview_.visit_next_keys(
+      [&](auto hashes) { clients_.backend.expect_keys(session_.database, hashes, home_->number); });
 }
 
 // The reply lasts until the next call on this thread.
 Read Pipeline::run_briefly(machine::Request& request, TriedRead& read, View& reply, machine::Outcome& outcome) {
-  thread_local Bytes bytes;
+  Bytes& bytes = home_->trial_reply;
   if (bytes.capacity() > kUnsentBytes) Bytes().swap(bytes);
   bytes.clear();
   resp::Reply writer(bytes, request.protocol);
   request.brief = true;
-  const Read result = clients_.backend.read(request, writer, read.waiter, outcome);
+  const Read result = home_->read(request, writer, read.waiter, outcome);
   reply = bytes;
   return result;
 }
@@ -52,7 +53,7 @@ void Pipeline::run_trial(machine::Request request, Tally& tally, std::unique_ptr
     trial->waiter.owner = this;
     if (&trial == &first_.trial) trial->waiter.seed = first_.waiter.seed;
   }
-  Diagnostics::Stopwatch stopwatch(clients_.diagnostics, tally,
+  Diagnostics::Stopwatch stopwatch(clients_.diagnostics, home_->own(tally),
                                    request.steps.size() == 1 && request.steps[0].command->has(commands::kFast));
   request.trial = true;
   request.timely = true;  // its sight says for how long that is right
@@ -108,7 +109,7 @@ bool Pipeline::has_short_trial(const machine::Request& request) const {
 bool Pipeline::use_trial(const machine::Request& request) {
   const bool is_short = has_short_trial(request) && !first_.asking;
   const std::unique_ptr<TriedRead> trial = std::move(first_.trial);
-  if (!is_short || !clients_.backend.confirm(trial->sight, is_timely())) {
+  if (!is_short || !home_->confirm(trial->sight, is_timely())) {
     first_.waiter.hold = std::move(trial->waiter.hold);
     first_.waiter.seed = trial->waiter.seed;
     return false;
@@ -129,6 +130,7 @@ Flow Pipeline::read_behind_writes(const machine::Request& request, const Intent&
     run_trial(request, *session_.tally, first_.trial);
   }
   const bool is_timely = end_of_first() <= unanswered_.in_log().back()->received;
+  if (preview_.write_follows() && !require_loop()) return Flow::kLater;
   if (let_pass(request, is_timely, intent.strict)) return Flow::kDone;
   if (intent.strict && !is_timely) strict_barrier_passed();  // asked for now, so that the two waits overlap
   return wait(Wait::kReplies);
@@ -163,7 +165,7 @@ bool Pipeline::let_pass(const machine::Request& request, bool is_timely, bool is
   read.is_unbounded = !growth;
   read.traced = request.traced;
   unanswered_.add(std::move(first_.trial));
-  ++clients_.counters.passed_reads;
+  ++home_->counters.passed_reads;
   return true;
 }
 

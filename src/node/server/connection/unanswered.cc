@@ -84,9 +84,9 @@ PendingWrites& Unanswered::pending_writes() {
 }
 
 void Unanswered::promise(InFlight& request, size_t bytes) {
-  totals_.promised_bytes -= beyond_socket(promised_bytes_);
+  const size_t before = beyond_socket(promised_bytes_);
   promised_bytes_ = promised_bytes_ - std::exchange(request.promised_bytes, bytes) + bytes;
-  totals_.promised_bytes += beyond_socket(promised_bytes_);
+  totals_.promised_bytes += beyond_socket(promised_bytes_) - before;
 }
 
 }  // namespace lockstep::server

@@ -87,7 +87,7 @@ void Liveness::on_probe(feed::Incarnation origin, const Probe& probe) {
 
 void Liveness::on_up(feed::Incarnation origin, const Up& up) {
   Peer& peer = peers_[origin];
-  if (!peer.is_up) ++changes_;
+  if (!peer.is_up) changes_ += 1;
   peer = {.is_up = true, .ports = up.ports, .answered = up.probe, .heard_at = loop_.now()};
   if (const auto question = asked_.find(origin); question != asked_.end()) {
     question->second.probes = 0;
@@ -96,12 +96,12 @@ void Liveness::on_up(feed::Incarnation origin, const Up& up) {
   }
   const size_t known = peers_.size();
   forget_former_members(peers_, backend_);
-  if (peers_.size() < known) ++changes_;  // nobody will find out that those are down
+  if (peers_.size() < known) changes_ += 1;  // nobody will find out that those are down
 }
 
 void Liveness::on_down(feed::Incarnation origin, const Down& down) {
   if (origin == backend_.incarnation()) own_note_awaited_until_ = {};
-  ++changes_;
+  changes_ += 1;
   for (const feed::Incarnation node : down.nodes) {
     peers_[node].is_up = false;
     asked_.erase(node);
@@ -112,7 +112,7 @@ void Liveness::on_down(feed::Incarnation origin, const Down& down) {
 // It may have missed any node's note, and one that declared it down.
 void Liveness::on_gap() {
   peers_.clear();
-  ++changes_;
+  changes_ += 1;
   gap_ended_at_ = backend_.shown();
   joined_as_ = 0;
 }

@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "common/base/relaxed.h"
 #include "node/server/notes.h"
 
 namespace lockstep::server {
@@ -67,7 +68,7 @@ class Liveness {
   std::unique_ptr<io::Alarm> alarm_;
   std::map<feed::Incarnation, Peer> peers_;
   std::map<feed::Incarnation, Question> asked_;
-  uint64_t changes_ = 0;
+  Relaxed<uint64_t> changes_;
   Position gap_ended_at_ = 0;
   Instant next_note_at_;
 

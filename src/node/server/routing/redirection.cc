@@ -48,6 +48,13 @@ std::optional<Flow> Redirection::route(Call& call) {
   return reject(call.connection, fmt::format("MOVED {} {}:{}", *slot, target_->host, target_->port));
 }
 
+bool Redirection::lets_stay(const Call& call) {
+  const bool is_settled = !inquiry_ && !target_ && may_stay_ && was_at_master_ && !was_warned_;
+  if (!is_settled || judged_at_ != call.clients.liveness.changes()) return false;
+  pipeline_end_ = call.connection.received_bytes();
+  return true;
+}
+
 bool Redirection::may_stay(Call& call) {
   Clients& clients = call.clients;
   if (std::exchange(judged_at_, clients.liveness.changes()) != clients.liveness.changes()) {

@@ -22,6 +22,7 @@ class Redirection {
 
   // What becomes of the connection's first request, unless it is to run here. Call it again while it `holds` that.
   std::optional<Flow> route(Call& call);
+  bool lets_stay(const Call& call);  // for any thread: `route` would have nothing to say
   bool holds(const commands::Command& command) const { return inquiry_ && held_ == &command; }
 
   // Whether the client takes this node for a replica. One whose map is old still takes it for the master.

@@ -34,7 +34,6 @@ class UrgencyWatch final : public io::Loop {
   uint64_t entropy() override { return loop_.entropy(); }
   std::unique_ptr<io::Alarm> alarm(Task task) override { return loop_.alarm(std::move(task)); }
   void post(Task task) override { loop_.post(std::move(task)); }
-  void let_threads_read() override { loop_.let_threads_read(); }
   void stop(int status) override { loop_.stop(status); }
   std::unique_ptr<io::Worker> worker(View name, io::Urgency urgency) override {
     std::unique_ptr<io::Worker> made = loop_.worker(name, urgency);

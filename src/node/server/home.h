@@ -1,0 +1,99 @@
+// The thread that a connection lives on, as the connection sees it: the loop (Clients), or a ClientThread. It decides
+// which of its connections runs next, counts for them, and is their way to the rest of the node.
+#pragma once
+
+#include "node/machine/operation.h"
+#include "node/server/commands/hot_keys.h"
+#include "node/server/connection/connection.h"
+#include "node/server/counters.h"
+
+namespace lockstep::server {
+
+class Home {
+ public:
+  using Read = machine::Backend::Read;
+  using Waiter = machine::Backend::Waiter;
+
+  Home(const Home&) = delete;
+  virtual ~Home() = default;
+
+  io::Loop& loop;
+  const size_t number;
+  bool is_loop() const { return number == 0; }
+
+  // As in machine::Backend. On a client thread any read may end as kLong, and then has to be run on the loop.
+  virtual Read read(const machine::Request& request, resp::Reply& reply, Waiter& waiter, machine::Outcome& outcome) = 0;
+  virtual bool confirm(const machine::Sight& sight, bool timely) = 0;
+  virtual std::optional<machine::Refusal> read_refusal() = 0;
+  virtual uint64_t request_barrier() = 0;
+  uint64_t barrier_passed() const { return barrier_passed_; }
+  virtual bool is_strict_by_default() const = 0;  // by the cluster's setting
+  bool defaults_to_strict(const Session& session) const { return !session.chose_consistency && is_strict_by_default(); }
+
+  virtual std::optional<machine::Refusal> write_refusal() = 0;
+  virtual bool gives_way(size_t write_bytes) = 0;
+  virtual bool log_is_crowded() = 0;
+  virtual View hindrance() const = 0;
+  virtual size_t spool_room() const = 0;  // that a write's reply can count on
+  virtual void submit(Connection& connection, const machine::Request& request, uint64_t request_number) = 0;
+  virtual uint64_t note_write() = 0;  // returns the count of sweeps, and keeps them frequent for kPipelineSweeps more
+
+  // A client thread adds its counts to the loop's from time to time.
+  Counters counters;
+  Diagnostics::Batch applied_batch;
+  virtual Tally& own(Tally& tally) = 0;        // this thread's part of one of the node's tallies
+  void count_error(View text, Tally* failed);  // null if the command never started
+  void sample_keys(const commands::Command& command, resp::Args args, int database) {
+    sampler_.note(command, args, database, [this](uint64_t key) { count_key(key); });
+  }
+
+  // Scratch space, which only the connection that is running uses.
+  resp::Arguments arguments;
+  Bytes discarded;
+  Bytes trial_reply;
+  machine::Operation rerun;
+
+  // Requests run for only so long in one turn, however many connections have some.
+  bool turn_is_over() const;
+  void spend(Duration length);
+  void wake(Connection& connection);   // it advances later in this turn
+  void hurry(Connection& connection);  // it waits for a turn, and is the first to have the next
+  void enqueue(Connection& connection, Wait reason);
+  void follow(Connection& connection) {
+    if (!connection.SweepHook::is_linked()) start_following(connection);
+  }
+  const ConnectionList<SweepHook>& followed() const { return followed_; }
+
+ protected:
+  // A connection is in at most one of these, so the limit on connections bounds them.
+  using Queue = ConnectionList<WaitHook>;
+
+  Home(io::Loop& own_loop, size_t own_number);
+
+  void pass_barrier(uint64_t barrier);
+  void wake_all(Queue& queue);
+  virtual void run_woken();
+  void each_followed(Visitor<void(Connection&)> visit);  // which may end the following of that one
+
+ private:
+  virtual void count_key(uint64_t key) = 0;
+  virtual void await(Connection& connection, Wait reason) = 0;  // something that only the loop can tell
+  virtual void sweep_often() = 0;
+  virtual void on_work() {}
+
+  void run_yielded();
+  void start_following(Connection& connection);
+
+  std::unique_ptr<io::Alarm> woken_alarm_;
+  std::unique_ptr<io::Alarm> yielded_alarm_;
+  Queue woken_;
+  Queue deferred_;
+  Queue yielded_;
+  Queue awaiting_barrier_;
+  ConnectionList<SweepHook> followed_;
+  uint64_t barrier_passed_ = 0;
+  Duration turn_spent_{0};
+  HotKeys::Sampler sampler_;
+};
+
+}  // namespace lockstep::server

@@ -1,0 +1,69 @@
+#include "node/server/threads/balancer.h"
+
+#include <algorithm>
+#include <vector>
+
+namespace lockstep::server {
+namespace {
+
+// Shares of a thread's time.
+constexpr double kBusy = 0.6;   // if all in use are, one more is taken
+constexpr double kFull = 0.9;   // or twice as many
+constexpr double kLight = 0.4;  // one is given up, if that leaves the others no busier than this
+constexpr double kUneven = 0.1;
+
+}  // namespace
+
+void Balancer::resize(std::span<const double> loads) {
+  const size_t count = in_use_;
+  double least = 1;
+  double sum = 0;
+  for (size_t rank = 0; rank < count; ++rank) {
+    least = std::min(least, loads[at_rank(rank)]);
+    sum += loads[at_rank(rank)];
+  }
+  if (least > kBusy) {
+    in_use_ = std::min(least > kFull ? 2 * count : count + 1, count + 1 < threads_ ? threads_ - 1 : threads_);
+  } else if (sum < kLight * static_cast<double>(count - 1)) {
+    in_use_ = count - 1;
+  }
+}
+
+void Balancer::review(std::span<const double> loads) {
+  resize(loads);
+  std::vector<size_t> idlest_first;
+  for (size_t rank = 0; rank < in_use_; ++rank) idlest_first.push_back(at_rank(rank));
+  std::ranges::sort(idlest_first, {}, [&](size_t thread) { return loads[thread]; });
+
+  auto heir = idlest_first.begin();
+  for (auto next = idlest_first.rbegin(); next != idlest_first.rend(); ++next) {
+    Thread& thread = all_[*next];
+    const double gap = loads[*next] - loads[*heir];
+    const bool hands_over = gap > kUneven && thread.busy_connections > (*next == 0 ? 0 : 1);
+    thread.heir = *heir;
+    thread.surplus = hands_over ? std::chrono::duration_cast<Duration>(kPeriod * gap / 2) : 0us;
+    thread.busy_connections = 0;
+    if (hands_over) ++heir;
+  }
+  period_ += 1;
+}
+
+size_t Balancer::choose(Account& account, size_t here) {
+  Thread& thread = all_[here];
+  if (!is_in_use(account.thread_)) account.thread_ = at_rank(thread.turn++ % in_use_);
+  const uint64_t period = period_;
+  if (account.period_ == period) return account.thread_;
+
+  account.period_ = period;
+  const Duration cost = std::exchange(account.cost_, 0us);
+  if (account.thread_ != here) return account.thread_;
+  thread.busy_connections += 1;
+  // At twice the surplus, the two threads would only change places.
+  if (const Duration surplus = thread.surplus; 2 * cost < 3 * surplus) {
+    thread.surplus = surplus - cost;
+    account.thread_ = thread.heir;
+  }
+  return account.thread_;
+}
+
+}  // namespace lockstep::server

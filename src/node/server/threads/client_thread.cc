@@ -1,0 +1,111 @@
+#include "node/server/threads/client_thread.h"
+
+#include "node/machine/operation.h"
+#include "node/server/clients.h"
+
+namespace lockstep::server {
+namespace {
+
+// Of the requests on their way to the loop. Beyond the first long pipelines wait, and beyond the second all writers.
+constexpr size_t kCrowdedBytes = 512 * kKiB;
+constexpr size_t kRequestBytesMax = 2 * kCrowdedBytes;
+
+// The others may need the Lua interpreter, or a walk through the keyspace.
+bool reads_only_named_keys(const machine::Step& step) {
+  return step.command->keys.first > 0 && !step.command->has(commands::kHidden);
+}
+
+}  // namespace
+
+ClientThread::ClientThread(Clients& clients, io::Loop& own_loop, size_t own_number, Callback<void(ToLoop&)> on_loop)
+    : Home(own_loop, own_number),
+      from_loop(clients.loop, loop, [this](FromLoop& message) { on_message(message); }),
+      to_loop(loop, clients.loop, std::move(on_loop)),
+      clients_(clients),
+      barrier_alarm_(loop.alarm([this] { to_loop.add(Barrier{++barriers_asked_}); })),
+      sweep_alarm_(loop.alarm([this] { sweep(); })) {}
+
+void ClientThread::on_message(FromLoop& message) {
+  std::visit(Cases{[&](const Arrival& arrival) {
+                     connections_.emplace(arrival.connection->session().id, arrival.connection);
+                     arrival.connection->enter(*this);
+                     reply_bytes -= arrival.connection->take_replies();
+                   },
+                   [&](const Notice& notice) {
+                     const auto found = connections_.find(notice.connection);
+                     if (found != connections_.end()) reply_bytes -= found->second->take_replies();
+                   },
+                   [&](const Barrier& barrier) { pass_barrier(barrier.number); }},
+             message);
+}
+
+void ClientThread::let_go(Connection& connection) {
+  if (connections_.erase(connection.session().id) > 0) return connection.leave_home();
+  from_loop.retract([&](const FromLoop& message) {
+    return std::holds_alternative<Arrival>(message) && std::get<Arrival>(message).connection == &connection;
+  });
+}
+
+void ClientThread::give_back(Connection& connection) {
+  let_go(connection);
+  to_loop.add(Notice{connection.session().id});
+  connection.placement.exchange.note_return();  // from here on it is the loop's
+}
+
+Home::Read ClientThread::read(const machine::Request& request, resp::Reply& reply, Waiter& /*waiter*/,
+                              machine::Outcome& /*outcome*/) {
+  if (request.steps.size() != 1 || request.transaction || !reads_only_named_keys(request.steps[0])) return Read::kLong;
+  return clients_.backend.read_aside(request, loop.now(), reply, number) ? Read::kDone : Read::kLong;
+}
+
+std::optional<machine::Refusal> ClientThread::read_refusal() {
+  if (clients_.backend.serves_aside(loop.now(), number)) return std::nullopt;
+  return machine::Refusal::kLoading;
+}
+
+// The loop hears of it at the end of this turn, so it serves all that has arrived by then.
+uint64_t ClientThread::request_barrier() {
+  barrier_alarm_->this_turn();
+  return barriers_asked_ + 1;
+}
+
+std::optional<machine::Refusal> ClientThread::write_refusal() {
+  if (clients_.threads.conditions().takes_writes && request_bytes < kRequestBytesMax) return std::nullopt;
+  return machine::Refusal::kTryAgain;
+}
+
+bool ClientThread::log_is_crowded() {
+  return clients_.threads.conditions().log_is_crowded || request_bytes > kCrowdedBytes;
+}
+size_t ClientThread::spool_room() const { return clients_.threads.conditions().spool_room; }
+bool ClientThread::is_strict_by_default() const { return clients_.threads.conditions().is_strict_by_default; }
+uint64_t ClientThread::note_write() { return clients_.sweeps(); }
+
+void ClientThread::submit(Connection& connection, const machine::Request& request, uint64_t request_number) {
+  machine::encode_request(request, operation_);
+  request_bytes += operation_.size() + kBytesPerRequest;
+  if (connection.placement.exchange.add_request(request, request_number, operation_))
+    to_loop.add(Notice{connection.session().id});
+  operation_.size() > kUnsentBytes ? Bytes().swap(operation_) : operation_.clear();
+}
+
+void ClientThread::send_counts() {
+  counts_->counters = std::exchange(counters, {});
+  to_loop.add(std::exchange(counts_, std::make_unique<Counts>()));
+}
+
+void ClientThread::sweep_often() {
+  if (!sweep_alarm_->pending()) sweep_alarm_->after(kSweepPeriod);
+}
+
+// Deadlines are the loop's business, so all that a thread does about a connection that stands still is to give it back.
+void ClientThread::sweep() {
+  each_followed([&](Connection& connection) {
+    connection.sample_progress();
+    if (connection.needs_loop()) give_back(connection);
+  });
+  send_counts();
+  if (!followed().empty()) sweep_often();
+}
+
+}  // namespace lockstep::server

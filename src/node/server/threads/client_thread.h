@@ -1,0 +1,82 @@
+// A thread that owns connections beside the loop. It takes their reads from socket to reply, and hands their writes to
+// the loop. A connection that needs anything else goes back there.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/node_hash_map.h>
+
+#include <variant>
+
+#include "node/server/home.h"
+#include "node/server/threads/mailbox.h"
+
+namespace lockstep::server {
+
+class ClientThread final : public Home {
+ public:
+  // Messages. A connection is named by its id if it may have gone meanwhile.
+  struct Arrival {
+    Connection* connection;
+  };
+  struct Notice {  // something is in its exchange
+    uint64_t connection;
+  };
+  struct Barrier {  // is wanted, or has passed. Each thread numbers its own
+    uint64_t number;
+  };
+  struct Counts {
+    Counters counters;
+    absl::node_hash_map<Tally*, Tally> tallies;  // by the node's tally that each belongs to
+    std::vector<uint64_t> sampled_keys;
+  };
+  using FromLoop = std::variant<Arrival, Notice, Barrier>;
+  using ToLoop = std::variant<Notice, Barrier, std::unique_ptr<Counts>>;
+
+  // It is made and destroyed while the thread is held.
+  ClientThread(Clients& clients, io::Loop& own_loop, size_t own_number, Callback<void(ToLoop&)> on_loop);
+
+  Mailbox<FromLoop> from_loop;
+  Mailbox<ToLoop> to_loop;
+  // In the exchanges of its connections. Short replies are not counted.
+  static constexpr size_t kBytesPerRequest = 512;  // besides its own
+  alignas(64) Relaxed<size_t> request_bytes;
+  Relaxed<size_t> reply_bytes;
+
+  // On the thread, or while it is held.
+  void give_back(Connection& connection);
+  void let_go(Connection& connection);  // without a word to the loop. It may be on its way here, or have left
+  void send_counts();
+
+  Read read(const machine::Request& request, resp::Reply& reply, Waiter& waiter, machine::Outcome& outcome) override;
+  bool confirm(const machine::Sight& /*sight*/, bool /*timely*/) override { return false; }
+  std::optional<machine::Refusal> read_refusal() override;
+  uint64_t request_barrier() override;
+  std::optional<machine::Refusal> write_refusal() override;
+  bool gives_way(size_t /*write_bytes*/) override { return false; }  // `write_refusal` covers that
+  bool log_is_crowded() override;
+  View hindrance() const override { return {}; }
+  size_t spool_room() const override;
+  void submit(Connection& connection, const machine::Request& request, uint64_t request_number) override;
+  uint64_t note_write() override;
+  Tally& own(Tally& tally) override { return counts_->tallies[&tally]; }
+
+ private:
+  bool is_strict_by_default() const override;
+  void count_key(uint64_t key) override { counts_->sampled_keys.push_back(key); }
+  void await(Connection& /*connection*/, Wait /*reason*/) override {}  // it is about to go to the loop
+  void sweep_often() override;
+  void on_work() override { sweep_often(); }
+
+  void on_message(FromLoop& message);
+  void sweep();
+
+  Clients& clients_;
+  absl::flat_hash_map<uint64_t, Connection*> connections_;
+  std::unique_ptr<Counts> counts_ = std::make_unique<Counts>();
+  Bytes operation_;
+  uint64_t barriers_asked_ = 0;
+  std::unique_ptr<io::Alarm> barrier_alarm_;
+  std::unique_ptr<io::Alarm> sweep_alarm_;
+};
+
+}  // namespace lockstep::server

@@ -1,0 +1,124 @@
+// What is special to connections on client threads. All the server's other tests run with threads too.
+#include <gmock/gmock.h>
+
+#include "testing/front.h"
+
+namespace lockstep::server {
+namespace {
+
+using ::testing::HasSubstr;
+using ::testing::StartsWith;
+using Client = testing::Front::Client;
+
+class Threads : public ::testing::Test {
+ protected:
+  Client& on_a_thread() {
+    const uint64_t before = node_.figure("connections_on_threads");
+    Client& client = front_.connect();
+    client("PING");
+    EXPECT_EQ(node_.figure("connections_on_threads"), before + 1);
+    return client;
+  }
+  // The client threads go on meanwhile.
+  void keep_loop_busy(Duration length) { front_.host.loop().processor().work(length); }
+
+  testing::Front front_{1, {}, {}, true};
+  testing::Front::Node& node_ = front_.node();
+  Client& client_ = on_a_thread();
+};
+
+TEST_F(Threads, OrdinaryCommandsNeverBringAConnectionToTheLoop) {
+  for (const View commands : {"SET k 1; INCR k", "GET k; ECHO e; GET k", "STRICT GET k", "SELECT 1; LPUSH k; NONSENSE",
+                              "MULTI; INCR a; INCR b; EXEC", "ONCE me 1 INCR a"}) {
+    client_(commands);
+  }
+  EXPECT_EQ(client_("MGET a b"), R"(["2", "1"])");
+  EXPECT_EQ(node_.reads_aside, node_.reads);
+  EXPECT_EQ(node_.figure("connections_returned"), 0);
+}
+
+TEST_F(Threads, AReadDoesNotWaitForTheLoop) {
+  client_("SET k v");
+  keep_loop_busy(1s);
+  EXPECT_EQ(client_.receive(client_.send("GET k"), 5ms), "\"v\"");
+}
+
+TEST_F(Threads, AStrictReadWaitsForItsBarrier) {
+  EXPECT_EQ(client_("STRICT GET k"), "nil");
+  front_.stall_log();
+  front_.connect().send("SET k v");
+  front_.world.run_for(5ms);
+  EXPECT_EQ(client_.receive(client_.send("STRICT GET k"), 100ms), "");
+  front_.stall_log(false);
+  EXPECT_EQ(client_.receive(), "\"v\"");
+  EXPECT_EQ(node_.figure("connections_returned"), 0);
+}
+
+TEST_F(Threads, WritesKeepTheirOrderWhileTheirConnectionMovesAndIsFetched) {
+  front_.world.chaos().force("a connection goes to any thread", 0.3);
+  const Bytes unblock = "CLIENT UNBLOCK " + client_("CLIENT ID");
+  Client& other = front_.connect();
+  for (int sent = 0; sent < 3000; ++sent) {
+    client_.send("INCR n");
+    if (front_.world.rng().chance(0.03)) other.send(unblock);
+    front_.world.run_for(front_.world.between(0us, 600us));
+  }
+  for (int number = 1; number <= 3000; ++number) ASSERT_EQ(client_.receive(), std::to_string(number));
+  EXPECT_GT(node_.figure("connections_fetched"), 10);
+  EXPECT_GT(node_.figure("connections_returned"), 300);
+}
+
+TEST_F(Threads, AWriteThatAThreadTookOnIsRefusedIfTheNodeNoLongerServes) {
+  keep_loop_busy(10ms);
+  node_.condition = feed::NodeState::kCutOff;
+  EXPECT_THAT(client_("SET k v"), StartsWith("-CLUSTERDOWN"));
+  EXPECT_EQ(front_.data("EXISTS k"), "0");
+  EXPECT_EQ(node_.figure("connections_fetched"), 1);
+}
+
+TEST_F(Threads, AWriteOnItsWayToTheLoopIsRefusedWithTheOneThatBouncedAheadOfIt) {
+  front_.stall_log();
+  client_.send("SET first v");
+  front_.world.run_for(5ms);
+  keep_loop_busy(10ms);
+  client_.send("SET second v");
+  front_.world.run_for(5ms);
+  node_.answer(0, {}, {.bounced = true});
+  EXPECT_THAT(client_.receive(), StartsWith("-TRYAGAIN"));
+  EXPECT_THAT(client_.receive(), StartsWith("-TRYAGAIN"));
+  EXPECT_EQ(node_.submitted, 1);
+}
+
+TEST_F(Threads, AWriteEndsInDoubtOnTime) {
+  front_.stall_log();
+  EXPECT_THAT(client_.receive(client_.send("SET k v"), 2s), StartsWith("-INDOUBT"));
+}
+
+TEST_F(Threads, APauseHoldsTheirConnections) {
+  EXPECT_EQ(front_.connect()("CLIENT PAUSE 100"), "OK");
+  EXPECT_EQ(client_.receive(client_.send("GET k"), 90ms), "");
+  EXPECT_EQ(client_.receive(), "nil");
+}
+
+TEST_F(Threads, AMonitorSeesTheirCommands) {
+  Client& monitor = front_.connect();
+  monitor("MONITOR");
+  client_("GET k");
+  EXPECT_THAT(monitor.receive(), HasSubstr(R"("GET" "k")"));
+  EXPECT_EQ(node_.figure("connections_on_threads"), 0);
+}
+
+TEST_F(Threads, EachCommandIsCountedOnceAndAtOnce) {
+  node_.cold.emplace("cold");
+  client_.send("GET k; GET cold; CLIENT ID; GET k");
+  front_.world.run_for(5ms);
+  node_.warm("cold");
+  client_.receive(4);
+  client_("GET k");
+  const Bytes figures = front_.connect()("INFO commandstats");
+  EXPECT_THAT(figures, HasSubstr("cmdstat_get:calls=4,"));
+  EXPECT_THAT(figures, HasSubstr("cmdstat_client|id:calls=1,"));
+}
+
+}  // namespace
+}  // namespace lockstep::server
