@@ -28,7 +28,7 @@ class Twins {
   void finish() {
     CHECK(hot_.catalog.encode() == cold_.catalog.encode());
     CHECK(digest_of(hot_) == digest_of(cold_));
-    for (int database = 0; database < keyspace::kDatabases; ++database) {
+    for (int database = 0; database < keyspace::kDatabasesMin; ++database) {
       hot_.database = database;
       CHECK(hot_({"EVAL", "for _, key in ipairs(redis.call('KEYS', '*')) do redis.call('DEL', key) end", "0"}) ==
             "nil");

@@ -56,9 +56,9 @@ long double to_long_double(const Call& call, View argument, View error) {
   return value;
 }
 
-int to_database(View argument) {
+int to_database(View argument, int64_t databases) {
   const int64_t index = to_integer_in(argument, INT32_MIN, INT32_MAX);
-  if (index < 0 || index >= keyspace::kDatabases) refuse("ERR DB index is out of range");
+  if (index < 0 || index >= databases) refuse("ERR DB index is out of range");
   return static_cast<int>(index);
 }
 

@@ -33,7 +33,10 @@ int64_t to_integer_in(View argument, int64_t least, int64_t most, View error = {
 int64_t to_count(View argument, View error = kNotPositive);  // zero or more
 double to_double(View argument, View error = kNotFloat);
 long double to_long_double(const Call& call, View argument, View error = kNotFloat);
-int to_database(View argument);
+int to_database(View argument, int64_t databases);
+inline int to_database(const Call& call, View argument) {
+  return to_database(argument, call.context().catalog.database_count());
+}
 
 // The timeout of a blocking command; zero means for ever.
 Duration to_timeout_from_seconds(const Call& call, View argument);

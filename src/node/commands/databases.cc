@@ -6,7 +6,6 @@ namespace lockstep::commands {
 namespace {
 
 using keyspace::Database;
-using keyspace::kDatabases;
 
 void dbsize(Call& call) { call.reply.integer(static_cast<int64_t>(call.db.size())); }
 
@@ -24,14 +23,15 @@ void flushdb(Call& call) {
 
 void flushall(Call& call) {
   check_flush_mode(call.args);
-  for (int index = 0; index < kDatabases; ++index) Database(call.context(), index).flush();
+  for (int index = 0; index < call.context().catalog.database_count(); ++index) Database(call.context(), index).flush();
   call.reply.ok();
 }
 
 void swapdb(Call& call) {
   to_integer_in(call.args[1], INT32_MIN, INT32_MAX, "ERR invalid first DB index");
   to_integer_in(call.args[2], INT32_MIN, INT32_MAX, "ERR invalid second DB index");
-  Database(call.context(), to_database(call.args[1])).swap(Database(call.context(), to_database(call.args[2])));
+  Database(call.context(), to_database(call, call.args[1]))
+      .swap(Database(call.context(), to_database(call, call.args[2])));
   call.reply.ok();
 }
 
@@ -67,6 +67,8 @@ void set_settings(Call& call) {
     if (!problem.empty())
       refuse(fmt::format("ERR CONFIG SET failed (possibly related to argument '{}') - {}", name, problem));
   }
+  if (call.scope.is_compound && settings.databases != call.context().catalog.settings.databases)
+    refuse("ERR databases cannot be added inside a transaction");
   keyspace::assign(call.txn(), call.context().catalog.settings, settings);
   call.reply.ok();
 }
@@ -95,7 +97,7 @@ void list_imports(Call& call) {
 }
 
 void select(Call& call) {
-  call.scope.database = to_database(call.args[1]);
+  call.scope.database = to_database(call, call.args[1]);
   call.reply.ok();
 }
 
@@ -134,7 +136,7 @@ constexpr auto kServerCommands = std::to_array<Command>({
 constexpr auto kConnectionCommands = std::to_array<Command>({
     {"echo", echo, 2, kFast, kNoKeys, "message", "Gives the message back."},
     {"ping", ping, -1, kFast, kNoKeys, "[message]", "Gives PONG, or the message."},
-    {"select", select, 2, kFast, kNoKeys, "index", "Selects one of the 16 databases."},
+    {"select", select, 2, kFast, kNoKeys, "index", "Selects a database."},
 });
 
 constexpr auto kPublishCommands = std::to_array<Command>({

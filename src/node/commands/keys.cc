@@ -67,7 +67,7 @@ void copy(Call& call) {
     if (options.take("replace")) {
       replace = true;
     } else if (options.take("db", 1)) {
-      destination = Database(call.context(), to_database(options.next()));
+      destination = Database(call.context(), to_database(call, options.next()));
     } else {
       refuse(kSyntaxError);
     }
@@ -85,7 +85,7 @@ void copy(Call& call) {
 
 void move(Call& call) {
   const View key = call.args[1];
-  Database destination(call.context(), to_database(call.args[2]));
+  Database destination(call.context(), to_database(call, call.args[2]));
   if (destination.index() == call.db.index()) refuse(kSameObject);
   Object source = call.db.find(key);
   if (destination.find(key) || !source) return call.reply.integer(0);

@@ -225,6 +225,7 @@ bool Applier::step(Queued& queued) {
     begin_next_pass(queued);
     return false;
   }
+  if (state_.catalog.settings.databases > state_.catalog.database_count()) state_.catalog.add_databases();
   if (operation_.kind == Kind::kUpgrade) {
     upgrade(state_, cache_.sizes());
     note_memory(state_, queued.origin, operation_.detail);

@@ -201,13 +201,13 @@ bool Machine::run_aside(const Request& request, const Aside& aside, Snapshot* sn
 }
 
 void Machine::expect_keys(int database, std::span<const uint64_t> hashes, size_t thread) {
-  if (thread == 0) return cache::SharedSnapshot(cache_).expect(state_.catalog.databases[database].keys, hashes);
+  if (thread == 0) return cache::SharedSnapshot(cache_).expect(state_.catalog.keys_of(database), hashes);
   const cache::Epochs::Guard guard(cache_.epochs(), thread);
   const Snapshot* latest = publisher_.latest(guard);
   if (latest == nullptr || latest->records.revoked()) return;
   cache::SharedSnapshot records(cache_);
   records.read_from(&latest->records);
-  records.expect(latest->catalog.databases[database].keys, hashes);
+  records.expect(latest->catalog.keys_of(database), hashes);
 }
 
 keyspace::KeyCounts Machine::key_counts() const {

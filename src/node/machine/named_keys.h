@@ -12,8 +12,8 @@ inline bool hides_keys(const Request& request) {
 // Its keys and its watches.
 template <typename Visit>
 void for_each_declared_key(const Request& request, const keyspace::Catalog& catalog, Visit visit) {
-  for (const keyspace::Watch& watch : request.watches) visit(catalog.databases[watch.database].keys, watch.key);
-  const store::Space space = catalog.databases[request.database].keys;
+  for (const keyspace::Watch& watch : request.watches) visit(catalog.keys_of(watch.database), watch.key);
+  const store::Space space = catalog.keys_of(request.database);
   for (const Step& step : request.steps) {
     commands::for_each_key(*step.command, step.args, [&](size_t index) { visit(space, step.args[index]); });
   }

@@ -21,6 +21,7 @@ constexpr uint8_t kHasWaited = 0x04;
 constexpr uint8_t kCountsReceivers = 0x08;
 constexpr uint8_t kHasLinksSeen = 0x10;
 constexpr uint8_t kHasGuard = 0x20;
+constexpr uint8_t kHasHighDatabase = 0x40;           // a fourth byte, with a database that the second has no room for
 constexpr uint64_t kPlanGoesOn = uint64_t{1} << 34;  // in its count of records
 constexpr size_t kArgsKept = 4096;
 constexpr size_t kLargeBytes = 4 * kKiB;
@@ -93,10 +94,11 @@ void encode_request(const Request& request, Bytes& out) {
   const uint8_t more = (user ? kHasUser : 0) | (user && user->has_rules ? kUserHasRules : 0) |
                        (request.has_waited ? kHasWaited : 0) | (request.counts_receivers ? kCountsReceivers : 0) |
                        (request.terms && request.terms->links_seen ? kHasLinksSeen : 0) |
-                       (request.guard ? kHasGuard : 0);
-  body.fixed<uint8_t>(request.database | static_cast<uint8_t>(request.privilege) << 4 |
+                       (request.guard ? kHasGuard : 0) | (request.database > 0x0f ? kHasHighDatabase : 0);
+  body.fixed<uint8_t>((request.database & 0x0f) | static_cast<uint8_t>(request.privilege) << 4 |
                       (request.rules.empty() ? 0 : kHasRules) | (more != 0 ? kHasMore : 0));
   if (more != 0) body.fixed(more);
+  if ((more & kHasHighDatabase) != 0) body.fixed<uint8_t>(request.database);
   if (request.terms) encode_terms(*request.terms, body);
   if (request.once) body.string(request.once->client).varint(request.once->sequence);
   if (user) body.fixed(user->name);
@@ -153,6 +155,7 @@ bool Operation::decode(View bytes) {
   request.database = who & 0x0f;
   request.privilege = static_cast<commands::Privilege>((who & ~(kHasRules | kHasMore)) >> 4);
   const uint8_t more = (who & kHasMore) != 0 ? in.fixed<uint8_t>() : 0;
+  if ((more & kHasHighDatabase) != 0) request.database = in.fixed<uint8_t>();
   request.has_waited = (more & kHasWaited) != 0;
   request.counts_receivers = (more & kCountsReceivers) != 0;
   request.transaction = (flags & kIsTransaction) != 0;
@@ -164,7 +167,7 @@ bool Operation::decode(View bytes) {
   }
   for (size_t left = (flags & kHasWatches) != 0 ? in.count() : 0; left > 0 && in.ok(); --left) {
     const uint64_t database = in.varint();
-    if (database >= keyspace::kDatabases) in.fail();
+    if (database >= keyspace::kDatabasesMax) in.fail();
     watches_.push_back({static_cast<int>(database), in.string(), in.varint(), static_cast<UnixMs>(in.varint())});
   }
   if ((more & kHasGuard) != 0) request.guard = decode_guard(in);

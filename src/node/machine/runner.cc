@@ -523,6 +523,10 @@ void Runner::run_steps(const Request& request, keyspace::Context& context, resp:
                         .has_waited = request.has_waited};
   outcome.database = request.database;
   refused_steps_.clear();
+  // A scout may come to a database before apply has added it.
+  const auto is_absent = [&](int database) { return database >= context.catalog.database_count(); };
+  if (is_absent(request.database) || std::ranges::any_of(request.watches, is_absent, &keyspace::Watch::database))
+    return reply.error("ERR DB index is out of range");
   const bool has_duds = rerun_ != nullptr && !rerun_->duds.empty();
   if (has_duds && rerun_->duds[0].step == Dud::kWhole) return reply.raw(rerun_->duds[0].resp2, rerun_->duds[0].resp3);
   const auto run_step = [&](uint32_t number) {

@@ -37,7 +37,7 @@ void for_each_unwatched_key(const Request& request, Visitor<void(int database, V
   int database = request.database;
   for (const Step& step : request.steps) {
     const int64_t selected = step.command->name == "select" ? parse_integer(step.args[1]).value_or(-1) : -1;
-    if (selected >= 0 && selected < keyspace::kDatabases) database = static_cast<int>(selected);
+    if (selected >= 0 && selected < keyspace::kDatabasesMax) database = static_cast<int>(selected);
     commands::for_each_key(*step.command, step.args, [&](size_t index) {
       const View key = step.args[index];
       if (!std::ranges::binary_search(request.watches, std::pair(database, key), {}, place_of)) visit(database, key);
@@ -168,7 +168,7 @@ void WatchTable::on_note(feed::Incarnation origin, View note, keyspace::Version 
 }
 
 void WatchTable::take(feed::Incarnation origin, WatchedKeys note, keyspace::Version version) {
-  if (note.database >= keyspace::kDatabases) return;
+  if (note.database >= keyspace::kDatabasesMax) return;
   const Place place = watches_.try_emplace(note.watch, Watch{.address = note.address, .since = version}).first;
   Watch& watch = place->second;
   watch.holder = origin;  // it may have joined anew since the first key
@@ -284,7 +284,7 @@ void WatchTable::decode(Decoder& in) {
   for (auto place = watches_.begin(); place != watches_.end(); ++place) {
     list(place);
     for (const Key& key : place->second.keys) {
-      if (key.database >= keyspace::kDatabases) in.fail();
+      if (key.database >= keyspace::kDatabasesMax) in.fail();
     }
   }
 }

@@ -176,7 +176,9 @@ Duration Node::expiry_lag() const {
 
 machine::DatabaseSize Node::database_size(int database) const {
   if (!copy_) return {};
-  const auto& spaces = copy_->machine().state().catalog.databases[database];
+  const keyspace::Catalog& catalog = copy_->machine().state().catalog;
+  if (database >= catalog.database_count()) return {};
+  const auto& spaces = catalog.databases[database];
   return {copy_->machine().cache().sizes()[spaces.keys].records, spaces.deadlines};
 }
 
@@ -231,6 +233,7 @@ std::vector<machine::Figure> Node::figures() const {
                      {"lockstep", "lasting_bytes", lasting_bytes(catalog, cache)},
                      {"lockstep", "capacity_bytes", catalog.capacity.stored_bytes},
                      {"lockstep", "least_memory_bytes", catalog.capacity.memory_bytes},
+                     {"lockstep", "databases", catalog.databases.size()},
                      {"lockstep", "work_limit_units", catalog.settings.work.units},
                      {"lockstep", "work_limit_bytes", catalog.settings.work.bytes},
                      {"lockstep", "cache_bytes", cache.memory_bytes()},

@@ -57,7 +57,7 @@ class Nodes : public ::testing::Test {
 
   void write_to_every_database() {
     for (int round = 0; round < 4; ++round) {
-      for (int database = 0; database < keyspace::kDatabases; ++database) {
+      for (int database = 0; database < keyspace::kDatabasesMin; ++database) {
         sim::Connection connection(cluster, verdict, 1);
         connection.send({"SELECT", std::to_string(database)});
         for (int key = 0; key < 40; ++key) {

@@ -76,7 +76,7 @@ void add_commands(Metrics& metrics, const server::Server& server) {
 
 void add_contents(Metrics& metrics, const machine::Backend& node, std::span<const machine::Figure> figures) {
   const auto by_database = [&](View name, uint64_t machine::DatabaseSize::* count) {
-    for (int database = 0; database < keyspace::kDatabases; ++database) {
+    for (int database = 0; database < node.settings().databases; ++database) {
       const machine::DatabaseSize size = node.database_size(database);
       if (database == 0 || size.keys > 0) metrics.gauge(name, size.*count, fmt::format("{{db=\"{}\"}}", database));
     }

@@ -24,7 +24,7 @@ class Exporter {
         writer_.library(script::source_for_redis(library->source));
       return Status();
     }));
-    for (uint64_t database = 0; database < keyspace::kDatabases; ++database) {
+    for (uint64_t database = 0; database < source_.catalog.databases.size(); ++database) {
       const keyspace::Contents& contents = source_.catalog.databases[database];
       RETURN_IF_ERROR(scan(
           contents.keys, [&](View name, View record) { return write_key({database, name}, contents.pages, record); }));

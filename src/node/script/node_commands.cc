@@ -47,7 +47,7 @@ void count_patterns(Call& call) { call.reply.integer(std::ssize(topics(call, Top
 
 Bytes describe_databases(const keyspace::Context& context) {
   Bytes text;
-  for (int index = 0; index < keyspace::kDatabases; ++index) {
+  for (int index = 0; index < context.catalog.database_count(); ++index) {
     const keyspace::Contents& contents = context.catalog.databases[index];
     if (const uint64_t keys = context.txn.size(contents.keys).records) {
       text += fmt::format("db{}:keys={},expires={},avg_ttl=0\r\n", index, keys, contents.deadlines);
@@ -57,7 +57,7 @@ Bytes describe_databases(const keyspace::Context& context) {
 }
 
 void info(Call& call) {
-  call.txn().charge(keyspace::kDatabases + call.args.size());
+  call.txn().charge(call.context().catalog.database_count() + call.args.size());
   Bytes text;
   const auto add = [&](View name, View title, View lines) {
     const auto asks_for_it = [&](View argument) {

@@ -61,6 +61,10 @@ std::optional<Bytes> objection(const Call& call, const Handler& handler) {
       (session.in_multi() || !call.connection.read_refusal())) {
     return fmt::format("ERR unknown command '{}' until every node has been upgraded", call.command->name);
   }
+  if (session.database >= keyspace::kDatabasesMin && call.command->name != "select" && !handler.has(kAnonymous) &&
+      session.database >= call.clients.backend.settings().databases && !call.connection.read_refusal()) {
+    return "ERR DB index is out of range";  // SELECT could not tell yet
+  }
   if (session.subscribed && session.protocol == resp::Protocol::kResp2 && !handler.has(kSubscribed)) {
     return fmt::format(
         "ERR Can't execute '{}': only (P|S)SUBSCRIBE / (P|S)UNSUBSCRIBE / PING / QUIT / RESET are allowed in this "

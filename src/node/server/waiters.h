@@ -119,7 +119,7 @@ class Waiters {
   std::map<uint64_t, Local*> locals_;
   std::set<std::pair<uint64_t, uint64_t>> by_once_;  // each local waiter's `once_`, if it has one, and its number
   std::map<Name, Waiter> waiters_;
-  std::array<std::map<Bytes, Queues, std::less<>>, keyspace::kDatabases> keys_;
+  std::array<std::map<Bytes, Queues, std::less<>>, keyspace::kDatabasesMax> keys_;
   std::vector<Queue*> ready_;
 };
 

@@ -38,7 +38,7 @@ void search_backup(Errand& errand, const Bytes& backup, View command) {
             const int64_t database = selected;
             if (step.command->name == "select") {
               const int64_t number = parse_integer(step.args[1]).value_or(-1);
-              if (number >= 0 && number < keyspace::kDatabases) selected = number;
+              if (number >= 0 && number < keyspace::kDatabasesMax) selected = number;
             }
             if (std::ranges::count(wanted, step.command) == 0) continue;
             Bytes line = fmt::format("{}.{}  {}  db {}  {}", operation_id.position, operation_id.index,

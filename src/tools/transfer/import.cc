@@ -104,7 +104,7 @@ class Loader final : public rdb::FileSink {
 
   // An older value of the key does not stay in its place.
   rdb::ValueSink& leave_out(const rdb::Key& key) {
-    if (key.database >= keyspace::kDatabases) return discard_;
+    if (std::cmp_greater_equal(key.database, lanes_[0].uploader.limits().databases)) return discard_;
     if (options_.follow) handover.left_out[key.database].emplace(key.name);
     if (options_.replace && key.name.size() <= keyspace::kKeyBytesMax) {
       lanes_[0].uploader.add(static_cast<int>(key.database), {"DEL", key.name});
@@ -133,7 +133,7 @@ using Share = std::optional<Source::Slots>;
 
 void flush(Uploader& uploader, const Share& share) {
   if (share) {
-    for (int database = 0; database < keyspace::kDatabases; ++database) {
+    for (int database = 0; database < uploader.limits().databases; ++database) {
       uploader.delete_keys(database, [&](View key) { return share->test(server::slot_of(key)); });
     }
   } else {
@@ -145,7 +145,7 @@ void flush(Uploader& uploader, const Share& share) {
 
 uint64_t count_keys_in(Uploader& uploader, const Source::Slots& slots) {
   uint64_t keys = 0;
-  for (int database = 0; database < keyspace::kDatabases && slots.any(); ++database) {
+  for (int database = 0; database < uploader.limits().databases && slots.any(); ++database) {
     uploader.scan(database, [&](View key) { keys += slots.test(server::slot_of(key)) ? 1 : 0; });
   }
   return keys;
@@ -238,7 +238,7 @@ std::optional<Handover> copy(Errand& errand, io::File& file, View name, View mar
                              const ImportOptions& options) {
   Pass check(errand, file, name);
   const Limits limits = uploader != nullptr ? uploader->limits() : Limits();
-  Inspector inspector(limits.element_bytes_max(), [&] { check.show("checking", inspector.keys()); });
+  Inspector inspector(limits, [&] { check.show("checking", inspector.keys()); });
   check.run(inspector);
   const cache::SpaceSize size = rehearse(errand, file, name, limits, inspector);
   judge(inspector, options);

@@ -33,7 +33,7 @@ rdb::ValueSink& Inspector::key(const rdb::Key& key) {
   ++keys_;
   shard_file_.note_key(key.database, key.name);
   rejected_.push_back(false);
-  if (key.database >= keyspace::kDatabases) unsupported("the databases here are 0 to 15", true);
+  if (std::cmp_greater_equal(key.database, limits_.databases)) unsupported(limits_.lack_of_databases(), true);
   if (key.name.size() > keyspace::kKeyBytesMax) unsupported("a name of over 64 KB", true);
   return *this;
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "node/rdb/sink.h"
+#include "tools/transfer/limits.h"
 #include "tools/transfer/shard_file.h"
 
 namespace lockstep::transfer {
@@ -11,7 +12,8 @@ class Inspector final : public rdb::FileSink, private rdb::Discard {
   static constexpr size_t kNamedMax = 20;
 
   // `tick` is called every so many keys or elements.
-  Inspector(size_t element_bytes_max, Task tick) : element_bytes_max_(element_bytes_max), tick_(std::move(tick)) {}
+  Inspector(const Limits& limits, Task tick)
+      : limits_(limits), element_bytes_max_(limits.element_bytes_max()), tick_(std::move(tick)) {}
 
   rdb::ValueSink& key(const rdb::Key& key) override;
   void unsupported(View what, bool of_key) override;
@@ -38,6 +40,7 @@ class Inspector final : public rdb::FileSink, private rdb::Discard {
   size_t value_bytes_max() const;
   Bytes over_limit(View what) const;
 
+  Limits limits_;
   size_t element_bytes_max_;
   Task tick_;
   uint64_t steps_ = 0;

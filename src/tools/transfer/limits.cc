@@ -22,9 +22,15 @@ Limits Limits::in(View info) {
   limits.capacity.stored_bytes = figure("capacity_bytes", UINT64_MAX);
   limits.capacity.fit_memory(figure("least_memory_bytes", UINT64_MAX));
   limits.behaviour = std::min<uint64_t>(limits.behaviour, figure("behaviour_version", UINT64_MAX));
+  limits.databases =
+      static_cast<int>(std::min<uint64_t>(keyspace::kDatabasesMax, figure("databases", limits.databases)));
   limits.stored_bytes = figure("stored_bytes", 0);
   limits.lasting_bytes = figure("lasting_bytes", 0);
   return limits;
+}
+
+Bytes Limits::lack_of_databases() const {
+  return fmt::format("the databases here are 0 to {}, until `CONFIG SET databases` adds more", databases - 1);
 }
 
 size_t Limits::element_bytes_max() const {

@@ -24,8 +24,6 @@ constexpr size_t kKeysPerFetch = 128;
 constexpr size_t kFetchedBytesMax = 64 * kMiB;  // past it, the other doubts wait for the next round
 constexpr size_t kWholeFetchBytesMax = kMiB;    // more than this is replaced in pieces
 
-bool is_here(int database) { return database >= 0 && database < keyspace::kDatabases; }
-
 const Command* runnable(resp::Args args) {
   const Command* command = commands::lookup(args);
   return command != nullptr && command->run != nullptr ? command : nullptr;
@@ -71,7 +69,7 @@ class Mirror {
     }
     fmt::print("the cluster has every write of the source's: {} since the snapshot, up to offset {}\n", writes_,
                *whole_);
-    for (int database = 0; database < keyspace::kDatabases; ++database) {
+    for (int database = 0; database < uploader_.limits().databases; ++database) {
       for (const Bytes& key : left_out_[database])
         fmt::print("left out of database {}: {}\n", database, quoted(View(key)));
     }
@@ -79,6 +77,8 @@ class Mirror {
 
  private:
   using Name = std::pair<int, Bytes>;  // a database and a key
+
+  bool is_here(int database) const { return database >= 0 && database < uploader_.limits().databases; }
 
   void step() {
     errand_.progress([&] {
@@ -141,7 +141,7 @@ class Mirror {
   void replace(int database, const Source::Value& value) {
     awaited_.erase({database, value.key});
     const rdb::Key key{static_cast<uint64_t>(database), value.key, value.deadline};
-    Inspector inspector(uploader_.limits().element_bytes_max(), [] {});
+    Inspector inspector(uploader_.limits(), [] {});
     rdb::ValueSink& inspected = inspector.key(key);
     if (!value.payload.empty()) {
       if (const auto what = read_payload(value, inspected)) inspector.unsupported(*what, true);
@@ -203,7 +203,7 @@ class Mirror {
     // These reach beyond the selected database, which may be one that is not here.
     const View name = command->name;
     if (name == "swapdb") return swap_databases(args);
-    if (name == "flushall") return flush(0, keyspace::kDatabases, args);
+    if (name == "flushall") return flush(0, uploader_.limits().databases, args);
     // Every shard of a source is told to load the same library.
     if (name == "function|load") return uploader_.add(0, {"FUNCTION", "LOAD", "REPLACE", args.back()});
     if (name.starts_with("function")) return uploader_.add(0, args);
@@ -304,7 +304,8 @@ class Mirror {
     const int one = to_database(args[1]);
     const int other = to_database(args[2]);
     if (is_here(one) != is_here(other)) {
-      fail("the source swapped databases {} and {}, and those here are 0 to 15; start the import again", one, other);
+      fail("the source swapped databases {} and {}, and {}; start the import again", one, other,
+           uploader_.limits().lack_of_databases());
     }
     if (!exists(one) || one == other) return;
     for (const int database : {one, other}) {
@@ -395,7 +396,7 @@ class Mirror {
 
   bool exists(int database) {
     if (is_here(database)) return true;
-    leave_out(fmt::format("a write in database {}: the databases here are 0 to 15", database));
+    leave_out(fmt::format("a write in database {}: {}", database, uploader_.limits().lack_of_databases()));
     return false;
   }
 

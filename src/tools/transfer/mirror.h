@@ -15,7 +15,7 @@ namespace lockstep::transfer {
 struct Handover {
   SourceKeys keys;
   int database = 0;  // in which they begin. A replica passes on its primary's stream, with no SELECT at its start
-  std::array<std::set<Bytes, std::less<>>, keyspace::kDatabases> left_out;  // keys that the cluster cannot take
+  std::array<std::set<Bytes, std::less<>>, keyspace::kDatabasesMax> left_out;  // keys that the cluster cannot take
 };
 
 // Until a signal, after which it goes on until the cluster has all that the source had by then.

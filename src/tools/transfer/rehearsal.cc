@@ -36,6 +36,8 @@ class Rehearsal::Stage {
     cache_.set_budget(4 * kKeptBytesWithinKey);  // it is never written, so nothing that was stored leaves it
     catalog_.behaviour = limits.behaviour;
     catalog_.capacity = limits.capacity;
+    catalog_.settings.databases = limits.databases;
+    catalog_.add_databases();
     catalog_.settings.work.units = limits.work.units - std::min(limits.work.units, kUnitsBesideCommand);
     catalog_.settings.work.bytes = limits.work.bytes - std::min(limits.work.bytes, kBytesBesideCommand);
   }

@@ -48,7 +48,7 @@ class SourceKeys {
 
   bool shared_;
   Traits of_all_;
-  std::array<absl::flat_hash_set<uint64_t, ByName, ByName>, keyspace::kDatabases> keys_;
+  std::array<absl::flat_hash_set<uint64_t, ByName, ByName>, keyspace::kDatabasesMax> keys_;
 };
 
 }  // namespace lockstep::transfer

@@ -111,7 +111,7 @@ std::vector<Bytes> Uploader::enlist(View name) {
 uint64_t Uploader::count_keys() {
   uint64_t keys = 0;
   Report earlier = std::exchange(report_, [&](int, resp::Args, const resp::Value& reply) { keys += reply.number; });
-  for (int database = 0; database < keyspace::kDatabases; ++database) add(database, {"DBSIZE"}, 1, true);
+  for (int database = 0; database < limits_.databases; ++database) add(database, {"DBSIZE"}, 1, true);
   finish();
   report_ = std::move(earlier);
   return keys;

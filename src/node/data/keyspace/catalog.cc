@@ -9,8 +9,11 @@ constexpr char kNewestFormat = 3;  // the last behaviour version that added to t
 
 }  // namespace
 
-Catalog::Catalog() : databases(kDatabases), upheavals(kDatabases), scripts(++last_space), functions(++last_space) {
-  for (Contents& contents : databases) contents = {.keys = ++last_space, .pages = ++last_space};
+Catalog::Catalog() : scripts(++last_space), functions(++last_space) { add_databases(); }
+
+void Catalog::add_databases() {
+  while (database_count() < settings.databases) databases.push_back({.keys = ++last_space, .pages = ++last_space});
+  upheavals.resize(databases.size());
 }
 
 Space Catalog::new_space(cache::Txn& txn) {
@@ -59,8 +62,10 @@ Result<Catalog> Catalog::decode(View bytes) {
   } else if (!in.empty()) {
     Serial<Skips>::get(in, catalog.since3.skips);
   }
-  if (!in.finished() || catalog.databases.size() != kDatabases || catalog.upheavals.size() != kDatabases ||
-      catalog.removals.versions.size() != Removals::kSlots || catalog.removals.deadlines.size() != Removals::kSlots) {
+  catalog.settings.databases = std::clamp(catalog.database_count(), kDatabasesMin, kDatabasesMax);
+  if (!in.finished() || catalog.database_count() != catalog.settings.databases ||
+      catalog.upheavals.size() != catalog.databases.size() || catalog.removals.versions.size() != Removals::kSlots ||
+      catalog.removals.deadlines.size() != Removals::kSlots) {
     return absl::DataLossError("the keyspace's catalog is damaged");
   }
   return catalog;

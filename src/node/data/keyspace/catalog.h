@@ -17,7 +17,6 @@ namespace lockstep::keyspace {
 
 using store::Space;
 
-constexpr int kDatabases = 16;
 constexpr Space kOnceSpace = 1;  // ONCE's records of behaviour 1
 constexpr UnixMs kNever = INT64_MAX;
 
@@ -124,6 +123,11 @@ struct Catalog {
   uint64_t work_bytes() const {
     return std::min(settings.work.bytes, work_bytes_in(capacity.memory_bytes));
   }  // from behaviour 2
+  int database_count() const { return static_cast<int>(databases.size()); }
+  // Up to the number in the settings. It moves those that there are, so it is only for between two operations.
+  void add_databases();
+  // For reading ahead, which may come to a database before apply has added it.
+  Space keys_of(int database) const { return databases[std::min(database, database_count() - 1)].keys; }
   Space new_space(cache::Txn& txn);
   bool exceeds(const cache::Txn& txn, Space space, Share share) const {
     return behaviour >= 2 && !capacity.share(share).holds(txn.size(space));

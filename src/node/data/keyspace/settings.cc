@@ -86,7 +86,16 @@ View set_consistency(Settings& settings, View text) {
   return {};
 }
 
+View set_databases(Settings& settings, View text) {
+  const int64_t count = parse_integer(text).value_or(0);
+  if (count < kDatabasesMin || count > kDatabasesMax) return "argument must be between 16 and 256 inclusive";
+  if (count < settings.databases) return "the number of databases can only be raised";
+  settings.databases = count;
+  return {};
+}
+
 constexpr size_t kSettingsBefore3 = 3;
+constexpr size_t kSettingsBefore4 = 4;
 constexpr auto kSettings = std::to_array<Setting>({
     // Gains a message for each change of a key; not measured. Off, as in Redis, since every node does that work for
     // every write. Turn it on for applications that subscribe to them (journal/new-event-at-the-wrong-times.md).
@@ -97,12 +106,15 @@ constexpr auto kSettings = std::to_array<Setting>({
     // then passes a barrier: 82 to 94% of the plain rate, pooled (journal/cost-of-the-fixes.md). Turn it on by hand
     // for other clients that spread over nodes (journal/cluster-mode-misses-own-write.md).
     {"default-consistency", get_consistency, set_consistency},
+    {"databases", [](const Settings& settings) { return std::to_string(settings.databases); }, set_databases},
 });
 
 }  // namespace
 
 std::span<const Setting> all_settings(uint32_t behaviour) {
-  return std::span(kSettings).first(behaviour < 3 ? kSettingsBefore3 : kSettings.size());
+  return std::span(kSettings).first(behaviour < 3   ? kSettingsBefore3
+                                    : behaviour < 4 ? kSettingsBefore4
+                                                    : kSettings.size());
 }
 
 }  // namespace lockstep::keyspace

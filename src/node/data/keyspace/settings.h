@@ -28,6 +28,9 @@ enum EventClass : uint32_t {
 constexpr uint32_t kKeyspaceChannel = 1 << 16;
 constexpr uint32_t kKeyeventChannel = 1 << 17;
 
+constexpr int kDatabasesMin = 16;
+constexpr int kDatabasesMax = 256;
+
 struct Settings {
   cache::WorkLimit work;
   uint32_t notified_events = 0;  // notify-keyspace-events
@@ -35,6 +38,7 @@ struct Settings {
 
   enum class Consistency : uint32_t { kSession, kStrict };
   Consistency default_consistency = Consistency::kSession;  // encoded from behaviour 3 on
+  int64_t databases = kDatabasesMin;  // from behaviour 4 on. It is encoded as the size of Catalog::databases
 };
 
 // One of them, as CONFIG names and spells it.

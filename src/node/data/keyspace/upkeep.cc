@@ -12,7 +12,7 @@ void sweep_within(Context& context, SweepWidth width) {
   std::vector<Contents>& databases = context.catalog.databases;
   // The most overdue database goes first, so that none starves.
   size_t keys_left = SweepPace::kKeysPerStep * width.items;
-  for (int round = 0; round < kDatabases && keys_left > 0 && !context.txn.cold(); ++round) {
+  for (int round = 0; round < context.catalog.database_count() && keys_left > 0 && !context.txn.cold(); ++round) {
     const auto first = std::ranges::min_element(databases, {}, &Contents::first_indexed);
     if (first->first_indexed >= context.now) break;
     keys_left -= Database(context, static_cast<int>(first - databases.begin())).expire_due(keys_left, width);

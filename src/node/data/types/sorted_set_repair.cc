@@ -62,7 +62,7 @@ class Repair {
   void step() {
     if (state_.stage == Stage::kListing) return list_some();
     uint64_t members_left = kMembersPerStep;
-    for (int index = 0; index < keyspace::kDatabases; ++index) {
+    for (int index = 0; index < context_.catalog.database_count(); ++index) {
       if (!check_some(Database(context_, index), members_left)) return;
     }
     state_.stage = Stage::kOver;

@@ -37,7 +37,7 @@ Result<Sum> hash_of_value(const store::Snapshot& snapshot, store::Space pages, T
 Result<Bytes> digest(const store::Snapshot& snapshot, const keyspace::Catalog& catalog, UnixMs now) {
   Sum total = 0;
   Bytes summary;
-  for (int database = 0; database < keyspace::kDatabases; ++database) {
+  for (int database = 0; database < catalog.database_count(); ++database) {
     const keyspace::Contents& contents = catalog.databases[database];
     Status walked;
     RETURN_IF_ERROR(snapshot.scan(contents.keys, 0, [&](const store::Key& key, View record) {

@@ -53,7 +53,7 @@ Values facts(const Call& call) {
   const io::Address address = io::Address::parse(options.listen[call.session.port]).value_or(io::Address{});
   return {{"bind", address.host},
           {"port", fmt::to_string(address.port)},
-          {"databases", fmt::to_string(keyspace::kDatabases)},
+          {"databases", fmt::to_string(call.clients.backend.settings().databases)},
           {"maxclients", fmt::to_string(options.connections_max)},
           {"maxmemory", fmt::to_string(options.memory_bytes)},
           {"maxmemory-clients", fmt::to_string(options.buffer_bytes)},
@@ -110,11 +110,13 @@ void get(Call& call) {
   }
 }
 
-// The cluster's settings are read like its data. Libraries ask for the others as they connect, in any state.
+// The cluster's settings are read like its data. Libraries ask for the others, and for `databases`, as they connect, in
+// any state.
 Flow get_if_current(Call& call) {
-  if (const auto cause = call.connection.read_refusal();
-      cause && !asked_for(call, cluster_settings(call.clients.backend, machine::kBehaviourVersion)).empty()) {
-    return call.connection.refuse(*cause);
+  if (const auto cause = call.connection.read_refusal()) {
+    Values shared = cluster_settings(call.clients.backend, machine::kBehaviourVersion);
+    shared.erase("databases");
+    if (!asked_for(call, shared).empty()) return call.connection.refuse(*cause);
   }
   call.run(get);
   return Flow::kDone;

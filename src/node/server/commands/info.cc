@@ -133,7 +133,7 @@ class Report {
   }
 
   void add_databases() {
-    for (int database = 0; database < keyspace::kDatabases; ++database) {
+    for (int database = 0; database < clients_.backend.settings().databases; ++database) {
       const machine::DatabaseSize size = clients_.backend.database_size(database);
       if (size.keys > 0)
         line(fmt::format("db{}", database), fmt::format("keys={},expires={},avg_ttl=0", size.keys, size.deadlines));

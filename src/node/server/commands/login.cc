@@ -86,8 +86,11 @@ Flow ping(Call& call) {
 
 void echo(Call& call) { call.reply().bulk(call.args[1]); }
 
+// A node that has yet to serve may not know how many there are, and after an error some libraries go on in database 0.
 void select(Call& call) {
-  call.session.database = commands::to_database(call.args[1]);
+  const int64_t databases =
+      call.clients.backend.has_served() ? call.clients.backend.settings().databases : keyspace::kDatabasesMax;
+  call.session.database = commands::to_database(call.args[1], databases);
   call.reply().ok();
 }
 

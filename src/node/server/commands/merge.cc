@@ -46,10 +46,11 @@ void check_order(const Call& call, Steps steps) {
 }
 
 // By the commands and not by the outcome, since a reply that ONCE has kept comes with none.
-void follow_selects(Session& session, Steps steps) {
+void follow_selects(Call& call, Steps steps) {
   for (const Step& step : steps) {
     const int64_t index = selects(step) ? parse_integer(step.args[1]).value_or(-1) : -1;
-    if (index >= 0 && index < keyspace::kDatabases) session.database = static_cast<int>(index);
+    if (index >= 0 && index < call.clients.backend.settings().databases)
+      call.session.database = static_cast<int>(index);
   }
 }
 
@@ -146,7 +147,7 @@ Flow run_and_merge(Call& call, machine::Request request, Intent intent) {
   const std::optional<Answer> answer = call.connection.ask(request, intent);
   if (!answer) return Flow::kLater;
   const std::unique_ptr<Transaction> kept = std::move(call.session.transaction);  // `steps` point into it
-  if (has_run(*answer)) follow_selects(call.session, steps);
+  if (has_run(*answer)) follow_selects(call, steps);
   if (!has_run(*answer) || answer->step_ends.size() != logged.size()) return call.forward(*answer);
   const Bytes merged = job.merge(steps, *answer);
   call.connection.out().append(merged);

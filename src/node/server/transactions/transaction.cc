@@ -62,7 +62,7 @@ std::vector<machine::Step> Transaction::steps(std::vector<View>& args) const {
 }
 
 uint64_t Transaction::hash_of_commands(int database) const {
-  return hash64(text_, lengths_.size() * keyspace::kDatabases + database);
+  return hash64(text_, lengths_.size() * keyspace::kDatabasesMax + database);
 }
 
 std::vector<keyspace::Watch> Transaction::watches() const {
