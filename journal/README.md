@@ -71,6 +71,8 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [The cluster map, and a client's own writes](cluster-map.md)
 - [WATCH](watch.md)
 - [Watches left behind, as replicated state](watches-left-behind.md)
+- [Guarding what 0.4.0 guarded](watches-as-0.4.0-guarded-them.md)
+- [Small things that applications assume](small-things-applications-assume.md)
 - [Pipelines](pipelines.md)
 - [A pipeline that makes headway runs whole](headway.md)
 - [Reads that ride on writes](riding-reads.md)

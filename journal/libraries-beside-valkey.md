@@ -106,3 +106,16 @@ In every mode, so did most subscribers.
 - **GLIDE's scan and ioredis's commands each hung once on Lockstep,** and looked like our faults. Aimed runs hung them on Valkey too: all 6 scanners at a closed connection, and 4 workers of ioredis in 25 crashes.
 - **Celery outlived 0.4.0's rolling restart at first.** Its subscription for remote control was closed first, so it never read the `TRYAGAIN`. With that turned off, Celery 5.2 dies on 0.4.0, as RQ does.
 - **A million single `ZADD`s also passed on 0.4.0.** A thousand of 1,000 members each lost 827.
+
+## Does anything of ours widen the window?
+
+A library doubles a write if the server dies after the write is sure to take effect, and before its reply has left. We measured that window by itself: 40 clients at about 1,250 writes a second, 60 kills, one busy disk, one run each.
+The window is the writes that ran unanswered, for each kill, divided by the rate. This was before writes took three hops.
+
+| server | ran unanswered | window, ms | a write's mean time, ms |
+| --- | --- | --- | --- |
+| Valkey, `appendfsync everysec` | 0 | 0.0 | 0.3 |
+| Valkey, `appendfsync always` | 91 | 1.2 | 1.9 |
+| Lockstep | 159 | 2.2 | 2.9 |
+
+Where a write is synced, the window is its time less 0.7 ms on both servers. So we add nothing but the replication, and only faster writes, or `ONCE`, narrow it.

@@ -113,8 +113,7 @@ The last two columns are the same code for trades without a watch, which shows t
 
 - A break that the holder has not seen, while it answers the other nodes: the client's network alone has failed, or a proxy keeps its side open. It looks exactly like two programs on one machine.
 - Silence is counted at entries of the log. So while nobody writes, an outage must last a few seconds more to be noticed.
-- A transaction that sends a further `WATCH` on its new connection has a watch of its own, so the earlier ones do not guard it.
 - If the reply to an `EXEC` that ran is acknowledged and then lost, by a proxy or a stalled process, the resend runs.
-- Two narrow cases count a reply as acknowledged too soon. Both are from reading the code. Output that TLS has yet to wrap lacks its records' 22 bytes, so a break within that many bytes of its end goes unseen.
-  And if a client thread answers a read behind the `EXEC` and that send fails, the answer still counts as sent.
-- Nothing is guarded until behaviour 4 is in force, nor is a watch that was taken before then.
+- A transaction that uses none of the keys that it watched. Release 0.4.0 guarded it if it had another key in that slot, at the price of discarding strangers' transactions with no fault.
+
+[The gaps against 0.4.0](watches-as-0.4.0-guarded-them.md) were closed later: the upgrade, a further `WATCH`, and a reply that TLS had yet to wrap.
