@@ -6,7 +6,6 @@ from .events import CLOSED, CONFLICT, OK, REFUSALS, RESENDABLE, Call
 from .model import History, Violation
 
 PIPELINE_SPAN_S = 2
-OUTAGE_SPAN_S, FAULT_SPAN_S = 2.5, 5
 
 
 def bursts_can_be_resent(history: History) -> Iterator[Violation]:
@@ -28,13 +27,10 @@ def no_write_follows_an_invitation(history: History) -> Iterator[Violation]:
             yield Violation("pipelines", "a write was taken behind a reply that invites a resend", (invitation, call))
 
 
-def _may_have_stopped_serving(history: History, call: Call) -> bool:
-    """Its node said so to some client at about that time, or a fault had just been made."""
-    return any(span.start < call.received < span.end + FAULT_SPAN_S for span in history.spans.get("fault", [])) or any(
-        other.node == call.node
-        and other.code in ("LOADING", "CLUSTERDOWN")
-        and abs(other.received - call.received) < OUTAGE_SPAN_S
-        for other in history.calls
+def _has_stopped_serving(history: History, call: Call) -> bool:
+    return any(
+        span.covers(call.node) and span.start < call.received and call.sent < span.end
+        for span in history.spans.get("unserved", [])
     )
 
 
@@ -46,7 +42,5 @@ def nodes_answer_before_closing(history: History) -> Iterator[Violation]:
             ran = [each for each in calls if each.writes and each.outcome == OK and each.values]
             if call.barred and not (ran and call.received < ran[-1].sent + PIPELINE_SPAN_S):
                 continue
-            if history.closed_by_living_node(call) and not (
-                call.dismissed and _may_have_stopped_serving(history, call)
-            ):
+            if history.closed_by_living_node(call) and not (call.dismissed and _has_stopped_serving(history, call)):
                 yield Violation("no closing", "a living node closed in place of answering", (*ran[-1:], call))

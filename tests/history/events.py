@@ -93,6 +93,7 @@ class Span:
       alive      one connection to the node stayed open and was answered, so its process lived; `note` has its counts
       silent     the node owed an answer to INFO
       still      by INFO, the node applied nothing
+      unserved   by INFO, the node found itself out of service at some moment within
       stalled    the recorder itself did not run
     From whoever made the faults:
       paused     the node did not run. This may be longer than the truth

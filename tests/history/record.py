@@ -78,6 +78,7 @@ class Recorder:
         while True:
             asked = opened = lived = now()
             counts: dict[str, int] = {}
+            outages = "0"
             still = Span("still", asked, asked, [node])
             try:
                 with closing(await Connection.open(node, self._password)) as connection:
@@ -89,6 +90,9 @@ class Recorder:
                             if still.end > still.start + 2 * WITNESS_EVERY_S:
                                 self._record.add(still)
                             still = Span("still", now(), now(), [node], info.get("applied_operations", ""))
+                        if info.get("out_of_service_checks", "0") != outages:
+                            outages = info["out_of_service_checks"]
+                            self._record.add(Span("unserved", lived, now(), [node]))
                         still.end = lived = asked
                         if now() > asked + WITNESS_EVERY_S:
                             self._record.add(Span("silent", asked - WITNESS_EVERY_S, now(), [node]))

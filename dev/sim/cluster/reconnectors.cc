@@ -56,9 +56,13 @@ void Reconnectors::act(Client& client) {
         if (answer.is(resp::Type::kStatus)) client.step = Step::kRead;
       });
     case Step::kRead:
-      return connection->send({"GET", client.counter}, [&client](const Answer& answer) {
+      return connection->send({"GET", client.counter}, [this, &client](const Answer& answer) {
         client.number = parse_integer(answer.value.text).value_or(0) + 1;
-        if (answer.kind == Answer::Kind::kReply) client.step = Step::kCommit;
+        if (answer.kind == Answer::Kind::kReply) client.step = rng_.chance(0.3) ? Step::kWatchAnother : Step::kCommit;
+      });
+    case Step::kWatchAnother:
+      return connection->send({"WATCH", "counter:another"}, [&client](const Answer& answer) {
+        if (answer.is(resp::Type::kStatus)) client.step = Step::kCommit;
       });
     case Step::kCommit:
       return commit(client);

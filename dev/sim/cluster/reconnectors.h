@@ -13,7 +13,7 @@ class Reconnectors {
   void set_running(bool running) { running_ = running; }
 
  private:
-  enum class Step : uint8_t { kWatch, kRead, kCommit };
+  enum class Step : uint8_t { kWatch, kRead, kWatchAnother, kCommit };
   struct Client {
     std::optional<Connection> connection;
     std::unique_ptr<io::Alarm> alarm;

@@ -206,6 +206,15 @@ TEST_F(Pipelines, AnyErrorIsHeadwayButThoseThatSayWhyACommandHasNotRun) {
   }
 }
 
+TEST_F(Pipelines, AScriptsOwnErrorIsHeadwayWhateverItsPrefix) {
+  front_.stall_log();
+  client_.send("INCR n; INCR n");
+  front_.world.run_for(1s);
+  node_.answer(0, "-OOM the bag is full\r\n", {.failed = true});
+  front_.world.run_for(990ms);
+  EXPECT_EQ(client_.replies.size(), 1);
+}
+
 TEST_F(Pipelines, QueueingIsNoHeadway) {
   front_.stall_log();
   client_.send("INCR n; MULTI; WATCH k; INCR n; EXEC");  // WATCH waits for the write, and is then turned down
