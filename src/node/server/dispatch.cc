@@ -57,12 +57,12 @@ std::optional<Bytes> objection(const Call& call, const Handler& handler) {
   const Session& session = call.session;
   if (!session.logged_in && !handler.has(kAnonymous)) return "NOAUTH Authentication required.";
   if (std::optional<Bytes> error = objection_of_port(call)) return error;
-  if (call.command->has(commands::kSince4) && !call.command->is_known_in(call.clients.backend.behaviour()) &&
+  if (call.command->has(commands::kSince4) && !call.command->is_known_in(call.connection.home().behaviour()) &&
       (session.in_multi() || !call.connection.read_refusal())) {
     return fmt::format("ERR unknown command '{}' until every node has been upgraded", call.command->name);
   }
   if (session.database >= keyspace::kDatabasesMin && call.command->name != "select" && !handler.has(kAnonymous) &&
-      session.database >= call.clients.backend.settings().databases && !call.connection.read_refusal()) {
+      session.database >= call.connection.home().databases() && !call.connection.read_refusal()) {
     return "ERR DB index is out of range";  // SELECT could not tell yet
   }
   if (session.subscribed && session.protocol == resp::Protocol::kResp2 && !handler.has(kSubscribed)) {
@@ -105,6 +105,15 @@ bool is_strict_look(const Call& call, const Handler& handler) {
 // These take milliseconds, so a crowd of them has to end at its deadline, as reads do.
 bool is_long_report(View name) { return name == "client|list" || name == "config|get" || name.starts_with("command"); }
 
+// Only the loop knows for certain that a command or a database is not there.
+bool is_new_to_home(const Call& call) {
+  const Home& home = call.connection.home();
+  const int64_t database =
+      call.command->name == "select" ? parse_integer(call.args[1]).value_or(0) : call.session.database;
+  return (database >= keyspace::kDatabasesMin && database >= home.databases()) ||
+         (call.command->has(commands::kSince4) && !call.command->is_known_in(home.behaviour()));
+}
+
 Flow route(Call& call, const commands::Command* command) {
   call.command = command;
   if (call.command == nullptr) return reject_unknown(call);
@@ -112,7 +121,8 @@ Flow route(Call& call, const commands::Command* command) {
   const Handler& handler = route.handler;
   if (call.connection.has_written()) return handler.stepwise(call);
   Redirection* redirection = call.session.redirection.get();
-  const bool is_ordinary = route.reach == Reach::kData && (redirection == nullptr || redirection->lets_stay(call));
+  const bool is_ordinary =
+      route.reach == Reach::kData && !is_new_to_home(call) && (redirection == nullptr || redirection->lets_stay(call));
   if (!is_ordinary && !call.connection.require_loop(Wait::kLoopToBegin)) return Flow::kLater;
   if (is_ordinary) redirection = nullptr;
   Home& home = call.connection.home();

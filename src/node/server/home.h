@@ -28,6 +28,9 @@ class Home {
   virtual uint64_t request_barrier() = 0;
   uint64_t barrier_passed() const { return barrier_passed_; }
   virtual bool is_strict_by_default() const = 0;  // by the cluster's setting
+  // These two only rise. A client thread's may be a little behind.
+  virtual uint32_t behaviour() const = 0;
+  virtual int64_t databases() const = 0;
   bool defaults_to_strict(const Session& session) const { return !session.chose_consistency && is_strict_by_default(); }
 
   virtual std::optional<machine::Refusal> write_refusal() = 0;

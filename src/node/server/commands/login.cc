@@ -88,8 +88,10 @@ void echo(Call& call) { call.reply().bulk(call.args[1]); }
 
 // A node that has yet to serve may not know how many there are, and after an error some libraries go on in database 0.
 void select(Call& call) {
+  const Home& home = call.connection.home();
+  const bool is_unsure = home.is_loop() && !call.clients.backend.has_served();
   const int64_t databases =
-      call.clients.backend.has_served() ? call.clients.backend.settings().databases : keyspace::kDatabasesMax;
+      is_unsure ? keyspace::kDatabasesMax : std::max<int64_t>(home.databases(), keyspace::kDatabasesMin);
   call.session.database = commands::to_database(call.args[1], databases);
   call.reply().ok();
 }

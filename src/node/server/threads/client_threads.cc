@@ -41,6 +41,8 @@ void ClientThreads::publish_conditions() {
   conditions_.takes_writes = takes_writes;
   conditions_.log_is_crowded = !takes_writes || clients_.log_is_crowded();
   conditions_.is_strict_by_default = clients_.is_strict_by_default();
+  conditions_.behaviour = clients_.behaviour();
+  conditions_.databases = clients_.databases();
   conditions_.spool_room = clients_.spool_room();
 }
 

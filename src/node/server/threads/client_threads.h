@@ -17,6 +17,8 @@ class ClientThreads {
     Relaxed<bool> takes_writes;
     Relaxed<bool> log_is_crowded;
     Relaxed<bool> is_strict_by_default;
+    Relaxed<uint32_t> behaviour;
+    Relaxed<int64_t> databases;
     Relaxed<size_t> spool_room;
   };
 
