@@ -1,15 +1,17 @@
-"""On three cores or more, client threads read beside the loop. `make thread-test` runs these under TSan."""
+"""On two cores or more, client threads serve connections beside the loop. `make thread-test` runs these under TSan."""
 
 import json
 import ssl
+import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 import pytest
 
-from harness import lockstep
+from harness import ROOT, Process, lockstep, wait_until
 from harness.certificates import make_certificate
+from history.check import check_files
 
 
 @pytest.fixture(params=["plain", "tls"])
@@ -53,6 +55,23 @@ def test_a_game_gets_right_answers(node, tmp_path, flags):
     lockstep("bench", "run", *target, *brief, *flags, check=True)
     report = json.loads((tmp_path / "report").read_text())
     assert report["result"]["failed"] == 0 and report["verification"]["passed"]
+
+
+@pytest.mark.timeout(600)
+def test_promises_hold_under_the_history_load_on_cold_data(make_cluster, tmp_path):
+    cluster = make_cluster(logs=1, nodes=2, node_flags=["--memory", "4gb", "--cache", "8mb"])
+    nodes, record = ",".join(node.address for node in cluster.nodes), tmp_path / "record.jsonl"
+    lockstep("bench", "load", "--nodes", nodes, "--players", 5000, check=True, timeout=300)
+    command = ["env", "-C", ROOT / "tests", sys.executable, "-m", "history.record", "--nodes", nodes, "--out", record]
+    with Process(command, tmp_path / "recorder.log") as recorder, cluster.nodes[0].client() as client:
+        wait_until(lambda: "recording" in recorder.output(), "the recorder to start")
+        for flags in (), ("--multiplexed",):
+            game = ("--seconds", 10, "--warm-up", 0, "--rate", 2000, "--connections", 16, "--threads", 1, *flags)
+            lockstep("bench", "run", "--nodes", nodes, *game, "--json", tmp_path / "report", timeout=300)
+            assert json.loads((tmp_path / "report").read_text())["verification"]["passed"]
+        assert int(client.info("lockstep")["connections_returned"]) > 0
+        assert recorder.stop() == 0, recorder.output()
+    assert check_files(record, None)
 
 
 def test_each_read_between_writes_has_its_own_outcome(node):
