@@ -30,6 +30,9 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [A leader that limps or falls silent](limping.md)
 - [When the log may be trimmed](trimming.md)
 - [The leader's bytes and packets](leader-traffic.md)
+- [The way of a write](way-of-a-write.md)
+- [Starting a replica without reading its log](replica-start.md)
+- [The leader's place, and replays between zones](leaders-place.md)
 - [The relay tree](relay-tree.md)
 - [A second way for the stream](detour.md)
 - [How members prove the secret](members-secret.md)

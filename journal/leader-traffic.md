@@ -1,5 +1,7 @@
 # The leader's bytes and packets
 
+The waits described here have since been [shortened](way-of-a-write.md).
+
 ## The problem
 
 At 50,000 writes a second from 12 nodes, the leader sent six times the bytes written and handled 20,000 packets a second. Under a CPU

@@ -140,6 +140,19 @@ TEST(Storage, AnEntryDoesNotWaitForTheSyncBefore) {
   EXPECT_EQ(rig.program().synced, 5);
 }
 
+TEST(Storage, NoWriteCountsBeforeAllEarlierOnesAreSynced) {
+  Rig rig(1);
+  rig.write_synced(2);
+  for (const auto& [position, time] : {std::pair(3, 50ms), {4, 1ms}}) {
+    rig.machine.disk().timing().sync = {time, time};
+    rig.write(position, 0, 100);
+    rig.world.run_for(10ms);
+  }
+  EXPECT_EQ(rig.program().synced, 2);
+  rig.world.run_for(50ms);
+  EXPECT_EQ(rig.program().synced, 4);
+}
+
 // The frames of entries 3 to 5 are in flight together, and the first of them is then lost.
 TEST(Storage, AGapAmongFramesInFlightIsTornUnlessALaterFrameKnewItSynced) {
   for (const bool later_frame : {false, true}) {
