@@ -50,4 +50,4 @@ Nodes were killed, stopped and paused for 0.3 to 3.5 s, connections killed, the 
 | strict, TLS | 43 | 17,412 | 116 | 31 | 0 | 0 |
 | cluster | 48 | 20,613 | 95 | 12 | 0 | 0 |
 
-The network was not cut in these runs.
+The program from before these changes lost 10 updates in 12 faults of the same run. With connections on client threads, 31 more faults over TLS lost and doubled none. The network was not cut in these runs.
