@@ -5,7 +5,7 @@
 #include "log/feed/roster.h"
 #include "log/feed/runs.h"
 #include "log/replica/admin_protocol.h"
-#include "log/replica/layout.h"
+#include "log/replica/outline.h"
 #include "log/replica/peers.h"
 
 namespace lockstep::log {
@@ -75,6 +75,7 @@ constexpr std::array kTargets = {fuzz_struct<Packet>,
                                  fuzz_struct<AdminRequest>,
                                  fuzz_struct<AdminReply>,
                                  fuzz_struct<Root>,
+                                 fuzz_struct<Outline>,
                                  fuzz_struct<SavedHardState>,
                                  fuzz_struct<raft::Control>,
                                  fuzz_struct<feed::Roster>,
