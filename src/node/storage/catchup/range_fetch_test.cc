@@ -198,6 +198,25 @@ TEST_F(CatchUp, AKeyGoesThatCameAndWentWithoutEverReachingTheDonorsDisks) {
   EXPECT_LT(progress.bytes, kKiB);
 }
 
+TEST_F(CatchUp, AShortAbsenceCostsLittleAlsoWhenTheDonorMergesItsOldestRun) {
+  while (donors.size() > 1) donors.pop_back();
+  all_apply();
+  world.run_for(2min);
+  const Position first_horizon = donors[0].driver->store().snapshot()->stock().history.horizon.position;
+  for (int absence = 0; absence < 150; ++absence) {
+    OwnedBatch& batch = log.emplace_back();
+    for (int key = absence; key < kKeys; key += 200)
+      batch.add({store::Key::of(1, std::to_string(key)), testing::random_bytes(rng, 1000)});
+    const store::Mark before{donors[0].applied, 1, 1};
+    donors_apply();
+    world.run_for(5s);
+    const auto snapshot = donors[0].driver->store().snapshot();
+    ASSERT_TRUE(snapshot->stock().history.covers(store::Since::of(before))) << absence;
+    ASSERT_TRUE(snapshot->changes({}, store::Since::of(before))->read(kDataBytes / 8)->last) << absence;
+  }
+  EXPECT_GT(donors[0].driver->store().snapshot()->stock().history.horizon.position, first_horizon);
+}
+
 TEST_F(CatchUp, ADroppedSpaceGoes) {
   write(100, 1, 10, 2);
   all_apply();

@@ -8,6 +8,7 @@ namespace {
 constexpr uint64_t kSamplesPerRun = 256;
 constexpr double kFanIn = 8;
 constexpr size_t kRunsGoal = 12;
+constexpr size_t kWideRunsGoal = 48;
 constexpr size_t kInputsOfLongMergeMax = 20;
 
 uint64_t estimate_live_bytes(const Run& run, RunSpan newer) {
@@ -68,7 +69,7 @@ size_t merge_for_files(std::span<const RunWeight> runs, const MergeLimits& limit
 }
 
 // Waits until a merge replaces many times the bytes of its largest input, so that no byte is copied often.
-size_t merge_for_count(std::span<const RunWeight> runs, uint64_t small_run_bytes) {
+size_t merge_for_count(std::span<const RunWeight> runs, uint64_t small_run_bytes, size_t width) {
   size_t best = 0;
   double best_fan_in = 1;
   uint64_t replaced = 0;
@@ -79,13 +80,15 @@ size_t merge_for_count(std::span<const RunWeight> runs, uint64_t small_run_bytes
     const double fan_in = static_cast<double>(replaced) / static_cast<double>(largest);
     if (fan_in > best_fan_in) std::tie(best, best_fan_in) = std::pair(count, fan_in);
   }
-  return best_fan_in >= kFanIn || runs.size() > kRunsGoal ? best : 0;
+  return best_fan_in >= kFanIn * static_cast<double>(width) || runs.size() > (width > 1 ? kWideRunsGoal : kRunsGoal)
+             ? best
+             : 0;
 }
 
 // A merge's inputs all stay until it ends. With dozens of them writes would wait, and scans crawl, for all that time,
 // so the small ones are merged first.
-size_t first_step_of(std::span<const RunWeight> inputs) {
-  if (inputs.size() <= kInputsOfLongMergeMax) return inputs.size();
+size_t first_step_of(std::span<const RunWeight> inputs, size_t width) {
+  if (inputs.size() <= kInputsOfLongMergeMax * width) return inputs.size();
   uint64_t all_bytes = 0;
   for (const RunWeight& run : inputs) all_bytes += run.data_bytes;
   size_t count = 0;
@@ -109,11 +112,16 @@ std::vector<RunWeight> weigh(RunSpan runs) {
   return weights;
 }
 
+bool is_quiet(uint64_t recent_write_bytes, uint64_t garbage_bytes) {
+  return recent_write_bytes < std::min(garbage_bytes / 100, 16 * kMiB);
+}
+
 size_t choose_merge(std::span<const RunWeight> runs, const MergeLimits& limits) {
   if (runs.empty()) return 0;
   return first_step_of(
       runs.first(std::max({merge_for_space(runs, limits), merge_for_memory(runs, limits), merge_for_files(runs, limits),
-                           merge_for_count(runs, limits.small_run_bytes)})));
+                           merge_for_count(runs, limits.small_run_bytes, limits.width)})),
+      limits.width);
 }
 
 }  // namespace lockstep::store

@@ -22,7 +22,19 @@ struct MergeLimits {
   uint64_t small_run_bytes = 0;    // smaller runs all count as this large
   bool includes_oldest = false;
   size_t tables = SIZE_MAX;
+  size_t width = 1;  // a factor for how many runs there may be, and how many a merge waits for
 };
+
+// A very large store is thousands of times its batches, and would copy each byte five times on its way to the oldest
+// run. So its merges are wider, at the price of more runs for a lookup to pass.
+constexpr size_t kWidthMax = 3;
+inline size_t width_for(uint64_t live_bytes, uint64_t memory_bytes) {
+  return live_bytes >= 128 * kGiB && memory_bytes >= 4 * kGiB ? kWidthMax : 1;
+}
+
+// Garbage is left to gather because a later merge frees more for the same work. If so little has been written in the
+// last ten seconds, that would take long, and merging sooner costs the disk little.
+bool is_quiet(uint64_t recent_write_bytes, uint64_t garbage_bytes);
 
 // 0: none is due.
 size_t choose_merge(std::span<const RunWeight> runs, const MergeLimits& limits);

@@ -25,8 +25,7 @@ constexpr uint64_t kMergeSecondsMax = 3600;
 constexpr double kSecondsToPayMax = 10;
 constexpr double kSecondsToPayMin = 1;
 constexpr Duration kSnapshotPoll = 20ms;
-constexpr uint64_t kRecentShare = 32;           // of the live data
-constexpr uint64_t kQuietBytesMax = 16 * kMiB;  // written in ten seconds
+constexpr uint64_t kRecentShare = 32;  // of the live data
 
 uint64_t step_bytes(const Options& options) { return std::min(options.scale_bytes() / 256, kMiB); }
 uint64_t small_run_bytes(const Options& options) { return std::min(options.scale_bytes() / 1024, kMiB); }
@@ -45,11 +44,12 @@ Merger::Merger(io::Env& env, const Options& options, RunStack& stack, TableFacto
       stack_(stack),
       factory_(factory),
       owner_(owner),
+      always_wide_(env.chaos.sometimes("a small store merges as a very large one does")),
       patience_(kPatienceMin),
       patience_alarm_(env.loop.alarm([this] { owner_.on_progress(); })),
       next_step_(env.loop.alarm([this] { step(); })),
-      worker_(env.loop.worker("store-merge", io::Urgency::kBackground)),
-      hurried_worker_(env.loop.worker("store-merge", io::Urgency::kPrompt)) {
+      worker_(env.loop.worker("store-merge", io::Urgency::kBackground)) {
+  for (auto& worker : hurried_workers_) worker = env.loop.worker("store-merge", io::Urgency::kPrompt);
   for (size_t index = stack.runs()->size(); index-- > 0;) {
     const RunSpan inputs = RunSpan(*stack.runs()).subspan(index + 1, stack.resume_merge(index));
     if (!inputs.empty()) add_merge((*stack.runs())[index]->id(), weigh(inputs));
@@ -63,10 +63,10 @@ bool Merger::admits(uint64_t write_bytes) {
   if (first_asked && short_of_disk()) plan();
   if (first_asked && any_overdue()) patience_alarm_->after(patience_);
 
-  const bool patient = patience_alarm_->pending() || stack_.runs()->size() > kRunsMax || short_of_memory();
+  const bool patient = patience_alarm_->pending() || stack_.runs()->size() > kRunsMax * width() || short_of_memory();
   const bool space_is_coming = planning_ || !merges_.empty() || leaving_bytes() > 0;
   if (!failed_ && ((any_overdue() && patient) || (short_of_disk() && space_is_coming))) {
-    if (!stepping_) next_step_->next_turn();
+    if (steps_ == 0) next_step_->next_turn();
     return false;
   }
   patience_ = any_overdue() ? std::min(2 * patience_, kPatienceMax) : kPatienceMin;
@@ -102,7 +102,7 @@ void Merger::on_snapshot(std::weak_ptr<const Snapshot> snapshot) {
 }
 
 void Merger::resume() {
-  if (!stepping_ && !merges_.empty() && !next_step_->pending()) next_step_->next_turn();
+  if (steps_ == 0 && !merges_.empty() && !next_step_->pending()) next_step_->next_turn();
 }
 
 uint64_t Merger::table_bytes() const {
@@ -150,7 +150,7 @@ void Merger::plan() {
   planning_ = true;
   auto survey =
       std::make_shared<Survey>(Survey{stack_.runs(), stack_.spilled(), stack_.checkpointed(), recent_count()});
-  hurried_worker_->run(
+  hurried_workers_.front()->run(
       [survey] {
         survey->spilled_weights = weigh(survey->spilled);
         survey->checkpointed_weights = weigh(survey->checkpointed);
@@ -201,7 +201,8 @@ void Merger::consider(RunSpan side, std::span<const RunWeight> weights, uint64_t
                            .newer_index_bytes = options_.memory_bytes / 32,
                            .small_run_bytes = small_run_bytes(options_),
                            .includes_oldest = side[free_count - 1]->id() == runs.back()->id(),
-                           .tables = 4 * tables_max(options_)};
+                           .tables = 4 * tables_max(options_),
+                           .width = width()};
   size_t count = choose_merge(weights.first(free_count), limits);
   if (count == 0 && free_count > 1 && env_.chaos.sometimes("the store merges early")) count = free_count;
   if (count == 0) return;
@@ -226,8 +227,7 @@ void Merger::add_merge(uint64_t output_id, std::span<const RunWeight> inputs) {
 uint64_t Merger::garbage_limit() const {
   const uint64_t least = std::max(live_bytes_ / 32, small_run_bytes(options_));
   if (short_of_disk()) return least;
-  // Garbage is left to gather because a later merge frees more for the same work. With few writes it does not.
-  const bool quiet = recent_write_bytes_ < std::min(garbage_bytes_ / 100, kQuietBytesMax);
+  const bool quiet = is_quiet(recent_write_bytes_, garbage_bytes_);
   // Spills will turn into about as much garbage at the next checkpoint.
   const uint64_t share = (live_bytes_ / 2) - std::min(stack_.spilled_bytes(), live_bytes_ / 4);
   const uint64_t tolerated = quiet ? live_bytes_ / 10 : std::max(share, table_bytes_min(options_));
@@ -258,7 +258,7 @@ double Merger::pressure() const {
   const double share =
       (garbage - static_cast<double>(table_bytes_min(options_))) / static_cast<double>(live_bytes_ + 1);
   return std::max(way_through(share, kGarbageShares),
-                  way_through(static_cast<double>(stack_.runs()->size()), kRunCounts));
+                  way_through(static_cast<double>(stack_.runs()->size()) / static_cast<double>(width()), kRunCounts));
 }
 
 uint64_t Merger::debt_for(uint64_t written_bytes) const {
@@ -280,20 +280,28 @@ Merger::Merge* Merger::most_urgent() const {
   const auto urgency = [](const Merge& merge) { return std::pair(merge.overdue_bytes > 0, merge.debt_bytes > 0); };
   Merge* chosen = nullptr;
   for (const auto& merge : merges_) {
-    if ((no_new_legs && !merge->leg) || waits_for_snapshot(*merge)) continue;
+    if (merge->stepper != nullptr || (no_new_legs && !merge->leg) || waits_for_snapshot(*merge)) continue;
     if (chosen == nullptr || urgency(*merge) >= urgency(*chosen)) chosen = merge.get();
   }
   return chosen;
 }
 
+// Wide merges that have to hurry run side by side, each on a core of its own.
 void Merger::step() {
-  Merge* const next = stepping_ || failed_ ? nullptr : most_urgent();
-  if (next == nullptr) {
-    const auto waits = [&](const auto& merge) { return waits_for_snapshot(*merge); };
-    if (!stepping_ && std::ranges::any_of(merges_, waits)) next_step_->after(kSnapshotPoll);
-    return;
+  const bool hurries = behind() || waiting_write_bytes_;
+  while (!failed_ && steps_ < (hurries ? width() : 1)) {
+    Merge* const next = most_urgent();
+    if (next == nullptr) break;
+    const auto is_free = [&](const auto& worker) {
+      return std::ranges::none_of(merges_, [&](const auto& merge) { return merge->stepper == worker.get(); });
+    };
+    begin_step(*next, hurries ? **std::ranges::find_if(hurried_workers_, is_free) : *worker_);
   }
-  Merge& merge = *next;
+  const auto waits = [&](const auto& merge) { return waits_for_snapshot(*merge); };
+  if (steps_ == 0 && std::ranges::any_of(merges_, waits)) next_step_->after(kSnapshotPoll);
+}
+
+void Merger::begin_step(Merge& merge, io::Worker& worker) {
   const RunSpan below = RunSpan(*stack_.runs()).subspan(stack_.index_of(merge.output_id) + 1);
   if (!merge.leg) {
     const RunSpan inputs = below.first(merge.input_count);
@@ -302,10 +310,10 @@ void Merger::step() {
                                            merge.output_bytes, std::move(merge.ahead));
   }
 
-  stepping_ = true;
+  ++steps_;
+  merge.stepper = &worker;
   const auto older = merge.forgets ? std::optional(below.subspan(merge.input_count)) : std::nullopt;
   auto status = std::make_shared<Status>();
-  io::Worker& worker = behind() || waiting_write_bytes_ ? *hurried_worker_ : *worker_;
   worker.run(
       [status, leg = merge.leg.get(), bytes = step_bytes(options_), older] { *status = leg->step(bytes, older); },
       [this, status, &merge, runs = stack_.runs(), read_before = merge.leg->bytes_read(),
@@ -316,7 +324,8 @@ void Merger::step() {
 }
 
 void Merger::on_step(Merge& merge, const Status& status, uint64_t bytes_read, Instant started) {
-  stepping_ = false;
+  --steps_;
+  merge.stepper = nullptr;
   if (!status.ok()) {
     failed_ = true;
     owner_.on_merge_failure(status);

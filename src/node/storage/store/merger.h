@@ -52,7 +52,8 @@ class Merger {
     uint64_t input_bytes = 0;
     uint64_t output_bytes = 0;  // still to come, as estimated
     uint64_t debt_bytes = 0;
-    uint64_t overdue_bytes = 0;  // to be read before the next write
+    uint64_t overdue_bytes = 0;     // to be read before the next write
+    io::Worker* stepper = nullptr;  // while a step is under way
     std::unique_ptr<MergeLeg> leg;
     std::unique_ptr<ReadAhead> ahead;  // between legs
   };
@@ -64,6 +65,7 @@ class Merger {
   void consider(RunSpan side, std::span<const RunWeight> weights, uint64_t garbage_bytes_max);
   size_t recent_count() const;
   void add_merge(uint64_t output_id, std::span<const RunWeight> inputs);
+  size_t width() const { return always_wide_ ? kWidthMax : width_for(live_bytes_, options_.memory_bytes); }
   uint64_t garbage_limit() const;
   uint64_t leaving_bytes() const { return stack_.leaving_bytes() + factory_.spares.bytes(); }
   bool waits_for_snapshot(const Merge& merge) const;
@@ -75,6 +77,7 @@ class Merger {
 
   Merge* most_urgent() const;
   void step();
+  void begin_step(Merge& merge, io::Worker& worker);
   void on_step(Merge& merge, const Status& status, uint64_t bytes_read, Instant started);
   void end_leg(Merge& merge);
   Duration time_for(uint64_t bytes) const;
@@ -93,7 +96,8 @@ class Merger {
   std::optional<uint64_t> waiting_write_bytes_;
   bool planning_ = false;
   bool plan_is_stale_ = false;
-  bool stepping_ = false;
+  size_t steps_ = 0;  // under way
+  const bool always_wide_;
   bool failed_ = false;
 
   // Each with the number of the first table that was made after it.
@@ -103,7 +107,8 @@ class Merger {
   std::unique_ptr<io::Alarm> patience_alarm_;
   std::unique_ptr<io::Alarm> next_step_;
   std::unique_ptr<io::Worker> worker_;
-  std::unique_ptr<io::Worker> hurried_worker_;  // for work that must not give way to other threads
+  std::array<std::unique_ptr<io::Worker>, kWidthMax>
+      hurried_workers_;  // for work that must not give way to other threads
 };
 
 }  // namespace lockstep::store

@@ -344,6 +344,34 @@ TEST(RunStore, KeepsToTheFilesThatItMayHaveOpen) {
   EXPECT_LT(most, 128);
 }
 
+TEST(RunStore, AMergeGoesOnWhereARestartBrokeItOff) {
+  constexpr uint64_t kLiveBytes = 20 * kMiB;
+  Node node(1);
+  for (int round = 0; round < 2; ++round) node.put(1, 0, kLiveBytes / 4096, 4096);
+  const Records records = node.records();
+  const auto is_far = [&] { return node.store().usage().bytes_written > (2 * kLiveBytes) + (kLiveBytes / 4 * 3); };
+  ASSERT_TRUE(node.world.run_until(is_far, 60s));
+  node.machine.halt();
+  node.machine.start();
+  node.world.run_for(2min);
+  EXPECT_LT(node.store().usage().bytes_written, kLiveBytes / 2);
+  EXPECT_EQ(inspect(node.machine.disk(), "/store")->runs.size(), 1);
+  EXPECT_TRUE(node.records() == records);
+}
+
+TEST(RunStore, ErasuresThatHideNothingDoNotFillTheDisk) {
+  Node node(1, 32 * kMiB, kGiB);
+  node.put(1, 0, 2000, 4096);
+  for (int round = 0; round < 100; ++round) {
+    OwnedBatch batch;
+    for (int key = 0; key < 500; ++key) batch.add({Key::of(1, fmt::format("{} {:1000}", round, key))});
+    batch.checkpoint = "checkpoint";
+    node.driver().write(batch);
+    node.world.run_for(1s);
+    ASSERT_LT(node.machine.disk().used_bytes(), 20 * kMiB);
+  }
+}
+
 TEST(RunStore, GivesSpaceBackUnasked) {
   Node node(1);
   for (uint64_t first = 0; first < 4000; first += 200) {

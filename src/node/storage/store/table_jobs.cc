@@ -22,6 +22,11 @@ struct Sorted {
   Point point() const { return {space, hash}; }
 };
 
+// Only a store of many gigabytes has tables so large that the second term counts. Its merges have dozens of inputs.
+size_t merge_buffer_bytes(uint64_t table_bytes) {
+  return std::max(std::clamp(table_bytes / 2, kMergeBufferBytesMin, kMergeBufferBytes), table_bytes / 128);
+}
+
 uint64_t change_bytes(const Change& change) {
   return change.key.name.size() + change.value.value_or(View()).size() + kBlockHeaderBytes;
 }
@@ -95,8 +100,7 @@ MergeLeg::MergeLeg(TableFactory& factory, Runs inputs, Depth depth, uint64_t tab
     : inputs_(std::move(inputs)),
       table_bytes_(table_bytes),
       ahead_(ahead ? std::move(ahead)
-                   : std::make_unique<ReadAhead>(factory.disk, inputs_,
-                                                 std::clamp(table_bytes / 2, kMergeBufferBytesMin, kMergeBufferBytes))),
+                   : std::make_unique<ReadAhead>(factory.disk, inputs_, merge_buffer_bytes(table_bytes))),
       cursor_(inputs_, {}, ahead_->windows(inputs_)),
       writer_(factory, depth, std::min(table_bytes, output_bytes)) {}
 
