@@ -1,5 +1,7 @@
 # Catching up and repairing by difference
 
+This way of copying now serves only upgrades from 0.4.0. [Catching up by what changed](catching-up-by-what-changed.md) replaced it.
+
 ## The problem
 
 Four situations need another node's data: an empty disk, a copy older than the log, a copy that has drifted or is

@@ -45,7 +45,10 @@ class ColdWork : public ::testing::Test {
     world.run_for(100ms);
     for (sim::Member& member : cluster.nodes()) member.stop();
     world.run_for(2s);
-    for (sim::Member& member : cluster.nodes()) member.start();
+    for (sim::Member& member : cluster.nodes()) {
+      member.machine.disk().remove("data/hot").IgnoreError();
+      member.start();
+    }
     heal();
     write_on();
     world.run_for(200ms);

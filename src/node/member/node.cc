@@ -105,7 +105,10 @@ void Node::leave(Task done) {
 // After any change of the node's identity has been written.
 void Node::finish_stopping() {
   if (!on_stopped_) return;
-  caretaker_.run_at_once(nullptr, std::exchange(on_stopped_, nullptr));
+  hot_keys_.detach();
+  hot_keys_.await_save([this, done = std::exchange(on_stopped_, nullptr)]() mutable {
+    caretaker_.run_at_once(nullptr, std::move(done));
+  });
 }
 
 void Node::work_on_files(Callback<Status()> job, Task done) {
@@ -142,10 +145,12 @@ Status Node::adopt_copy(std::shared_ptr<Gate> gate, Caretaker::Opened store) {
   lease_.revoke(env_.loop.now());
   fit_memory();
   fit_disk();
+  hot_keys_.attach(copy_->machine().ground().cache);
   return {};
 }
 
 void Node::close_copy() {
+  hot_keys_.detach();
   abandon_dump("the node is replacing its copy of the data");
   if (copy_) observed_ = std::max(observed_, copy_->machine().state().version);
   lease_.revoke(env_.loop.now());

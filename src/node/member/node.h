@@ -5,6 +5,7 @@
 #include "node/member/brake.h"
 #include "node/member/caretaker.h"
 #include "node/member/copy.h"
+#include "node/member/hot_keys.h"
 #include "node/member/identity.h"
 #include "node/member/last_resort.h"
 #include "node/member/resignation.h"
@@ -202,6 +203,7 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   const std::shared_ptr<machine::LongReads> long_reads_ = std::make_shared<machine::LongReads>(env_);
   Caretaker caretaker_{env_};
   std::unique_ptr<Copy> copy_;
+  HotKeys hot_keys_{env_, options_};  // after `copy_`, whose cache it uses
   std::weak_ptr<machine::Dump> dump_;
   Lease lease_;
   SharedCopy shared_copy_;

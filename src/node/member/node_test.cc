@@ -284,9 +284,11 @@ TEST_F(ThreeNodes, APeerGivesToOneThatFellOffTheLogWhileWritesGoOn) {
 
 TEST_F(ThreeNodes, BothPeersGiveIfTheCopyIsSharedAsALargeOneIs) {
   world.chaos().force("a small copy is shared", 1);
-  cluster.node(0).crash(false);
+  cluster.node(0).machine.disk().timing().write = {50ms, 50ms};  // so that the first to offer cannot give all at once
+  cluster.node(0).lose_disk(false);
   write_noise(4 * kMiB);
   write_past_the_logs_start();
+  world.run_for(10s);  // a peer that has just merged everything would give the copy alone
   cluster.node(0).start();
   for (int write = 0; write < 1000; ++write) ask(1, {"INCR", "counter"});
   ASSERT_TRUE(heals());

@@ -13,6 +13,7 @@ uint64_t seed_with_one_roomy_node() {
     sim::World world(seed);
     sim::Cluster cluster(world);
     if (cluster.nodes().size() != 1 || !world.run_until([&] { return cluster.healthy(); }, 15s)) continue;
+    if (cluster.leader()->replica()->standing(false).retain_bytes < 4 * kMiB) continue;  // it would ask for checkpoints
     if (cluster.node(0).node()->least_memory_bytes() >= 64 * kMiB) return seed;
   }
 }

@@ -97,6 +97,13 @@ class Cache final : private store::Store::Reader {
   // Brings into the processor's cache what using these records will need, and notes which are in memory. Best with a
   // few dozen.
   void warm(std::span<Expected> records) const;
+  // Looks at so many records, and visits those that have proved to be in use, the likeliest to be used again first.
+  // Returns false at the end. The cache may change between two calls, and some are then missed or met twice.
+  struct HotWalk {
+    size_t queue = 0;
+    size_t passed = 0;
+  };
+  bool visit_hot(HotWalk& walk, size_t count, Visitor<void(const store::Key&)> visit) const;
   // Visits the records in a range of hashes that are supposed to equal the store's.
   void visit_unchanged(Space space, uint64_t from, uint64_t last, Visitor<void(const Item&)> visit) const;
 

@@ -1,0 +1,88 @@
+#include "node/member/hot_keys.h"
+
+#include "common/io/files.h"
+
+namespace lockstep::node {
+namespace {
+
+constexpr View kFileName = "hot";
+constexpr size_t kBytesMax = 64 * kMiB;  // some millions of names, which a disk takes a minute or two to read
+constexpr size_t kBytesMin = 16 * kKiB;  // fewer records are back within a moment anyway
+constexpr Duration kListingPeriod = 60s;
+constexpr uint64_t kMissesPerListingMin = 1000;
+constexpr size_t kListedPerTurn = 1024;
+constexpr size_t kReloadedAtOnce = 128;
+
+}  // namespace
+
+HotKeys::HotKeys(io::Env& env, const Options& options)
+    : disk_(env.disk),
+      directory_(options.directory),
+      bytes_max_(std::min({options.memory_bytes / 64, options.self.disk_bytes / 1024, kBytesMax})),
+      next_reload_(env.loop.alarm([this] { reload_some(); })),
+      next_listing_(env.loop.alarm([this] { list_if_changed(); })),
+      worker_(env.loop.worker("hot-keys", io::Urgency::kPrompt)) {}
+
+void HotKeys::attach(cache::Cache& cache) {
+  cache_ = &cache;
+  listed_misses_ = 0;
+  reload_.emplace();
+  auto names = std::make_shared<Bytes>();
+  worker_->run([this, names] { *names = io::read_sealed(disk_, directory_, kFileName).value_or(Bytes()); },
+               [this, names, attachment = ++attachments_] {
+                 if (!reload_ || attachment != attachments_) return;
+                 reload_->rest = reload_->names = std::move(*names);
+                 reload_some();
+               });
+}
+
+// A list that is only partly reloaded is better than the one that the cache would give.
+void HotKeys::detach() {
+  if (cache_ == nullptr) return;
+  if (!reload_) listing_.emplace();
+  while (listing_) list_some();
+  reload_.reset();
+  next_reload_->cancel();
+  next_listing_->cancel();
+  cache_ = nullptr;
+}
+
+// It ends once the cache is full, since what clients have asked for meanwhile is worth more.
+void HotKeys::reload_some() {
+  const View rest = reload_->rest;
+  if (rest.empty() || cache_->memory_bytes() > cache_->budget_bytes() / 8 * 7) {
+    reload_.reset();
+    return next_listing_->after(kListingPeriod);
+  }
+  View later = rest;
+  for (size_t count = 0; count < kReloadedAtOnce && !later.empty(); ++count)
+    later = cache::Footprint::read(later, [](const auto& /*record*/) {}, [](const auto& /*range*/) {});
+  const View part = rest.substr(0, rest.size() - later.size());
+  cache::Hold& hold = reload_->hold.emplace(*cache_, [this] { next_reload_->next_turn(); });
+  reload_->rest.remove_prefix(part.size() - hold.fetch(part).size());
+  if (!hold.waiting()) next_reload_->next_turn();
+}
+
+// So that there is a list after a crash too.
+void HotKeys::list_if_changed() {
+  if (!listing_ && cache_->counters().misses >= listed_misses_ + kMissesPerListingMin) listing_.emplace();
+  if (listing_) list_some();
+  listing_ ? next_listing_->next_turn() : next_listing_->after(kListingPeriod);
+}
+
+void HotKeys::list_some() {
+  cache::Footprint some;
+  const bool more = cache_->visit_hot(listing_->walk, kListedPerTurn, [&](const store::Key& key) { some.add(key); });
+  listing_->names += some.take();
+  if (more && listing_->names.size() < bytes_max_) return;
+  Bytes names = std::move(listing_->names);
+  listing_.reset();
+  listed_misses_ = cache_->counters().misses;
+  if (names.size() < kBytesMin) return;
+  names.resize(std::min(names.size(), bytes_max_));  // a name that is cut short ends the list
+  worker_->run(
+      [this, names = std::move(names)] { io::write_sealed(disk_, directory_, kFileName, names).IgnoreError(); },
+      nullptr);
+}
+
+}  // namespace lockstep::node

@@ -1,0 +1,48 @@
+// Keeps the names of the cache's hot records in a file, and reads those records back in when a copy is opened: after a
+// restart, a catch-up or joining again. Only names are kept, so a list that is old or lost costs time and nothing else.
+#pragma once
+
+#include "node/member/options.h"
+#include "node/storage/cache/cache.h"
+#include "node/storage/cache/footprint.h"
+#include "node/storage/cache/hold.h"
+
+namespace lockstep::node {
+
+class HotKeys {
+ public:
+  HotKeys(io::Env& env, const Options& options);
+
+  void attach(cache::Cache& cache);  // a new one, which it begins to fill
+  void detach();                     // before the cache ends. It saves the names first
+  void await_save(Task done) { worker_->run(nullptr, std::move(done)); }
+
+ private:
+  struct Reload {
+    Bytes names;
+    View rest;  // of those
+    std::optional<cache::Hold> hold;
+  };
+  struct Listing {
+    cache::Cache::HotWalk walk;
+    Bytes names;
+  };
+
+  void reload_some();
+  void list_if_changed();
+  void list_some();
+
+  io::Disk& disk_;
+  const Bytes directory_;
+  const size_t bytes_max_;
+  cache::Cache* cache_ = nullptr;
+  uint64_t attachments_ = 0;
+  uint64_t listed_misses_ = 0;  // the cache's count at the last listing
+  std::optional<Reload> reload_;
+  std::optional<Listing> listing_;
+  std::unique_ptr<io::Alarm> next_reload_;
+  std::unique_ptr<io::Alarm> next_listing_;
+  std::unique_ptr<io::Worker> worker_;
+};
+
+}  // namespace lockstep::node
