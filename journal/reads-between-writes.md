@@ -2,7 +2,7 @@
 
 Found by: the review of release 0.3.0 (by models), on the real system.
 
-This ends [riding reads](riding-reads.md).
+This ends [riding reads](riding-reads.md). Its logged reads were in turn ended by [trials](trials.md).
 
 ## How it showed
 
