@@ -9,7 +9,7 @@
 A line has the operations a second, read/write latency in ms on the worst node, the first node's cores (its main
 thread's in brackets), its processor time for each of its operations, and the load generator's cores. A row at a set
 rate adds whether the limits were kept, the first node's disk reads and logged reads for each of its operations, and its
-peak memory.
+peak memory. With several nodes, it also has the cores of the busiest.
 """
 
 import argparse
@@ -125,6 +125,8 @@ def run_row(deployment: Deployment, row: Row, warm_up_s: int, options: argparse.
         f"{row.name} {result['achieved_rate'] / 1e3:.1f}k {latency(nodes, 'p50')} {latency(nodes, 'p99')}",
         f"{used.cores:.2f}c({used.threads['main']:.2f}) {cost_us:.1f}us gen {outcome.usage[-1].cores:.1f}",
     ]
+    if len(nodes) > 1:
+        words.append(f"busiest {max(usage.cores for usage in outcome.usage[: len(nodes)]):.2f}c")
     if result["offered_rate"]:
         words.append("MISS" if any(node["misses"] for node in nodes) else "ok")
         (began, before), (ended, after) = (sample.result() for sample in counts)
