@@ -14,6 +14,9 @@ constexpr uint64_t kSmallRangeBytes = 16 * kMiB;
 constexpr uint64_t kAuditsPerDay = 8640;
 constexpr size_t kAuditsKept = 16;
 constexpr size_t kAbsentNameBytesMax = kMiB;
+// The walk of the cache takes about a tenth of a millisecond in each turn of the loop.
+constexpr size_t kWalkedBytesPerTurn = 512 * kKiB;
+constexpr size_t kWalkedBytesPerLook = kKiB;  // at a record or a part of the index, which is a wait for memory
 
 // The last hash of the range that starts at `from` and holds about that many of the stored bytes.
 uint64_t range_end(uint64_t from, uint64_t range_bytes, uint64_t stored_bytes) {
@@ -36,7 +39,16 @@ struct Auditor::Examination {
   uint64_t from = 0;
   uint64_t last = 0;
   std::vector<store::Space> spaces;
+  machine::Machine::SnapshotPtr checkpoint;
+  uint64_t store_writes = 0;  // up to the checkpoint
   uint64_t sum = 0;
+
+  struct Range {
+    store::Space space;
+    uint64_t from;
+    uint64_t last;
+  };
+  std::vector<Range> unwalked;  // of the cache
 
   // What the cache says that the store holds, and does not hold. Equal hashes can hide a fault here, but never feign
   // one.
@@ -100,14 +112,34 @@ void Auditor::audit(bool examine) {
   const uint64_t cached_last = cached_from + std::min(part, examination->last - cached_from);
   for (const auto& [space, size] : machine_.cache().sizes()) {
     examination->spaces.push_back(space);
-    machine_.cache().visit_unchanged(space, cached_from, cached_last,
-                                     [&](const cache::Item& item) { examination->expect(item); });
+    examination->unwalked.push_back({space, cached_from, cached_last});
   }
   machine_.checkpoint([this, examination](machine::Machine::SnapshotPtr snapshot) {
-    auto status = std::make_shared<Status>();
-    worker_->run([examination, status, snapshot = std::move(snapshot)] { *status = examination->examine(*snapshot); },
-                 [this, examination, status] { examined(*examination, *status); });
+    examination->checkpoint = std::move(snapshot);
+    examination->store_writes = machine_.cache().store_writes();
+    walked_ = examination;
+    walk_->next_turn();
   });
+}
+
+// An unchanged record equals the checkpoint's until the store's next write ends. What is left by then is left out.
+void Auditor::walk_cache() {
+  std::vector<Examination::Range>& unwalked = walked_->unwalked;
+  if (machine_.cache().store_writes() != walked_->store_writes) unwalked.clear();
+  for (size_t bytes = 0; !unwalked.empty(); bytes += kWalkedBytesPerLook) {
+    if (bytes >= kWalkedBytesPerTurn) return walk_->next_turn();
+    auto& [space, from, last] = unwalked.back();
+    from = 1 + machine_.cache().visit_unchanged(space, from, last, [&](const cache::Item& item) {
+      walked_->expect(item);
+      bytes += kWalkedBytesPerLook + item.value().size();
+    });
+    if (from == last + 1) unwalked.pop_back();
+  }
+  const std::shared_ptr<Examination> examination = std::move(walked_);
+  auto status = std::make_shared<Status>();
+  worker_->run([examination, status,
+                snapshot = std::move(examination->checkpoint)] { *status = examination->examine(*snapshot); },
+               [this, examination, status] { examined(*examination, *status); });
 }
 
 void Auditor::examined(const Examination& examination, const Status& status) {

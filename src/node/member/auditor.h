@@ -39,6 +39,7 @@ class Auditor {
   using Votes = std::map<uint64_t, size_t>;  // by sum
 
   std::vector<uint64_t> winners(const Votes& votes) const;  // none while the audit is undecided
+  void walk_cache();
   void examined(const Examination& examination, const Status& status);
   void judge();
 
@@ -52,6 +53,8 @@ class Auditor {
   std::optional<uint64_t> own_;
   std::map<Position, Votes> audits_;  // that one, and the latest others
   uint64_t agreed_ = 0;
+  std::shared_ptr<Examination> walked_;  // while its part of the cache is
+  std::unique_ptr<io::Alarm> walk_ = machine_.ground().env.loop.alarm([this] { walk_cache(); });
   std::unique_ptr<io::Worker> worker_;
 };
 

@@ -110,16 +110,14 @@ const Item* Cache::peek(const store::Key& key) const {
   return item != nullptr && item->loading == 0 ? item : nullptr;
 }
 
-void Cache::visit_unchanged(Space space, uint64_t from, uint64_t last, Visitor<void(const Item&)> visit) const {
+uint64_t Cache::visit_unchanged(Space space, uint64_t from, uint64_t last, Visitor<void(const Item&)> visit) const {
   const SpaceState* state = find_space(space);
-  if (state == nullptr) return;
-  for (uint64_t end = 0;; from = end + 1) {
-    end = std::min(state->table.part_end(from), last);
-    state->table.visit(from, end, [&](const Item& item) {
-      if (item.loading == 0 && !changed_.holds(&item) && !frozen(&item)) visit(item);
-    });
-    if (end == last) return;
-  }
+  if (state == nullptr) return last;
+  last = std::min(state->table.part_end(from), last);
+  state->table.visit(from, last, [&](const Item& item) {
+    if (item.loading == 0 && !changed_.holds(&item) && !frozen(&item)) visit(item);
+  });
+  return last;
 }
 
 // Asking about one key waits for memory several times, while the store's reads look up theirs together. So it is not
@@ -211,11 +209,8 @@ void Cache::change(SpaceState& space, Item* old, Item* item) {
 }
 
 Item* Cache::make_item(const store::Key& key, std::optional<View> value) {
-  const View contents = value.value_or(View());
-  Item* item = heap_.make(key, contents.size());
-  contents.copy(item->value_data(), contents.size());
-  item->value_bytes = static_cast<uint32_t>(contents.size());
-  item->present = value.has_value();
+  Item* item = heap_.make(key, value.value_or(View()).size());
+  item->set_value(value);
   return item;
 }
 

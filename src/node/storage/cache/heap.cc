@@ -70,10 +70,9 @@ void* Heap::allocate(size_t bytes) {
 Item* Heap::make(const store::Key& key, size_t room_bytes) {
   const size_t bytes = size_class(sizeof(Item) + key.name.size() + room_bytes);
   const bool small = bytes <= kSmallItemBytes;
-  char* memory = static_cast<char*>(small ? allocate(bytes) : ::operator new(bytes));
-  std::ranges::copy(key.name, memory + sizeof(Item));
-  return new (memory) Item{
-      .hash = key.hash, .space = key.space, .name_bytes = static_cast<uint32_t>(key.name.size()), .in_slab = small};
+  Item* item = Item::make_in(small ? allocate(bytes) : ::operator new(bytes), key);
+  item->in_slab = small;
+  return item;
 }
 
 Item* Heap::copy(const Item& item) {

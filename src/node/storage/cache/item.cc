@@ -5,6 +5,24 @@
 
 namespace lockstep::cache {
 
+Item* Item::make_in(void* memory, const store::Key& key) {
+  std::ranges::copy(key.name, static_cast<char*>(memory) + sizeof(Item));
+  return new (memory) Item{.hash = key.hash, .space = key.space, .name_bytes = static_cast<uint32_t>(key.name.size())};
+}
+
+void Item::set_value(std::optional<View> value) {
+  const View contents = value.value_or(View());
+  std::ranges::copy(contents, value_data());
+  value_bytes = static_cast<uint32_t>(contents.size());
+  present = value.has_value();
+}
+
+LoneItem make_lone_item(const store::Key& key, std::optional<View> value) {
+  LoneItem item(Item::make_in(::operator new(sizeof(Item) + key.name.size() + value.value_or(View()).size()), key));
+  item->set_value(value);
+  return item;
+}
+
 void Item::destroy(Item* item) {
   if (item->shared == 0) return Heap::free(item);
   item->shared = 0;

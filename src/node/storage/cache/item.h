@@ -45,6 +45,7 @@ struct Item {
   uint32_t queue_place;   // where its queue holds it
   uint32_t change_place;  // where a list of changes holds it, if one does
 
+  static Item* make_in(void* memory, const store::Key& key);  // an absent record
   static void destroy(Item* item);
   static void retire(Item* item, Epochs& epochs);  // in its place, for one that an index has pointed to
 
@@ -64,6 +65,7 @@ struct Item {
 
   void fetch(size_t bytes) const { prefetch_bytes(this, bytes); }  // its start. It does not look at the item
 
+  void set_value(std::optional<View> value);  // of a new item that has room for it
   char* value_data() { return reinterpret_cast<char*>(this + 1) + name_bytes; }
   View name() const { return {reinterpret_cast<const char*>(this + 1), name_bytes}; }
   View value() const { return {name().data() + name_bytes, value_bytes}; }
@@ -74,5 +76,12 @@ struct Item {
   size_t allocation() const { return allocation_for(value_bytes); }
 };
 static_assert(sizeof(Item) == 32);
+
+// An item that is in no cache, and that any thread may make and free.
+struct FreeLoneItem {
+  void operator()(Item* item) const { ::operator delete(item); }
+};
+using LoneItem = std::unique_ptr<Item, FreeLoneItem>;
+LoneItem make_lone_item(const store::Key& key, std::optional<View> value);
 
 }  // namespace lockstep::cache
