@@ -1,6 +1,7 @@
 """On two cores or more, client threads serve connections beside the loop. `make thread-test` runs these under TSan."""
 
 import json
+import random
 import ssl
 import sys
 import threading
@@ -93,6 +94,28 @@ def test_each_read_between_writes_has_its_own_outcome(node):
         assert client.info("all")["requests_in_flight"] == "0"
     codes = [str(reply).split()[0] if isinstance(reply, Exception) else reply for reply in replies]
     assert codes == [reply for _, reply in steps]
+
+
+def test_cold_reads_never_go_back_while_their_records_are_spilled_and_evicted(make_cluster):
+    node = make_cluster(logs=1, nodes=1, node_flags=["--cache", "1mb"]).nodes[0]
+    pairs = 1000
+    acknowledged = [0] * pairs
+
+    def write(client, number):
+        chosen = [(20 * number + step) % pairs for step in range(20)]
+        value = b"%02000d" % number
+        assert set(client.pipeline([("MSET", f"a{pair}", value, f"b{pair}", value) for pair in chosen])) == {"OK"}
+        for pair in chosen:
+            acknowledged[pair] = number
+
+    def check(client):
+        floors = [(pair, acknowledged[pair]) for pair in random.sample(range(pairs), random.choice([1, 16]))]
+        replies = client.pipeline([("MGET", f"a{pair}", f"b{pair}") for pair, _ in floors])
+        for (_, floor), (a, b) in zip(floors, replies):
+            assert a == b and int(a or 0) >= floor
+
+    read_beside(node, write, check, rounds=500)
+    assert int(node.client().info("lockstep")["disk_reads"]) > 0
 
 
 def test_no_read_sees_half_of_a_write(node):

@@ -92,14 +92,16 @@ bool Front::Node::confirm(const machine::Sight& sight, bool timely) {
          (timely || due.empty());
 }
 
-bool Front::Node::read_aside(const machine::Request& request, Instant now, resp::Reply& reply, size_t thread) {
+Front::Node::Read Front::Node::read_aside(const machine::Request& request, Instant now, resp::Reply& reply,
+                                          size_t thread, machine::ColdReads* /*cold_reads*/, Waiter& waiter,
+                                          machine::Outcome& outcome) {
   const View key = request.steps[0].args[1];
-  if (!serves_aside(now, thread) || !parts.empty() || cold.contains(key) || due.contains(key)) return false;
+  if (!serves_aside(now, thread) || !parts.empty() || cold.contains(key) || due.contains(key)) return Read::kLong;
   ++reads_aside;
   io::interleave();
-  Waiter waiter;
-  machine::Outcome outcome;
-  return read(request, reply, waiter, outcome) == Read::kDone;
+  if (read(request, reply, waiter, outcome) == Read::kDone) return Read::kDone;
+  waiter.hold.reset();
+  return Read::kLong;
 }
 
 void Front::Node::warm(View key) {

@@ -29,7 +29,8 @@ class Front {
     feed::NodeState state() override { return condition; }
     Read read(const machine::Request& request, resp::Reply& reply, Waiter& waiter, machine::Outcome& outcome) override;
     bool confirm(const machine::Sight& sight, bool timely) override;
-    bool read_aside(const machine::Request& request, Instant now, resp::Reply& reply, size_t thread) override;
+    Read read_aside(const machine::Request& request, Instant now, resp::Reply& reply, size_t thread,
+                    machine::ColdReads* cold_reads, Waiter& waiter, machine::Outcome& outcome) override;
     bool serves_aside(Instant /*now*/, size_t /*thread*/) override { return condition == feed::NodeState::kServing; }
     std::optional<machine::Refusal> refusal() override;
     bool crowded() override { return front_.log_.size() >= crowded_from; }

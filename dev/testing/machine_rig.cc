@@ -72,8 +72,11 @@ MachineRig::~MachineRig() = default;
 
 void MachineRig::restart() {
   machine.reset();
-  auto store = std::make_unique<MemoryStore>(
-      env.loop, MemoryStore::Options{.read_delay = options.read_delay, .write_delay = 1ms}, image);
+  std::unique_ptr<store::Store> store =
+      options.on_disk
+          ? store::open(env, {.directory = "store", .read_delay = options.read_delay}).value()
+          : std::make_unique<MemoryStore>(
+                env.loop, MemoryStore::Options{.read_delay = options.read_delay, .write_delay = 1ms}, image);
   machine = machine::Machine::open(env, std::move(store), *this).value();
   machine->set_memory(options.memory_bytes);
   received_ = machine->state().position;

@@ -61,6 +61,7 @@ class MachineRig final : private AdmittingListener, private feed::LogClient {
   struct Options {
     size_t memory_bytes = kGiB;
     Duration read_delay = 5ms;
+    bool on_disk = false;  // the real store, in place of the one in memory
   };
 
   using AdmittingListener::renewed_until;

@@ -6,6 +6,7 @@
 
 namespace lockstep::machine {
 
+class ColdReads;
 class Dump;
 class WatchTable;
 struct Snapshot;
@@ -107,13 +108,18 @@ class Backend {
   virtual SnapshotPtr snapshot() { return nullptr; }
   // Whether a trial's reply is what its read would give now. Now and then it is wrongly false.
   virtual bool confirm(const Sight& sight, bool timely) = 0;
-  // As `read`, on a client thread, for one command that arrived before `now`.
-  // Returns false unless the node serves and the read is hot and short, and draws nothing.
-  virtual bool read_aside(const Request& /*request*/, Instant /*now*/, resp::Reply& /*reply*/, size_t /*thread*/) {
-    return false;
-  }
   // Whether the node serves, as far as a client thread can tell.
   virtual bool serves_aside(Instant /*now*/, size_t /*thread*/) { return false; }
+  // As `read`, on a client thread, for a request that arrived before `now`. It is kDone or kCold if the node serves and
+  // the read is short and draws nothing. Otherwise it is kLong, has no hold, and is for the loop, as are all cold reads
+  // without `cold_reads`. The waiter is woken on the same thread, and its hold is of no use to `read`, nor that one's
+  // here.
+  virtual Read read_aside(const Request& /*request*/, Instant /*now*/, resp::Reply& /*reply*/, size_t /*thread*/,
+                          ColdReads* /*cold_reads*/, Waiter& /*waiter*/, Outcome& /*outcome*/) {
+    return Read::kLong;
+  }
+  // For the client thread with this loop. It must end before the backend and that loop do, and may be null.
+  virtual std::shared_ptr<ColdReads> cold_reads(io::Loop& /*loop*/) { return nullptr; }
   // Keys with these hashes are about to be looked up: lets the processor fetch them side by side. Any thread.
   virtual void expect_keys(int /*database*/, std::span<const uint64_t> /*hashes*/, size_t /*thread*/) {}
 

@@ -58,13 +58,27 @@ Node::Read Node::read(const machine::Request& request, resp::Reply& reply, Waite
   return result;
 }
 
-bool Node::read_aside(const machine::Request& request, Instant now, resp::Reply& reply, size_t thread) {
+Node::Read Node::read_aside(const machine::Request& request, Instant now, resp::Reply& reply, size_t thread,
+                            machine::ColdReads* cold_reads, Waiter& waiter, machine::Outcome& outcome) {
   const SharedCopy::Reader copy(shared_copy_, thread);
   const UnixMs wall = env_.loop.wall_ms();
-  if (!copy || !copy->lease.is_current(now, wall)) return false;
-  machine::Outcome outcome;
-  return copy->machine->read_aside(
-      request, {thread, copy->lease.log_time(now), copy->lease.log_time_doubt_ms(now, wall)}, reply, outcome);
+  if (!copy || !copy->lease.is_current(now, wall)) {
+    waiter.hold.reset();
+    return Read::kLong;
+  }
+  const machine::Machine::Aside aside{thread, copy->lease.log_time(now), copy->lease.log_time_doubt_ms(now, wall),
+                                      waiter.snapshot.get(), cold_reads};
+  const auto run = [&] { return copy->machine->read_aside(request, aside, reply, outcome); };
+  if (cold_reads != nullptr) return cold_reads->run(copy->machine->store(), waiter, run);
+  return run() ? Read::kDone : Read::kLong;
+}
+
+std::shared_ptr<machine::ColdReads> Node::cold_reads(io::Loop& loop) {
+  return std::make_shared<machine::ColdReads>(loop, env_, threads_reads_, [this](machine::ColdReads::Offer offer) {
+    env_.loop.post([this, alive = std::weak_ptr(offers_to_), offer = std::move(offer)] {
+      if (!alive.expired() && usable()) offer.give_to(copy_->machine().ground().cache);
+    });
+  });
 }
 
 bool Node::serves_aside(Instant now, size_t thread) {
@@ -239,11 +253,11 @@ std::vector<machine::Figure> Node::figures() const {
                      {"lockstep", "work_limit_bytes", catalog.settings.work.bytes},
                      {"lockstep", "cache_bytes", cache.memory_bytes()},
                      {"lockstep", "cache_lookups", cache.counters().lookups, true},
-                     {"lockstep", "cache_misses", cache.counters().misses, true},
+                     {"lockstep", "cache_misses", cache.counters().misses + threads_reads_->misses, true},
                      {"lockstep", "cache_evictions", cache.counters().evictions, true},
                      {"lockstep", "store_memory_bytes", usage.memory_bytes},
                      {"lockstep", "disk_bytes", usage.disk_bytes},
-                     {"lockstep", "disk_reads", usage.disk_reads, true},
+                     {"lockstep", "disk_reads", usage.disk_reads + threads_reads_->disk_reads, true},
                      {"lockstep", "disk_bytes_written", usage.bytes_written, true},
                      {"lockstep", "disk_bytes_removed", usage.bytes_removed, true},
                  });

@@ -1,6 +1,7 @@
 // A data node behind its server: it joins the log, keeps a copy current, and replaces the copy when it must.
 #pragma once
 
+#include "node/machine/cold_reads.h"
 #include "node/machine/foresight.h"
 #include "node/member/brake.h"
 #include "node/member/caretaker.h"
@@ -35,8 +36,10 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   Read read(const machine::Request& request, resp::Reply& reply, Waiter& waiter, machine::Outcome& outcome) override;
   machine::SnapshotPtr snapshot() override { return copy_ ? copy_->machine().snapshot() : nullptr; }
   bool confirm(const machine::Sight& sight, bool timely) override;
-  bool read_aside(const machine::Request& request, Instant now, resp::Reply& reply, size_t thread) override;
   bool serves_aside(Instant now, size_t thread) override;
+  Read read_aside(const machine::Request& request, Instant now, resp::Reply& reply, size_t thread,
+                  machine::ColdReads* cold_reads, Waiter& waiter, machine::Outcome& outcome) override;
+  std::shared_ptr<machine::ColdReads> cold_reads(io::Loop& loop) override;
   void expect_keys(int database, std::span<const uint64_t> hashes, size_t thread) override;
   std::optional<machine::Refusal> refusal() override;
   View hindrance() const override;
@@ -207,11 +210,15 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   std::weak_ptr<machine::Dump> dump_;
   Lease lease_;
   SharedCopy shared_copy_;
-  Instant now_;                   // as `state` last read it
-  uint64_t barriers_before_ = 0;  // numbers used by earlier log clients
-  uint64_t last_barrier_ = 0;     // the highest number given out or answered
-  bool damaged_ = false;          // so the copy, if it is still open, is about to be closed
-  bool paused_ = false;           // entries
+  const std::shared_ptr<machine::ColdReads::Shared> threads_reads_ =
+      std::make_shared<machine::ColdReads::Shared>(options_.memory_bytes, options_.read_delay);
+  const std::shared_ptr<Node*> offers_to_ =
+      std::make_shared<Node*>(this);  // an offer may be on its way when the node ends
+  Instant now_;                       // as `state` last read it
+  uint64_t barriers_before_ = 0;      // numbers used by earlier log clients
+  uint64_t last_barrier_ = 0;         // the highest number given out or answered
+  bool damaged_ = false;              // so the copy, if it is still open, is about to be closed
+  bool paused_ = false;               // entries
   Position checkpoint_wanted_ = 0;
   keyspace::Version observed_ = 0;  // the last operation that an earlier copy applied
   keyspace::Version answered_ = 0;

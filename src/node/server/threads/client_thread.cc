@@ -22,6 +22,7 @@ ClientThread::ClientThread(Clients& clients, io::Loop& own_loop, size_t own_numb
       from_loop(clients.loop, loop, [this](FromLoop& message) { on_message(message); }),
       to_loop(loop, clients.loop, std::move(on_loop)),
       clients_(clients),
+      cold_reads_(clients.backend.cold_reads(loop)),
       barrier_alarm_(loop.alarm([this] { to_loop.add(Barrier{++barriers_asked_}); })),
       sweep_alarm_(loop.alarm([this] { sweep(); })) {}
 
@@ -52,10 +53,10 @@ void ClientThread::give_back(Connection& connection) {
   connection.placement.exchange.note_return();  // from here on it is the loop's
 }
 
-Home::Read ClientThread::read(const machine::Request& request, resp::Reply& reply, Waiter& /*waiter*/,
-                              machine::Outcome& /*outcome*/) {
+Home::Read ClientThread::read(const machine::Request& request, resp::Reply& reply, Waiter& waiter,
+                              machine::Outcome& outcome) {
   if (request.steps.size() != 1 || request.transaction || !reads_only_named_keys(request.steps[0])) return Read::kLong;
-  return clients_.backend.read_aside(request, loop.now(), reply, number) ? Read::kDone : Read::kLong;
+  return clients_.backend.read_aside(request, loop.now(), reply, number, cold_reads_.get(), waiter, outcome);
 }
 
 std::optional<machine::Refusal> ClientThread::read_refusal() {

@@ -73,6 +73,7 @@ class ClientThread final : public Home {
   void sweep();
 
   Clients& clients_;
+  std::shared_ptr<machine::ColdReads> cold_reads_;
   absl::flat_hash_map<uint64_t, Connection*> connections_;
   std::unique_ptr<Counts> counts_ = std::make_unique<Counts>();
   Bytes operation_;

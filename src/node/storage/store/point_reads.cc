@@ -75,7 +75,10 @@ void PointReads::try_next_run(Slot& slot) {
   }
   slot.location = *location;
   slot.aligned = location->table->aligned(location->blocks);
-  if (slot.aligned.bytes <= kSmallBytes) {
+  if (!owner_.admits(slot.key, slot.aligned.bytes)) {
+    owner_.on_failure(slot.key, absl::CancelledError());
+    release(slot);
+  } else if (slot.aligned.bytes <= kSmallBytes) {
     issue(slot);
   } else {
     waiting_large_.push_back(&slot);

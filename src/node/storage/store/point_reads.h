@@ -18,8 +18,9 @@ class PointReads {
    public:
     virtual ~Owner() = default;
     virtual std::shared_ptr<const Runs> runs_with(Space space) = 0;
+    virtual bool admits(const Key& /*key*/, size_t /*buffer_bytes*/) { return true; }  // before each disk read
     virtual void on_read(const Key& key, std::optional<View> value) = 0;
-    virtual void on_failure(const Key& key, const Status& cause) = 0;  // DataLoss
+    virtual void on_failure(const Key& key, const Status& cause) = 0;  // DataLoss, unless it was not admitted
   };
 
   // The reads at the disk at once follow `memory_bytes`. The others wait as keys, which the caller bounds.

@@ -53,7 +53,6 @@ class Run {
   uint64_t index_bytes_ = 0;
 };
 
-using Runs = std::vector<std::shared_ptr<const Run>>;
 using RunSpan = std::span<const std::shared_ptr<const Run>>;
 
 // Has the loads of the lookups below overlap. Waiting for memory is most of their cost.

@@ -29,6 +29,17 @@ const std::shared_ptr<const Runs>& RunStack::runs_with(Space space) const {
   return std::ranges::find(spilled_drops_, space) == spilled_drops_.end() ? runs_ : no_runs_;
 }
 
+std::shared_ptr<const Runs> RunStack::runs_from_any_thread() const {
+  const std::lock_guard lock(mutex_);
+  return runs_;
+}
+
+void RunStack::replace(Runs runs) {
+  auto shared = std::make_shared<const Runs>(std::move(runs));
+  const std::lock_guard lock(mutex_);
+  runs_.swap(shared);
+}
+
 uint64_t RunStack::spilled_bytes() const {
   uint64_t bytes = 0;
   for (const auto& run : spilled()) bytes += run->data_bytes();

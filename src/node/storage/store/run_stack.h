@@ -1,10 +1,11 @@
-// The runs as they are now, and every table in use. For the loop only.
+// The runs as they are now, and every table in use. For the loop only, unless it says otherwise.
 //
 // Spilled runs lie on top of those of the last checkpoint, and no merge takes some of each. So the checkpoint's runs
 // can be saved after any step of a merge, and the space that it freed comes back at once.
 #pragma once
 
 #include <map>
+#include <mutex>
 #include <utility>
 
 #include "node/storage/store/run.h"
@@ -19,6 +20,7 @@ class RunStack {
 
   const std::shared_ptr<const Runs>& runs() const { return runs_; }
   const std::shared_ptr<const Runs>& runs_with(Space space) const;  // none, once a spill has dropped it
+  std::shared_ptr<const Runs> runs_from_any_thread() const;
   RunSpan spilled() const { return RunSpan(*runs_).first(spilled_count_); }
   RunSpan checkpointed() const { return RunSpan(*runs_).subspan(spilled_count_); }
   uint64_t spilled_bytes() const;
@@ -51,8 +53,9 @@ class RunStack {
  private:
   bool join_newest(Runs& runs) const;
   void adopt(const Tables& tables);
-  void replace(Runs runs) { runs_ = std::make_shared<const Runs>(std::move(runs)); }
+  void replace(Runs runs);
 
+  mutable std::mutex mutex_;  // held to change `runs_`, and by other threads to copy it
   std::shared_ptr<const Runs> runs_;
   std::shared_ptr<const Runs> no_runs_ = std::make_shared<const Runs>();
   History history_;

@@ -130,6 +130,9 @@ struct Listing {
   uint64_t last = 0;        // the greatest possible hash when the space ends here
 };
 
+class Run;
+using Runs = std::vector<std::shared_ptr<const Run>>;
+
 struct Usage {
   uint64_t memory_bytes = 0;  // indexes, filters and buffers: the cache gets what is left
   uint64_t disk_bytes = 0;
@@ -160,6 +163,9 @@ class Store {
   virtual bool may_hold(const Key& key) = 0;  // from memory alone; false for nearly every absent key
   virtual void read(const Key& key) = 0;      // the name stays valid until `on_read`. Thousands may be under way
   virtual void hurry_reads() {}               // see io::AsyncReader::hurry
+  // For a PointReads on another thread, which may call this. They hold every write that is done. Null if it has no
+  // files.
+  virtual std::shared_ptr<const Runs> latest_runs() const { return nullptr; }
   // Stops after about `count` records, 16,000 at most, or 1 MB of names, but never between two of equal hash.
   virtual void list(Space space, uint64_t from, size_t count, Callback<void(Listing)> done) = 0;
 
