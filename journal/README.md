@@ -371,6 +371,7 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [A pipeline that trimmed a cold list in batches stopped every node for seconds](batches-off-a-cold-queue-stall-apply.md)
 - [Writes that work off a cold queue waited for the disk one by one](cold-queues-wait-one-by-one.md)
 - [Commands that took memory or time without being charged](commands-that-forget-to-charge.md)
+- [Writes wait only for a large share of the nodes](slow-nodes.md)
 - [A crowd of costly writes outran a node that was a little slower](crowd-outruns-a-slower-node.md)
 - [A hash outlived its last field](emptied-hash-lingers.md)
 - [`KEYS`, `SCAN`, `RANDOMKEY` and `DBSIZE` brought an expired key back](expired-key-is-listed-again.md)

@@ -1,5 +1,7 @@
 # A crowd of costly writes outran a node that was a little slower
 
+One node is now [waited for only within a budget](slow-nodes.md).
+
 Found by: CI, in `test_each_pipeline_runs_in_order_as_far_as_it_was_acknowledged[100-1-10000000]`.
 
 **How it showed.** A hundred clients sent one heavy script each, and some got `INDOUBT`, though no member had waited for a core and no sync was slow. On a busy machine it repeated in 1 of 40 to 1 of 70 crowds,

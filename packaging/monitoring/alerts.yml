@@ -50,6 +50,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} refuses commands."
           description: "`lockstep status` says whether it is catching up or cut off."
+      - alert: LockstepNodeIsTooSlow
+        expr: lockstep_node_too_slow == 1 or increase(lockstep_node_times_too_slow_total[10m]) > 2
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot keep up with the writes, and stops serving."
+          description: "Look for a CPU quota, a busy neighbour or a slow disk. Mend or replace the machine."
       - alert: LockstepCopyWasRepaired
         expr: increase(lockstep_node_repairs_total[1h]) > 0
         labels: {severity: warning}

@@ -9,7 +9,8 @@
 
 namespace lockstep::feed {
 
-enum class NodeState : uint8_t { kCatchingUp, kServing, kCutOff, kDiverged };
+// The last occurs only in reports. It is a kind of catching up, and has that name.
+enum class NodeState : uint8_t { kCatchingUp, kServing, kCutOff, kDiverged, kTooSlow };
 constexpr View name_of(NodeState state) {
   constexpr std::array<View, 4> kNames{"catching_up", "serving", "cut_off", "diverged"};
   return static_cast<size_t>(state) < kNames.size() ? kNames[static_cast<size_t>(state)] : kNames[0];

@@ -200,6 +200,7 @@ void Overview::explain_replicas(std::vector<Bytes>& problems) const {
 void Overview::explain_nodes(std::vector<Bytes>& problems) const {
   std::map<View, std::vector<Bytes>> by_state;
   std::vector<Bytes> unadmitted;
+  std::vector<Bytes> too_slow;
   std::vector<Bytes> not_checkpointed;
   for (const NodeStanding& node : nodes_) {
     const Bytes& address = node.member.peer_address;
@@ -207,7 +208,13 @@ void Overview::explain_nodes(std::vector<Bytes>& problems) const {
       return asked.second.ok() && std::ranges::count(asked.second->waiters, address, &Waiter::address) > 0;
     };
     if (leader_ == nullptr && state_of(node) == "unreachable" && std::ranges::any_of(survey_, waits_there)) continue;
-    (node.admitted ? by_state[state_of(node)] : unadmitted).push_back(address);
+    if (!node.admitted) {
+      unadmitted.push_back(address);
+    } else if (state_of(node) == "catching_up" && node.vitals->report.state == feed::NodeState::kTooSlow) {
+      too_slow.push_back(address);
+    } else {
+      by_state[state_of(node)].push_back(address);
+    }
     if (node.holder && (!node.vitals || node.vitals->report.checkpointed < best_->checkpoint_wanted))
       not_checkpointed.push_back(address);
   }
@@ -234,6 +241,8 @@ void Overview::explain_nodes(std::vector<Bytes>& problems) const {
   note(unadmitted, "waiting to be admitted, which takes a running data node or else every replica.");
   note(by_state["unreachable"], "not heard from. Restart, or if gone for good run `lockstep remove-node`.");
   note(by_state["diverged"], "found to differ from the other copies, and fetching a good one. Check the hardware.");
+  note(too_slow,
+       "too slow to keep up with the writes, and out of service until it does. Check its processor and disk.");
   note(by_state["catching_up"], "catching up, and answering LOADING until then.");
   if (leader_ != nullptr)
     note(by_state["cut_off"], "cut off from the log or far behind it. Check the network and the load.");

@@ -149,8 +149,16 @@ bool Turns::await_others(Turn& turn) {
   const auto is_awaited = [&](const auto& seat) {
     return !turn.ready.contains(seat.first) && !absent_.contains(seat.first);
   };
-  const Instant last_chance = turn.reading.empty() ? *turn.listed_at + kPatience : turn.heard_at + kPatienceWithReader;
-  if (std::ranges::any_of(seats, is_awaited) && !has_come(last_chance)) return false;
+  const Instant now = ground_.env.loop.now();
+  const size_t awaited = std::ranges::count_if(seats, is_awaited);
+  if (awaited > 0 && !is_large_share(awaited, seats.size()) && !turn.stragglers_since) {
+    turn.stragglers_since = now;
+    turn.stragglers_until = now + budget_.left(now);
+  }
+  Instant last_chance = turn.reading.empty() ? *turn.listed_at + kPatience : turn.heard_at + kPatienceWithReader;
+  if (turn.stragglers_since) last_chance = std::min(last_chance, turn.stragglers_until);
+  if (awaited > 0 && !has_come(last_chance)) return false;
+  if (turn.stragglers_since) budget_.spend(now, std::min(now, turn.stragglers_until) - *turn.stragglers_since);
   absent_.clear();
   for (const auto& [node, seat] : seats) {
     if (!turn.ready.contains(node)) absent_.insert(node);

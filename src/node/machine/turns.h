@@ -2,8 +2,8 @@
 //
 // A node that has one *calls*, and calls queue in log order. When a call is first, its node logs the write's footprint.
 // Each node reads those records, rests for as long as the last heavy write took it, and says that it is ready. When all
-// have, the caller logs the write. A node that does not answer in time is not waited for again until it does. Nothing
-// here decides an outcome.
+// have, the caller logs the write. A node that does not answer in time is not waited for again until it does, and
+// stragglers are waited for only within a budget. Nothing here decides an outcome.
 //
 // A script whose way other writes keep changing is surveyed in its turn. Before that, every node says that it is ready
 // and holds *still*: it logs no write until the turn is over, or for a few hundred milliseconds.
@@ -14,6 +14,7 @@
 #include <deque>
 
 #include "node/machine/dry_run.h"
+#include "node/machine/stragglers.h"
 #include "node/machine/words.h"
 
 namespace lockstep::machine {
@@ -68,6 +69,8 @@ class Turns {
     bool said_ready = false;
     Nodes reading;
     Nodes ready;
+    std::optional<Instant> stragglers_since;  // only they have been awaited
+    Instant stragglers_until;
     std::optional<Instant> given_at;
     bool taken = false;
   };
@@ -91,6 +94,7 @@ class Turns {
   std::deque<OpenCall> calls_;
   std::unique_ptr<Turn> turn_;
   Nodes absent_;
+  StragglerBudget budget_;
   Instant rested_at_;
   Instant still_until_;
   Instant right_of_way_until_;

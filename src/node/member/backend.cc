@@ -202,6 +202,8 @@ std::vector<machine::Figure> Node::figures() const {
       {"memory", "used_memory_peak", std::max(memory_peak_, memory_in_use_)},
       {"lockstep", "leases_lost", leases_lost_, true},
       {"lockstep", "out_of_service_checks", times_out_of_service_, true},
+      {"lockstep", "too_slow", probation_.is_on()},
+      {"lockstep", "times_too_slow", probation_.count(), true},
       {"lockstep", "repairs", repairs_, true},
       {"lockstep", "write_brakings", brakings_, true},
       {"lockstep", "comeback_pleas", pleas_, true},

@@ -113,7 +113,7 @@ void Copy::on_signal(machine::Kind kind, feed::Incarnation origin, View detail) 
     audit_due_ = true;
     upgrade_unchecked_ = upgrade_unchecked_ || own;
   } else if (kind == machine::Kind::kStrain) {
-    on_strain(own, detail);
+    on_strain(origin, detail);
   } else if (kind == machine::Kind::kUpgrade) {
     upgrade_unchecked_ = true;
     upgrade_proposed_ = upgrade_proposed_ && !own;
@@ -122,11 +122,12 @@ void Copy::on_signal(machine::Kind kind, feed::Incarnation origin, View detail) 
   }
 }
 
-void Copy::on_strain(bool own, View detail) {
+void Copy::on_strain(feed::Incarnation origin, View detail) {
+  const bool own = origin == owner_.incarnation();
   const Instant now = loop_.now();
   const bool serves = owner_.outbox() != nullptr;
-  if (detail == Pacer::kBrake) {
-    if (serves) pacer_.on_brake(now);
+  if (detail == Throttle::kBrake) {
+    if (serves) throttle_.on_brake(now);
   } else if (detail == Comeback::kPlea) {
     if (own || !serves || machine_->cache().stored_bytes() >= catchup::kLargeDataBytes) return;
     giving_way_.on_plea(now);
@@ -140,8 +141,10 @@ void Copy::on_strain(bool own, View detail) {
     if (serves) answers_.due_in(0ms, members());
   } else if (detail == machine::Voucher::kAhead) {
     answers_.done(own);
-  } else if (!own) {
-    pacer_.on_strain(now);
+  } else if (detail == Throttle::kTooSlow) {
+    throttle_.on_too_slow(now, origin);
+  } else {
+    throttle_.on_strain(now, origin, own, members());
   }
 }
 
@@ -160,6 +163,11 @@ Duration Copy::lag() const {
   return std::chrono::milliseconds(std::max<UnixMs>(now - at, 0));
 }
 
+bool Copy::is_needed() {
+  const Instant now = loop_.now();
+  return now >= others_serve_until_ || throttle_.is_overloaded(now, members());
+}
+
 void Copy::pace() {
   const machine::Applier& applier = machine_->applier();
   const Duration lag = this->lag();
@@ -167,11 +175,11 @@ void Copy::pace() {
   const bool pressing = machine_->cache().congested() || applier.backlog_bytes() > kBackloggedBytes ||
                         (outbox != nullptr && outbox->bytes() > kBulkBytes) ||
                         machine_->admission().paces_links(loop_.now());
-  if (pacer_.sample({loop_.now(), lag, applier.counters().busy, pressing}))
+  if (throttle_.sample({loop_.now(), lag, applier.counters().busy, pressing}))
     propose(machine::Kind::kStrain, serialize(applier.voucher()));
   lag > kLagToVouch ? seek_vouchers() : inquiry_.end();
   giving_way_.advance(loop_.now(), members());
-  if (lag > 0ms || giving_way_.is_asked(loop_.now()) || holds_writes(loop_.now())) pace_->after(Pacer::kPeriod);
+  if (lag > 0ms || giving_way_.is_asked(loop_.now()) || holds_writes(loop_.now())) pace_->after(Throttle::kPeriod);
   owner_.on_room();
 }
 
@@ -187,7 +195,7 @@ void Copy::on_rest() {
   const machine::Applier& applier = machine_->applier();
   if (!pace_->pending() && (applier.counters().operations != paced_operations_ || applier.next_time())) {
     paced_operations_ = applier.counters().operations;
-    pace_->after(Pacer::kPeriod);
+    pace_->after(Throttle::kPeriod);
   }
   sweeper_->schedule();
   if (applier.waits_in_sweep_of_another()) sweeper_->on_cold_sweep();
@@ -216,6 +224,11 @@ void Copy::receive(feed::Entry entry, machine::Outbox& outbox) {
     large_entry_ = entry.position;
     upgrade_unchecked_ = true;
   }
+  const Instant now = loop_.now();
+  const auto is_from_other_server = [&](const feed::Proposal& proposal) {
+    return proposal.origin != owner_.incarnation() && !throttle_.is_out_of_service(now, proposal.origin);
+  };
+  if (std::ranges::any_of(entry.proposals, is_from_other_server)) others_serve_until_ = now + Lease::kLength;
   if (is_rebuild(entry)) {
     note_unseating(loop_.now());
     machine_->store().forget_before(mark_of({entry.term, entry.position}));

@@ -10,9 +10,9 @@
 #include "node/member/inquiry.h"
 #include "node/member/lease.h"
 #include "node/member/options.h"
-#include "node/member/pacer.h"
 #include "node/member/preloader.h"
 #include "node/member/sweeper.h"
+#include "node/member/throttle.h"
 #include "node/member/vetting.h"
 #include "node/storage/catchup/donor.h"
 
@@ -72,13 +72,14 @@ class Copy final : private machine::Machine::Listener {
   bool is_newcomer() const;  // see machine::is_newcomer. A node stays one until it is introduced
   // A write had better wait outside the log than in it, where it would end in doubt.
   bool holds_writes(Instant now) const {
-    return pacer_.holds(now) || machine_->cache().nearly_congested() || machine_->admission().holds_writes(now);
+    return throttle_.holds(now) || machine_->cache().nearly_congested() || machine_->admission().holds_writes(now);
   }
   bool gives_way(Instant now, size_t write_bytes) const { return giving_way_.holds(now, write_bytes); }
   void on_submitted(size_t bytes) { giving_way_.on_write(bytes); }
   void receive(feed::Entry entry, machine::Outbox& outbox);
   Duration lag() const;             // behind the log
   void note_unseating(Instant at);  // all members may have lost their seats then, as by a rebuild
+  bool is_needed();                 // in service, however slow it is: see Probation
 
  private:
   Copy(std::shared_ptr<Gate> gate, const Options& options, Owner& owner);
@@ -95,7 +96,7 @@ class Copy final : private machine::Machine::Listener {
   machine::Outbox* outbox() override { return owner_.outbox(); }
   feed::Incarnation incarnation() const override { return owner_.incarnation(); }
   bool waits_for_slower_nodes(bool in_crowd) const override {
-    return in_crowd ? pacer_.holds_a_crowd(loop_.now()) : pacer_.holds(loop_.now());
+    return in_crowd ? throttle_.holds_a_crowd(loop_.now()) : throttle_.holds(loop_.now());
   }
   void on_refused(uint64_t ticket) override { owner_.on_own(ticket, {}, {.bounced = true}); }
   void on_lost(uint64_t ticket) override { owner_.lose(ticket); }
@@ -111,7 +112,7 @@ class Copy final : private machine::Machine::Listener {
 
   void pace();
   void seek_vouchers();
-  void on_strain(bool own, View detail);
+  void on_strain(feed::Incarnation origin, View detail);
   void introduce();
   bool awaits_vetting();
   bool awaits_older_members() const;
@@ -140,7 +141,8 @@ class Copy final : private machine::Machine::Listener {
   Chore audits_;
   Inquiry inquiry_;
   Chore answers_;  // to others' inquiries
-  Pacer pacer_;
+  Throttle throttle_;
+  Instant others_serve_until_;  // as far as their writes show
   GivingWay giving_way_;
   std::unique_ptr<io::Alarm> pace_;
   uint64_t paced_operations_ = 0;

@@ -14,6 +14,7 @@ namespace {
 
 constexpr Duration kTick = 100ms;
 constexpr Duration kClosedIn = 250ms;
+constexpr size_t kUnappliedSignalsMax = 1024;
 constexpr size_t kCacheShareMin = 16;
 constexpr int kFitRoundsMax = 3;
 constexpr int kStoreFilesMax = 2048;
@@ -324,14 +325,38 @@ void Node::on_room() {
   if (submitter_ != nullptr) submitter_->on_progress();
 }
 
+// A lease that ends although the log has lately answered has ended because this node is behind.
+void Node::review_probation() {
+  const Instant now = env_.loop.now();
+  const bool is_current = usable() && lease_.is_current(now);
+  if (probation_.is_on()) {
+    probation_.observe(now, is_current, is_current ? copy_->lag() : 0us, is_current && copy_->is_needed());
+  } else if (announced_state_ == feed::NodeState::kServing && !is_current && usable() && has_served() &&
+             lease_.hears_log(now + Lease::kLength / 2) && copy_->lag() > Lease::kLength / 2) {
+    log_warning("this node applies the log too slowly, and serves no clients until it keeps up");
+    probation_.begin(now);
+  }
+}
+
+// Release 0.4.0 would take the word for a reason to wait.
+void Node::say_too_slow() {
+  const Instant now = env_.loop.now();
+  if (!probation_.is_on() || now < said_too_slow_at_ + Throttle::kTooSlowPeriod || behaviour() < 4) return;
+  said_too_slow_at_ = now;
+  if (outbox_ && outbox_->operations() < kUnappliedSignalsMax)
+    outbox_->add_signal(machine::Kind::kStrain, Throttle::kTooSlow);
+}
+
 void Node::announce() {
+  review_probation();
   const Position checkpointed = usable() ? copy_->machine().checkpointed() : 0;
   lease_.set_withheld(!log_ || !log_->may_serve_with(checkpointed) || !usable() || !copy_->is_introduced() ||
-                      disputed() || chosen_ || awaits_chosen_copy_);
+                      disputed() || chosen_ || awaits_chosen_copy_ || probation_.is_on());
   share_copy();
   const feed::NodeState current = state();
   if (log_) {
-    log_->report({.state = current,
+    const bool too_slow = probation_.is_on() && current == feed::NodeState::kCatchingUp;
+    log_->report({.state = too_slow ? feed::NodeState::kTooSlow : current,
                   .applied = applied(),
                   .checkpointed = checkpointed,
                   .memory_used = memory_in_use_,
@@ -356,6 +381,7 @@ void Node::tick() {
   if (!gives_up_replay()) watch_replay();
   if (usable()) copy_->machine().write_if_due();
   announce();
+  say_too_slow();
   ask_for_way();
   ticker_->after(kTick);
 }
@@ -365,6 +391,7 @@ void Node::ask_for_way() {
   const bool closed_in = copy_ && lease_.is_current(now) && copy_->lag() < kClosedIn;
   if (closed_in || !lease_.hears_log(now)) comeback_.end();
   if (!copy_ || !lease_.hears_log(now)) comeback_.begin(now);
+  if (probation_.is_on()) comeback_.end();
   const uint64_t steps = copy_ ? copy_->machine().state().version : seeker_ ? seeker_->chunks_received() : 0;
   if (!comeback_.pleads(now, steps) || !outbox_ || disputed()) return;
   ++pleas_;

@@ -9,6 +9,7 @@
 #include "node/member/hot_keys.h"
 #include "node/member/identity.h"
 #include "node/member/last_resort.h"
+#include "node/member/probation.h"
 #include "node/member/resignation.h"
 #include "node/member/seeker.h"
 #include "node/member/shared_copy.h"
@@ -177,6 +178,8 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   void refuse_as_too_small(View flag, uint64_t bytes);
 
   void settle();
+  void review_probation();
+  void say_too_slow();
   void announce();
   void share_copy();  // with client threads. Call it at once whenever the node may have stopped serving
   void tick();
@@ -254,6 +257,8 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   Brake brake_;
   Instant braked_at_;
   Comeback comeback_;
+  Probation probation_;
+  Instant said_too_slow_at_;
 
   feed::NodeState announced_state_ = feed::NodeState::kCatchingUp;
   Position announced_position_ = 0;

@@ -52,10 +52,10 @@ void Node::fit_disk() {
 
 void Node::brake(uint64_t room_bytes, uint64_t steps) {
   const Instant now = env_.loop.now();
-  if (!brake_.holds(now, room_bytes, steps) || !outbox_ || now < braked_at_ + Pacer::kPeriod) return;
+  if (!brake_.holds(now, room_bytes, steps) || !outbox_ || now < braked_at_ + Throttle::kPeriod) return;
   braked_at_ = now;
   ++brakings_;
-  outbox_->add_signal(machine::Kind::kStrain, Pacer::kBrake);
+  outbox_->add_signal(machine::Kind::kStrain, Throttle::kBrake);
 }
 
 void Node::seek_later_state() {

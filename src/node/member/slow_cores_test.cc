@@ -59,22 +59,22 @@ TEST_F(SlowCores, AlsoIfEachNodeHasOnlyOneInTheLog) {
   EXPECT_EQ(answers[Kind::kReply], 45);
 }
 
-// As when its core's other hardware thread is busy. The others are sending again what has bounced, not new writes.
-class OneSlowerNode : public SlowCores, public ::testing::WithParamInterface<std::tuple<int, int>> {};
+// As when their cores' other hardware threads are busy. The others are sending again what has bounced, not new writes.
+class TwoSlowerNodes : public SlowCores, public ::testing::WithParamInterface<std::tuple<int, int>> {};
 
-TEST_P(OneSlowerNode, IsWaitedForInACostlyCrowd) {
+TEST_P(TwoSlowerNodes, AreWaitedForInACostlyCrowd) {
   const auto [depth, units] = GetParam();
   for (size_t node = 0; node < 3; ++node)
-    cluster.node(node).machine.loop().processor().set_costs({.look = 6us, .speed = node == 2 ? 0.3 : 1});
+    cluster.node(node).machine.loop().processor().set_costs({.look = 6us, .speed = node > 0 ? 0.3 : 1});
   for (size_t client = 0; client < (depth == 1 ? 100 : 30); ++client) send(client % 3, depth, units);
   await_answers();
   world.run_for(3s);
   EXPECT_GT(answers[Kind::kReply], 0);
   EXPECT_EQ(answers[Kind::kUnknown], 0);
-  EXPECT_EQ(cluster.node(2).figure("leases_lost"), 0);
+  for (sim::Member& member : cluster.nodes()) EXPECT_EQ(member.figure("leases_lost"), 0);
 }
 
-INSTANTIATE_TEST_SUITE_P(Writes, OneSlowerNode,
+INSTANTIATE_TEST_SUITE_P(Writes, TwoSlowerNodes,
                          ::testing::Values(std::tuple(1, 250'000), std::tuple(50, 12'000), std::tuple(1000, 130)));
 
 // Refusing it instead would refuse it for as long as the cores are slow.

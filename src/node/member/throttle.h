@@ -1,19 +1,24 @@
-// Keeps the fastest nodes from writing faster than the others can apply, when all are overloaded.
+// Keeps the fastest nodes from writing faster than a large share of the nodes can apply.
 //
-// A serving node whose lag keeps growing says so through the log, which the nodes ahead of it read at once. Those that
-// are themselves busy applying, or are being loaded in bulk, then take no writes until it has caught up. A node that is
-// merely slow, paused or catching up holds nobody back: the others are not busy, or its lag is not growing, or it is
-// not serving. Only a crowd of costly writes waits for any node that strains.
+// A serving node whose lag keeps growing says so through the log, which the nodes ahead of it read at once. If a large
+// share lags (machine/stragglers.h), those that are themselves busy applying, or are being loaded in bulk, take no
+// writes until it has caught up. Nodes that are out of service as too slow count toward that share, or an overload
+// would take the nodes out a few at a time. But they hold nobody back by themselves.
 #pragma once
 
-#include "common/base/bytes.h"
+#include <absl/container/flat_hash_map.h>
+
+#include "log/feed/entry.h"
+#include "node/machine/stragglers.h"
 
 namespace lockstep::node {
 
-class Pacer {
+class Throttle {
  public:
   static constexpr Duration kPeriod = 40ms;
-  static constexpr View kBrake = "b";  // the detail of a strain that all must heed: see brake.h
+  static constexpr View kBrake = "b";    // the detail of a strain that all must heed: see brake.h
+  static constexpr View kTooSlow = "t";  // and of one from a node that is out of service: see probation.h
+  static constexpr Duration kTooSlowPeriod = 1s;
 
   struct Sample {
     Instant now;
@@ -39,14 +44,35 @@ class Pacer {
     return straining_;
   }
 
-  void on_strain(Instant now) {
+  void on_strain(Instant now, feed::Incarnation origin, bool own, size_t members) {
+    // A node that lags reads the others' strains in bursts, so they count for longer there.
+    lagging_[origin] = {now + kStrainLasts + last_.lag, true};
+    if (own) return;
+    const bool overloaded = is_overloaded(now, members);
+    if (!overloaded) {
+      if (budget_.left(now) < (now < strained_until_ ? 3 * kPeriod : kHoldMax)) return;
+      budget_.spend(now, now + 3 * kPeriod - std::max(now, strained_until_));
+    }
     if (now >= strained_until_) strained_since_ = now;
     strained_until_ = now + 3 * kPeriod;
+    if (!overloaded) return;
     if (!holds(now)) held_since_ = now;
     if (busy_share_ < kBusyShareMin) return;
     held_until_ = now + 3 * kPeriod;
     // A node that does not catch up even while nobody writes is slow, not overloaded.
     if (now - held_since_ > kHoldMax) busy_share_ = 0;
+  }
+  void on_too_slow(Instant now, feed::Incarnation origin) { lagging_[origin] = {now + 2 * kTooSlowPeriod, false}; }
+  bool is_out_of_service(Instant now, feed::Incarnation node) const {
+    const auto found = lagging_.find(node);
+    return found != lagging_.end() && !found->second.serves && now < found->second.until;
+  }
+  bool is_overloaded(Instant now, size_t members) {
+    if (now >= pruned_at_ + kPeriod) {
+      pruned_at_ = now;
+      absl::erase_if(lagging_, [&](const auto& node) { return now >= node.second.until; });
+    }
+    return machine::is_large_share(lagging_.size(), members);
   }
   void on_brake(Instant now) { braked_until_ = now + 4 * kPeriod; }
   bool holds(Instant now) const { return now < std::max(held_until_, braked_until_); }
@@ -58,11 +84,20 @@ class Pacer {
  private:
   static constexpr Duration kLagStrained = 150ms;
   static constexpr Duration kLagEased = 100ms;
+  static constexpr Duration kStrainLasts = 500ms;  // a hold eases some nodes sooner than others
   static constexpr int kRisesMin = 3;
   static constexpr double kBusyShareMin = 0.4;
   static constexpr Duration kMemory = 250ms;
   static constexpr Duration kHoldMax = 1s;
 
+  struct Lagging {
+    Instant until;
+    bool serves = false;
+  };
+
+  absl::flat_hash_map<feed::Incarnation, Lagging> lagging_;
+  Instant pruned_at_;
+  machine::StragglerBudget budget_;
   Sample last_;
   double busy_share_ = 0;
   int rises_ = 0;
