@@ -1,6 +1,6 @@
 # A zone is lost, and then one replica restarts
 
-This is a design. It is checked in two models and tried on release 0.4.0, and **it is not built**.
+The design was checked in two models and tried on release 0.4.0 before [it was built](#what-was-built).
 
 **The decision: exclude the lost zone's data nodes, and not its replica.** While a replica is absent, the leader drops silent nodes after 5 s
 instead of 300. That needs no new message, record or rule of recovery.
@@ -150,23 +150,17 @@ A new entry that suspends a node as a witness but keeps its seat would spare the
   can let b and c serve without a, and also a go on with such a b, unless it has clocks or a memento. Option 5 gives up the first, and we give up the second. Restarting the two one after the other avoids the wait.
 - **The lost zone had more than half of the nodes, or leaves only one.** No drop is allowed then.
 
-For these, `status` must name one command that works. Step 3 below is that command, and it is not modelled.
+For these, `status` must name one command that works. That is `lockstep recover`, which is not modelled.
 
-## The plan
+## What was built
 
-1. **The early drop,** in `log/replica/member_manager.cc`. There is no new message, record, flag or behaviour version.
-   - `raft::Leader` gains `longest_silence()`, from `Peer::heard` of the peers that are replicas. A new leader counts from its election, as it does for nodes.
-   - `drop_absent` counts the holders whose recent report says `kServing`. If they are half of the crew and a replica has been silent for `kDropWithoutReplicaAfter` (5 s), that is the limit on a node's silence.
-     The log line gives the reason.
-2. **`status`,** in `log/replica/overview.cc`. Without a leader, it no longer advises `remove-node`. With one, while a replica is absent and a silent node is still a member, it warns that no other replica may restart yet.
-3. **`lockstep recover --log LIST`,** by which the operator says that the replicas that answer are on the directories on which they last ran. If that is true, it is plain Raft and loses nothing.
-   - Without `--yes` it prints whom the log waits for, and what would be lost if a disk were old.
-   - It sends the new admin request `Recover{incarnation}` (`admin_protocol.h`, `driver.cc`, `cli/members.cc`) to the replica with the best log, if that runs the new release. Its voters may run 0.4.0.
-   - That replica notes it in `raft::State`, in memory and for one campaign. `PreVoter::plan` and `Candidate::flush` then ask only for the witnesses that are in touch, which may be none.
-   - It is refused without a majority, if a node in touch is ahead, or if the voters that are not known to have lost entries are no majority. Those need `rebuild`.
-4. **Tests.** Those that show the fault must be seen to fail first.
-   - `reach_test.cc`, with three replicas and with five: a zone is lost, and each other replica restarts on a sound, an old and an empty disk, with service within 15 s. The zone returns at each 100 ms around the drop
-     and the recovery. The fault moves to another zone. Nothing is dropped early while all replicas answer, or while under half of the crew serves.
-   - The second and third planted mistakes as `Planted` bugs, which `faults_test.cc` must find once it has the loss of a zone among its faults.
-   - `tests/`: the case itself; `recover` after each wait that is left; `--skip` with a replica down and a node that starts late; and an upgrade from 0.4.0 with a zone down.
-5. **Docs.** `log.md` ("Changing members", "Old and empty disks"), the two mentions of 5 minutes in `operations.md`, the help for `--drop-absent-after-s`, `formats/wire.md`, and the waits in `guarantees.md`.
+**The early drop** is the chosen rule, in `MemberManager::drop_absent`. The model needed no change, since it lets the leader drop any node at any time. The case now has service back after 1.3 s, with all 8,866 acknowledged writes (one run).
+
+**`lockstep recover`** tells the replica with the best log that no running replica's disk has gone back. For 5 s, or until it is trusted, it then recovers without witnesses, provided that the voters not known to have lost entries are a majority,
+and that no node in touch is ahead. If the operator is right, that is a plain Raft election. The plan was to hear the witnesses that are in touch all the same. But the check that none is ahead has asked them already, so the step is
+skipped, as it is when every replica votes. The order outlasts the 8 s for which a replica on a rebooted machine stands in no recovery.
+
+**`status`** names that command only where it would be taken, and advises `remove-node` for a silent node only while there is a leader.
+
+**Tests.** `lost_zone_test.cc` has three zones 30 to 80 ms apart, under load. One is killed, loses power, is paused or is cut off. Then the other replicas restart on sound, old or empty disks, or the zone returns around the drop, or the fault moves on.
+Not built from the plan: the model's planted mistakes as planted bugs in the real code, and tests of `--skip` and of an upgrade with a zone down.

@@ -77,6 +77,24 @@ def test_a_rebuild_keeps_all_that_the_nodes_have(cluster, survivors):
     cluster.agreed_digest()
 
 
+def test_recover_ends_the_wait_for_a_replica_and_a_node_that_are_lost(make_cluster):
+    cluster = make_cluster()
+    wait_until(lambda: states(cluster, "logs") == ["follower", "follower", "leader"])
+    assert "has a leader" in lockstep("recover", "--yes", *cluster.admin_flags).stderr
+    assert cluster.client(2)("SET", "before", 1) == "OK"
+    for member in (cluster.logs[1], cluster.logs[2], cluster.nodes[2]):
+        member.kill()
+    cluster.logs[1].start()
+
+    wait_until(lambda: "run `lockstep recover`" in lockstep("status", *cluster.admin_flags).stdout)
+    dry = lockstep("recover", *cluster.admin_flags)
+    assert dry.returncode == 1 and "Nothing is lost if" in dry.stdout and "nothing was changed" in dry.stderr
+    assert cluster.status()["leader"] is None
+    lockstep("recover", "--yes", *cluster.admin_flags, check=True)
+    wait_until(lambda: states(cluster, "nodes").count("serving") == 2)
+    wait_until(lambda: cluster.client(0)("STRICT", "EXISTS", "before") == 1)
+
+
 def test_status_does_not_advise_removing_a_node_that_waits_for_a_leader(make_cluster):
     cluster = make_cluster(nodes=2)
     running, dead = cluster.nodes
@@ -86,9 +104,10 @@ def test_status_does_not_advise_removing_a_node_that_waits_for_a_leader(make_clu
     running.start()
 
     def not_heard_from():
-        return [problem for problem in cluster.status()["problems"] if "remove-node" in problem]
+        return [problem for problem in cluster.status()["problems"] if "not heard from" in problem]
 
     wait_until(lambda: [problem.split(": ")[0] for problem in not_heard_from()] == [dead.peer_address])
+    assert not any("remove-node" in problem for problem in cluster.status()["problems"])  # it needs a leader
 
 
 def test_inspect_finds_damage_and_the_replica_repairs_it(cluster):

@@ -52,6 +52,12 @@ bool unanimous(const State& state, size_t voters, size_t damaged) {
   return voters == state.replicas().size() && (damaged < state.majority() || declared);
 }
 
+// An operator has said that no voter's disk has gone back in time. A majority then has every committed entry, as in
+// Raft, unless some of it are known to have lost entries.
+bool disks_are_vouched_for(const State& state, size_t voters, size_t damaged) {
+  return state.now.steady < state.disks_vouched_until && voters - damaged >= state.majority();
+}
+
 // A replica that its disk says is alone needs no vote, so nothing would stop a disk from before the cluster grew. Only
 // its command line can tell, and so it first hears from all that are listed there.
 bool doubts_being_alone(const State& state) { return state.replicas().size() == 1 && state.listed.size() > 1; }
@@ -145,7 +151,8 @@ std::optional<PreVoter::Plan> PreVoter::plan() {
   if (unanimous(state_, willing, damaged)) {
     const bool certain = is_founder(state_) || !nodes_to_hear(state_);
     if (!certain && (may_be_former_set() || waited < kWitnessesAfter)) return std::nullopt;
-  } else if (waited < kWitnessesAfter || !witnessed(state_.log, state_.in_touch)) {
+  } else if (waited < kWitnessesAfter ||
+             !(witnessed(state_.log, state_.in_touch) || disks_are_vouched_for(state_, willing, damaged))) {
     return std::nullopt;
   }
   // The node that was awaited calls all replicas at once, and they would split the vote.
@@ -229,7 +236,9 @@ void Candidate::flush() {
   if (phase_ == Phase::kVotes && recovering() && state_.hard_state_synced() && voters_.size() >= state_.majority() &&
       (voters_.size() >= voters_expected_ || (now >= close_at_ && witnessed(state_.log, state_.in_touch)))) {
     const size_t damaged = std::ranges::count_if(voters_, [](const auto& voter) { return voter.second.damaged; });
-    enter(unanimous(state_, voters_.size(), damaged) ? Phase::kConfirmations : Phase::kWitnesses);
+    const bool suffice =
+        unanimous(state_, voters_.size(), damaged) || disks_are_vouched_for(state_, voters_.size(), damaged);
+    enter(suffice ? Phase::kConfirmations : Phase::kWitnesses);
   }
   if (std::exchange(new_testimony_, false) && witnessed(state_.log, testimony_)) enter(Phase::kConfirmations);
   if (now < ask_at_) return;

@@ -33,6 +33,11 @@ class PreVoter {
     size_t answering = 0;  // replicas, this one too
     size_t damaged = 0;
     FIELDS(replicas, nodes, answering, damaged)
+
+    // Whether `lockstep recover` would end the wait.
+    bool can_be_waived() const {
+      return !replicas.empty() && answering >= damaged + majority_of(answering + replicas.size());
+    }
   };
   Awaited awaited() const;
 

@@ -36,6 +36,7 @@ class Core {
   void set_room(uint64_t bytes) { state_.room = bytes; }
   void set_vouched(std::optional<Stamp> stored) { state_.vouched = stored; }
   void recover_no_sooner_than(Instant time) { state_.recover_from = time; }
+  void vouch_for_disks_until(Instant time) { state_.disks_vouched_until = time; }
   LogClock& clock() { return state_.clock; }
   Witnesses& witnesses_in_touch() { return state_.in_touch; }
   Copies& copies_in_touch() { return state_.copies; }

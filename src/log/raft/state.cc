@@ -35,6 +35,7 @@ void State::enter(Term later) {
 void State::trust(Stamp admission) {
   trusted = true;
   admitted = admission;
+  disks_vouched_until = {};
   if (!std::exchange(hard_state.lost, std::nullopt)) return;
   queue(hard_state);
   made_good_ticket_ = writes_queued_;

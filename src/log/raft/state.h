@@ -69,6 +69,7 @@ struct State {
   std::optional<Stamp> vouched;  // the last that it stored while trusted, if it is known still to have that
   int ways_to_make = 0;          // as a far leader
   Instant recover_from;          // it stands in no recovery before
+  Instant disks_vouched_until;   // by an operator, so that a recovery needs no witness
   Position synced;               // the log is on this disk up to here
   Position trimmable = 0;        // a majority of data nodes has checkpointed this far
   Position shown = 0;            // a serving data node has seen this far, so no recovery will drop it

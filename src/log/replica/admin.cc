@@ -296,7 +296,7 @@ void Admin::found(const raft::Address& replica, const AdminRequest& request, Cal
     survey_until(loop_.now() + kProgressPatience, [done = std::move(done)](const Survey& survey, bool last) mutable {
       const bool led = leader_in(survey) != nullptr;
       if (led || last)
-        done(led ? Status() : failure("the log is formed, but has no leader yet; see `lockstep status`"));
+        done(led ? Status() : failure("the order was taken, but the log has no leader yet; see `lockstep status`"));
       return led || last;
     });
   });

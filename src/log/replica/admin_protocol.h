@@ -25,6 +25,13 @@ struct Restart {
   raft::Rebuild order;
   FIELDS(cluster, epoch, base, order)
 };
+// Says that the replicas in touch are on the directories on which they last ran, so this one may lead a recovery
+// without the absent members.
+struct Recover {
+  ClusterId cluster = 0;
+  raft::Term term;  // as the operator saw it
+  FIELDS(cluster, term)
+};
 // The rest are for the leader, and are answered once they are committed.
 struct RemoveNode {
   raft::Address address;
@@ -40,7 +47,7 @@ struct MoveLeader {
   raft::Address address;
   FIELDS(address)
 };
-using AdminRequest = std::variant<Inquire, Form, Restart, RemoveNode, ChangeReplica, MoveLeader>;
+using AdminRequest = std::variant<Inquire, Form, Restart, RemoveNode, ChangeReplica, MoveLeader, Recover>;
 
 // Since this process began.
 struct Counters {

@@ -8,6 +8,7 @@ namespace lockstep::log {
 namespace {
 
 constexpr Duration kStrandedAfter = 200ms;
+constexpr Duration kRecoveryOrderLasts = 5s;
 constexpr Duration kLearnerKeptFor = 10s;  // after the last request to add it
 constexpr Duration kSparingFor = 5min;     // finding out whether it is still needed costs half a second of stalls
 constexpr Duration kDiskHangsAfter = 3s;
@@ -18,6 +19,10 @@ constexpr Position kCaughtUpWithin = 1000;
 raft::Planted planted(io::Chaos& chaos) {
   return {.ack_before_fsync = chaos.planted("ack-before-fsync"),
           .vote_from_old_disk = chaos.planted("vote-from-old-disk")};
+}
+
+Status log_has_changed() {
+  return absl::FailedPreconditionError("the log has changed meanwhile; look at `lockstep status`, and try again");
 }
 
 }  // namespace
@@ -251,7 +256,7 @@ void Driver::trim() {
 Status Driver::restart(const Restart& request) {
   if (request.cluster != storage_.cluster() || request.epoch <= core_.state().term().epoch ||
       !core_.leader_address().empty()) {
-    return absl::FailedPreconditionError("the log has changed meanwhile; look at `lockstep status`, and try again");
+    return log_has_changed();
   }
   if (request.order.replicas.size() == 1 && core_.state().listed.size() > 1) {  // it would wait for the others
     return absl::FailedPreconditionError(
@@ -261,6 +266,16 @@ Status Driver::restart(const Restart& request) {
   wake();
   log_warning("rebuilding the log on an operator's order");
   core_.rebuild(request.epoch, request.base, request.order);
+  return {};
+}
+
+Status Driver::recover(const Recover& request) {
+  wake();
+  const raft::State& state = core_.state();
+  if (request.cluster != storage_.cluster() || request.term != state.term() || !core_.leader_address().empty())
+    return log_has_changed();
+  log_warning("recovering without the absent members, on an operator's order");
+  core_.vouch_for_disks_until(std::max(state.now.steady, state.recover_from) + kRecoveryOrderLasts);
   return {};
 }
 

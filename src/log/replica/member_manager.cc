@@ -13,6 +13,7 @@ constexpr Duration kReviewInterval = 100ms;
 constexpr Duration kTrimmingPause = 1s;
 constexpr Duration kRemovalRememberedFor = 5s;
 constexpr Duration kSucceededAfter = 10s;
+constexpr Duration kLostWithReplicaAfter = 5s;
 constexpr Duration kMembersRejoinWithin = 2s;  // of each other
 constexpr size_t kCopiesMin = 2;
 
@@ -278,26 +279,43 @@ void MemberManager::muster_crew() {
   leader().append(change);
 }
 
+bool MemberManager::a_replica_is_lost() const {
+  return std::ranges::any_of(core_.leader()->peers(), [&](const raft::Leader::Peer& peer) {
+    return core_.log().latest().has_replica(peer.address) && now() - peer.heard > kLostWithReplicaAfter;
+  });
+}
+
 // One of the crew goes only while half run, or the log would trim on the checkpoints of a minority, whose disks may be
 // lost. The seats of those who have been succeeded go early if they keep the running nodes from being a majority.
+//
+// While a replica is lost, as with its whole zone, a recovery needs every member as a witness. So silent ones go within
+// seconds then, or the restart of one more replica would stop the log.
 void MemberManager::drop_absent() {
   const raft::Membership& members = core_.log().latest();
   size_t holders = 0;
   size_t running = 0;
+  size_t serving = 0;
   for (const auto& [address, seat] : members.seats) {
-    holders += has_held_copy(seat) ? 1 : 0;
-    running += has_held_copy(seat) && census_.recent(seat, now()) != nullptr ? 1 : 0;
+    if (!has_held_copy(seat)) continue;
+    const feed::Vitals* vitals = census_.recent(seat, now());
+    ++holders;
+    running += vitals != nullptr ? 1 : 0;
+    serving += vitals != nullptr && vitals->report.state == feed::NodeState::kServing ? 1 : 0;
   }
+  const size_t crew = std::max(holders, members.crew.size());
+  const bool urgent = a_replica_is_lost() && 2 * serving >= crew;
+  const Duration patience = std::min(options_.drop_absent_after, urgent ? kLostWithReplicaAfter : Duration::max());
   std::vector<raft::Address> absent;
   for (const auto& [address, seat] : members.seats) {
     const bool succeeded = seat.holder && !members.in_crew(address);
-    const bool may_go = succeeded || !has_held_copy(seat) || 2 * running >= std::max(holders, members.crew.size());
+    const bool may_go = succeeded || !has_held_copy(seat) || 2 * running >= crew;
     const bool early = succeeded && 2 * running < holders && silence_of(seat) > kSucceededAfter;
-    if (early || (may_go && silence_of(seat) > options_.drop_absent_after)) absent.push_back(address);
+    if (early || (may_go && silence_of(seat) > patience)) absent.push_back(address);
   }
   for (const raft::Address& address : absent) {
     if (!check_removal(address).ok()) break;
-    log_info("dropping the data node {}, which has long been absent", address);
+    log_info("dropping the data node {}, which {}", address,
+             urgent ? "is absent while a replica is too" : "has long been absent");
     leader().append(raft::Remove{address});
   }
 }

@@ -45,6 +45,7 @@ class MemberManager {
   Duration silence_of(const raft::Seat& seat) const;
   void note_silences();
   void muster_crew();
+  bool a_replica_is_lost() const;
   void drop_absent();
   void find_trimmable();
   void watch_base();

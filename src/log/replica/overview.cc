@@ -140,10 +140,12 @@ void Overview::explain_no_leader(std::vector<Bytes>& problems) const {
     problems.push_back(fmt::format(
         "There is no leader: replicas have restarted, and cannot prove alone that their disks are current. It is "
         "waiting for {}{}. "
-        "A replica may start on an empty directory.",
+        "{}",
         some_of(awaited->replicas),
-        awaited->nodes.empty() ? ""
-                               : ", or else for the data nodes " + some_of(awaited->nodes) + " as they ran before"));
+        awaited->nodes.empty() ? "" : ", or else for the data nodes " + some_of(awaited->nodes) + " as they ran before",
+        awaited->can_be_waived()
+            ? "To go on without them, run `lockstep recover`."
+            : "A replica has lost entries, so if they are gone for good, see `lockstep rebuild --help`."));
   } else if (awaited && awaited->damaged >= raft::majority_of(best_->replicas.size())) {
     problems.emplace_back(
         "There is no leader: most replicas are empty or damaged, and the rest may lack acknowledged writes. See "
@@ -239,7 +241,13 @@ void Overview::explain_nodes(std::vector<Bytes>& problems) const {
        "dropped as absent, but still counted: the log fills once over half of the nodes are away. Restart, or if gone "
        "for good run `lockstep remove-node`.");
   note(unadmitted, "waiting to be admitted, which takes a running data node or else every replica.");
-  note(by_state["unreachable"], "not heard from. Restart, or if gone for good run `lockstep remove-node`.");
+  note(by_state["unreachable"], leader_ != nullptr
+                                    ? "not heard from. Restart, or if gone for good run `lockstep remove-node`."
+                                    : "not heard from.");
+  if (leader_ != nullptr && leader_->heard && leader_->heard->size() + 1 < leader_->replicas.size() &&
+      !by_state["unreachable"].empty())
+    problems.emplace_back(
+        "Restart no replica until those nodes are back, dropped or removed: the log may wait for them.");
   note(by_state["diverged"], "found to differ from the other copies, and fetching a good one. Check the hardware.");
   note(too_slow,
        "too slow to keep up with the writes, and out of service until it does. Check its processor and disk.");

@@ -185,6 +185,7 @@ class LogReplica final : public Replica {
             },
             [&](const Form& order) { return outcome(form(order, true)); },
             [&](const Restart& order) { return outcome(restart(order)); },
+            [&](const Recover& order) { return outcome(driver_ ? driver_->recover(order) : empty); },
             [&](const RemoveNode& order) { return outcome(driver_ ? driver_->remove_node(order) : empty); },
             [&](const ChangeReplica& order) { return outcome(driver_ ? driver_->change_replica(order) : empty); },
             [&](const MoveLeader& order) { return outcome(driver_ ? driver_->move_leader(order) : empty); },

@@ -32,7 +32,9 @@ class Log final : public Verb {
     flags.text("--leader-zone", options_.leader_zone, "A replica of this zone leads whenever one is fit to.")
         .shown_as("NAME");
     flags.integer("--drop-absent-after-s", drop_absent_after_s_,
-                  "Drop a data node that has been silent this long, if that is safe.", 5);
+                  "Drop a data node that has been silent this long, if that is safe. While a replica is absent too, it "
+                  "takes 5 s.",
+                  5);
     process_.declare(flags, Process::Role::kReplica);
   }
 

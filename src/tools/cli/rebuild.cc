@@ -1,41 +1,65 @@
-// `lockstep rebuild`: goes on after most replicas are gone for good.
+// `lockstep recover` and `rebuild`: orders to a log that cannot find a leader by itself.
 #include "log/replica/rebuild.h"
 
+#include "log/replica/recover.h"
 #include "tools/cli/process.h"
 #include "tools/cli/verb.h"
 
 namespace lockstep::cli {
 namespace {
 
-class Rebuild final : public Verb {
+class Order : public Verb {
  public:
   void declare(Flags& flags) override {
-    // Gains the rebuild itself, which waits 8 s (journal/former-set-takes-up-the-log.md). Off, as writes that only the
-    // lost replicas held are given up. Turn it on after reading the report, when those replicas are gone for good.
+    // Gains the order itself (journal/former-set-takes-up-the-log.md). Off, as writes that only the lost replicas held
+    // may be given up. Turn it on after reading the report, when those replicas cannot be brought back.
     flags.toggle("--yes", confirmed_, "Do it. Without this, it only says what would be kept and what may be lost.");
     process_.declare(flags, Process::Role::kAdmin);
   }
 
-  Result<int> run() override {
+ protected:
+  template <typename Plan>
+  Result<int> give(auto make_plan, View success) {
     RETURN_IF_ERROR(process_.open());
     log::Admin admin(process_.env().loop, process_.endpoint(), process_.replicas());
-    const auto plan = process_.await<Result<log::RebuildPlan>>(
-        [&](auto done) { log::plan_rebuild(process_.env().loop, admin, confirmed_, std::move(done)); });
+    const auto plan =
+        process_.await<Result<Plan>>([&](auto done) { make_plan(process_.env().loop, admin, std::move(done)); });
     if (!plan.ok()) return plan.status();
     fmt::print("{}", plan->account);
     std::ignore = std::fflush(stdout);
     if (!confirmed_) return failure("nothing was changed; add --yes to go ahead");
     RETURN_IF_ERROR(
         process_.await<Status>([&](auto done) { admin.found(plan->replica, plan->order, std::move(done)); }));
-    fmt::print("The log is rebuilt.\n");
+    fmt::print("{}\n", success);
     return 0;
   }
+  bool confirmed() const { return confirmed_; }
 
  private:
   Process process_;
   bool confirmed_ = false;
 };
 
+class Recover final : public Order {
+ public:
+  Result<int> run() override { return give<log::RecoveryPlan>(log::plan_recovery, "The log has a leader again."); }
+};
+
+class Rebuild final : public Order {
+ public:
+  Result<int> run() override {
+    const auto plan = [&](io::Loop& loop, log::Admin& admin, auto done) {
+      log::plan_rebuild(loop, admin, confirmed(), std::move(done));
+    };
+    return give<log::RebuildPlan>(plan, "The log is rebuilt.");
+  }
+};
+
+const Registration<Recover> kRecover(
+    {.name = "recover",
+     .summary = "Let a majority of the replicas go on without the absent members for which it waits after a restart. "
+                "Each must be on the directory on which it last ran.",
+     .example = "lockstep recover --log 10.0.0.1:7000,10.0.0.2:7000,10.0.0.3:7000 --secret-file secret"});
 const Registration<Rebuild> kRebuild(
     {.name = "rebuild",
      .summary = "Rebuild the log after most replicas are gone for good. First start replacements on empty directories, "

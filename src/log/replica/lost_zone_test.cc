@@ -1,0 +1,174 @@
+// Three zones that are 30 to 80 ms apart, of which one is lost under load. The seed picks which, and how.
+// LOCKSTEP_SEEDS=FIRST:COUNT runs other seeds.
+#include "log/replica/recover.h"
+#include "testing/log_story.h"
+#include "testing/seeds.h"
+
+namespace lockstep::log {
+namespace {
+
+using ::testing::HasSubstr;
+using ::testing::Not;
+
+class LostZone : public lockstep::testing::LogStory {
+ protected:
+  static constexpr size_t kZones = 3;
+  static constexpr size_t kNodes = 6;
+
+  void spread(size_t replicas = 3) {
+    begin({.replicas = replicas, .nodes = kNodes, .zones = kZones, .mementos = GetParam() % 2 == 0});
+    for (size_t zone = 0; zone < kZones; ++zone) {
+      const Duration one_way = world().between(15ms, 40ms);
+      for (const Bytes& here : names_in(zone)) {
+        for (const Bytes& there : names_in(zone + 1)) {
+          world().network().set_delay(here, there, {one_way, one_way + 1ms});
+          world().network().set_delay(there, here, {one_way, one_way + 1ms});
+        }
+      }
+    }
+    cluster().load(100ms, 50);
+    world().run_for(2s);
+    for (size_t i = 0; i < replicas; ++i) old_disks.push_back(replica(i).disk().copy());
+    world().run_for(world().between(1s, 2s));
+  }
+  std::vector<Bytes> names_in(size_t zone) {
+    std::vector<Bytes> names;
+    for (size_t i = zone % kZones; i < cluster().replicas(); i += kZones) names.emplace_back(replica(i).name());
+    for (size_t i = zone % kZones; i < kNodes; i += kZones) names.emplace_back(cluster().node_machine(i).name());
+    return names;
+  }
+  void cut_off(size_t zone) {
+    for (const size_t other : {zone + 1, zone + 2}) world().network().partition(names_in(zone), names_in(other));
+  }
+  void lose(size_t zone) {
+    if (world().rng().chance(0.4)) return cut_off(zone);
+    const auto fault =
+        std::array{&sim::Machine::kill, &sim::Machine::power_off, &sim::Machine::pause}[world().rng().below(3)];
+    for (const Bytes& name : names_in(zone)) (world().machine(name).*fault)();
+  }
+  void bring_back(size_t zone) {
+    world().network().heal();
+    for (const Bytes& name : names_in(zone)) {
+      world().machine(name).resume();
+      world().machine(name).start();
+    }
+  }
+  void restart_on_any_disk(size_t i) {
+    world().rng().chance(0.5) ? replica(i).kill() : replica(i).power_off();
+    const uint64_t disk = world().rng().below(3);
+    if (disk == 1) replica(i).disk().restore(old_disks[i]);
+    if (disk == 2) replica(i).disk().wipe();
+    replica(i).start();
+  }
+  bool others_serve_within(Duration limit) {
+    std::map<size_t, uint64_t> awaited;  // with how many writes each has had acknowledged
+    world().run_for(200ms);              // for what is on its way
+    for (size_t i = 0; i < kNodes; ++i) {
+      if (i % kZones != lost) awaited[i] = cluster().node(i)->acknowledged();
+    }
+    const auto serves = [&](const auto& node) {
+      return cluster().node(node.first)->serving() && cluster().node(node.first)->acknowledged() > node.second;
+    };
+    return cluster().poll_until([&] { return std::ranges::all_of(awaited, serves); }, limit - 200ms);
+  }
+  Status recover() {
+    const auto plan = cluster().administer<Result<RecoveryPlan>>(
+        [&](Admin& admin, auto done) { plan_recovery(world().machine("admin").loop(), admin, std::move(done)); });
+    if (!plan.ok()) return plan.status();
+    return cluster().administer<Status>(
+        [&](Admin& admin, auto done) { admin.found(plan->replica, plan->order, std::move(done)); });
+  }
+  void expect_all_to_serve_again() {
+    bring_back(lost);
+    EXPECT_TRUE(cluster().settles_within(15s)) << report();
+  }
+
+  size_t lost = GetParam() % kZones;
+  std::vector<sim::DiskImage> old_disks;
+};
+
+auto zone_seeds() {
+  const auto [first, count] = lockstep::testing::seeds(12);
+  return ::testing::Range<uint64_t>(first, first + count);
+}
+INSTANTIATE_TEST_SUITE_P(Seeds, LostZone, zone_seeds());
+
+TEST_P(LostZone, OneIsLostAndThenEachOtherReplicaRestarts) {
+  spread(GetParam() % 5 < 2 ? 5 : 3);
+  lose(lost);
+  ASSERT_TRUE(others_serve_within(5s)) << report();
+  world().run_for(7s);
+  for (size_t i = 0; i < cluster().replicas(); ++i) {
+    if (i % kZones == lost) continue;
+    restart_on_any_disk(i);
+    ASSERT_TRUE(others_serve_within(15s)) << report();
+    ASSERT_TRUE(trusted_within(i, 15s));
+  }
+  expect_all_to_serve_again();
+}
+
+TEST_P(LostZone, OneReturnsAtAnyMomentAroundTheDropAndTheRecovery) {
+  spread();
+  lose(lost);
+  world().run_for(world().between(4500ms, 6500ms));
+  restart_on_any_disk((lost + 1 + world().rng().below(2)) % kZones);
+  world().run_for(world().between(0s, 2s));
+  expect_all_to_serve_again();
+}
+
+TEST_P(LostZone, TheFaultMovesToAnother) {
+  spread();
+  cut_off(lost);
+  world().run_for(world().between(4s, 8s));
+  bring_back(lost);
+  lost = (lost + 1) % kZones;
+  cut_off(lost);
+  EXPECT_TRUE(others_serve_within(15s)) << report();
+  expect_all_to_serve_again();
+}
+
+TEST_P(LostZone, NodesAreNotDroppedEarlyWhileAllReplicasAnswer) {
+  spread();
+  cluster().node_machine(lost).kill();
+  world().run_for(12s);
+  EXPECT_EQ(cluster().standing(leader(), true)->nodes.size(), kNodes);
+}
+
+TEST_P(LostZone, StatusNamesTheCommandThatEndsAWait) {
+  spread();
+  lose(lost);
+  const size_t other = (lost + 1) % kZones;
+  const bool with_node = world().rng().chance(0.5);
+  world().run_for(with_node ? 10s : 1s);
+  if (with_node) cluster().node_machine(other).power_off();
+  replica(other).power_off();
+  replica(other).start();
+  cluster().node_machine(other).start();
+  ASSERT_FALSE(others_serve_within(world().between(2s, 12s)));
+  EXPECT_THAT(report(), ::testing::AllOf(HasSubstr("run `lockstep recover`"), Not(HasSubstr("remove-node"))));
+  EXPECT_EQ(recover(), Status());
+  EXPECT_TRUE(others_serve_within(15s)) << report();
+  EXPECT_THAT(Bytes(message_of(recover())), HasSubstr("has a leader"));
+  expect_all_to_serve_again();
+}
+
+TEST_P(LostZone, NoOrderMakesAnEmptyDiskCount) {
+  spread();
+  lose(lost);
+  replica(lost + 1).kill();
+  replica(lost + 1).disk().wipe();
+  replica(lost + 1).start();
+  world().run_for(3s);
+  EXPECT_THAT(report(), Not(HasSubstr("lockstep recover")));
+  EXPECT_THAT(Bytes(message_of(recover())), HasSubstr("whole logs"));
+  const Standing sound = cluster().standing((lost + 2) % kZones).value();
+  EXPECT_NE(cluster().administer<Status>([&](Admin& admin, auto done) {
+    admin.found(sound.address, Recover{sound.cluster, sound.term}, std::move(done));
+  }),
+            Status());
+  for (const size_t i : {lost + 1, lost + 2}) EXPECT_FALSE(cluster().standing(i % kZones)->leads());
+  expect_all_to_serve_again();
+}
+
+}  // namespace
+}  // namespace lockstep::log

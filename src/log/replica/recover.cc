@@ -1,0 +1,53 @@
+#include "log/replica/recover.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+namespace lockstep::log {
+namespace {
+
+constexpr Duration kPatience = 3s;
+
+Result<RecoveryPlan> plan_from(const Survey& survey) {
+  if (leader_in(survey) != nullptr) return failure("the log has a leader, so there is nothing to recover");
+  const Survey::value_type* chosen = nullptr;
+  for (const auto& asked : survey) {
+    const Result<Standing>& standing = asked.second;
+    if (!standing.ok() || standing->cluster == 0 || std::ranges::count(standing->replicas, standing->address) == 0)
+      continue;
+    if (chosen == nullptr || standing->last > chosen->second->last) chosen = &asked;
+  }
+  if (chosen == nullptr) return absl::UnavailableError("no replica that has a log answers; see `lockstep status`");
+  const Standing& best = *chosen->second;
+  if (!best.awaited || !best.awaited->can_be_waived()) {
+    return absl::UnavailableError(
+        "this helps only while a replica is absent, and a majority runs with whole logs; see `lockstep status`");
+  }
+  if (const auto ahead = std::ranges::find(best.waiters, false, &Waiter::held); ahead != best.waiters.end()) {
+    return failure(
+        "the data node {} has entries that the running replicas lack, so a disk has gone back in time. Start {}, or "
+        "see `lockstep rebuild --help`",
+        ahead->address, fmt::join(best.awaited->replicas, ", "));
+  }
+  return RecoveryPlan{
+      chosen->first,
+      {best.cluster, best.term},
+      fmt::format("The log of {} goes on from position {}, without {}.\n"
+                  "Nothing is lost if each running replica is on the directory on which it last ran. If one was put "
+                  "back from a snapshot or a copy, writes that only absent members have are lost.\n",
+                  best.address, best.last.position, fmt::join(best.awaited->replicas, ", "))};
+}
+
+}  // namespace
+
+void plan_recovery(io::Loop& loop, Admin& admin, Callback<void(Result<RecoveryPlan>)> done) {
+  admin.survey_until(loop.now() + kPatience, [done = std::move(done)](const Survey& survey, bool last) mutable {
+    Result<RecoveryPlan> plan = plan_from(survey);
+    if (absl::IsUnavailable(plan.status()) && !last) return false;
+    done(std::move(plan));
+    return true;
+  });
+}
+
+}  // namespace lockstep::log
