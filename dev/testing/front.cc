@@ -95,7 +95,7 @@ bool Front::Node::confirm(const machine::Sight& sight, bool timely) {
 Front::Node::Read Front::Node::read_aside(const machine::Request& request, Instant now, resp::Reply& reply,
                                           size_t thread, machine::ColdReads* /*cold_reads*/, Waiter& waiter,
                                           machine::Outcome& outcome) {
-  const View key = request.steps[0].args[1];
+  const View key = request.steps.empty() ? View() : request.steps[0].args[1];
   if (!serves_aside(now, thread) || !parts.empty() || cold.contains(key) || due.contains(key)) return Read::kLong;
   ++reads_aside;
   io::interleave();

@@ -10,7 +10,6 @@ namespace {
 constexpr keyspace::Version kOperationsPerCheckpointMax = 1'500'000;
 constexpr Duration kWorkPerCheckpointMax = 5s;
 constexpr int kReadWaitsMax = 16;
-constexpr cache::WorkLimit kPatienceAside{.units = 512, .bytes = 64 * kKiB};  // it holds up other clients
 constexpr cache::WorkLimit kBriefPatience{.units = 2048, .bytes = kMiB};      // about what a round of the log takes
 constexpr size_t kCacheBytesMin = 32 * kKiB;
 
@@ -192,7 +191,7 @@ bool Machine::run_aside(const Request& request, const Aside& aside, Snapshot* sn
   own->runner.read_from(own->records, snapshot != nullptr ? snapshot->catalog : state_.catalog);
   Runner::Run how = how_to_read(snapshot);
   if (aside.snapshot == nullptr && !request.timely) how.set_clock(aside.clock, aside.clock_doubt_ms);
-  how.patience = kPatienceAside;
+  how.patience = kBriefPatience;
   const auto no_hold = []() -> cache::Hold& { DIE("a client thread cannot wait"); };
   if (own->runner.run(&request, how, reply, outcome, no_hold) != Runner::End::kDone) return false;
   shared_counts_[aside.thread].hits.store(own->runner.counts().hits, std::memory_order_relaxed);

@@ -75,6 +75,7 @@ void add_watches(Call& call, resp::Args keys, keyspace::Version version, UnixMs 
 
 template <bool TellsPoint>
 Flow watch(Call& call) {
+  if (is_routed(call.session.port) && !call.connection.require_loop()) return Flow::kLater;
   check_watch(call);
   if (!TellsPoint && call.connection.bars_watch()) return call.connection.turn_away();
   WatchKeeper& keeper = call.clients.watch_keeper;
@@ -134,7 +135,7 @@ Flow run_transaction(Call& call, const Transaction& transaction) {
   std::vector<View> args;
   const std::vector<Step> steps = transaction.steps(args);
   const bool merges = needs_merging(call, steps);
-  if ((merges || is_routed(call.session.port)) && !call.connection.require_loop()) return Flow::kLater;
+  if ((merges || transaction.unguarded || is_routed(call.session.port)) && !call.connection.require_loop()) return Flow::kLater;
   if (!call.connection.has_written() && turn_down(call, transaction, steps)) return Flow::kDone;
   const std::vector<keyspace::Watch> watches = transaction.watches();
   machine::Request request = call.request(steps);

@@ -39,7 +39,7 @@ bool Pipeline::is_ordinary() const {
   const Transaction* transaction = session_.transaction.get();
   return session_.logged_in && session_.port != Port::kSentinel && session_.reply_mode == ReplyMode::kOn &&
          !session_.subscribed && !session_.monitoring && !session_.tracking && !session_.rdb_only &&
-         (transaction == nullptr || (transaction->watched() == 0 && !transaction->unguarded && !transaction->bound)) &&
+         (transaction == nullptr || !transaction->logged_watch) &&
          !refusals_.bars_writes() && !refusals_.covering(inbox_.offset()) && !first_.job && !first_.answer &&
          !first_.waiter.hold && wait_ != Wait::kBarrier && unanswered_.reserved_bytes() == 0;
 }

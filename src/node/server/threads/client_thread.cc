@@ -55,7 +55,7 @@ void ClientThread::give_back(Connection& connection) {
 
 Home::Read ClientThread::read(const machine::Request& request, resp::Reply& reply, Waiter& waiter,
                               machine::Outcome& outcome) {
-  if (request.steps.size() != 1 || request.transaction || !reads_only_named_keys(request.steps[0])) return Read::kLong;
+  if (!request.watches.empty() || !std::ranges::all_of(request.steps, reads_only_named_keys)) return Read::kLong;
   return clients_.backend.read_aside(request, loop.now(), reply, number, cold_reads_.get(), waiter, outcome);
 }
 

@@ -29,11 +29,19 @@ class Threads : public ::testing::Test {
 
 TEST_F(Threads, OrdinaryCommandsNeverBringAConnectionToTheLoop) {
   for (const View commands : {"SET k 1; INCR k", "GET k; ECHO e; GET k", "STRICT GET k", "SELECT 1; LPUSH k; NONSENSE",
-                              "MULTI; INCR a; INCR b; EXEC", "ONCE me 1 INCR a"}) {
+                              "MULTI; INCR a; INCR b; EXEC", "MULTI; GET a; GET b; EXEC", "ONCE me 1 INCR a"}) {
     client_(commands);
   }
   EXPECT_EQ(client_("MGET a b"), R"(["2", "1"])");
   EXPECT_EQ(node_.reads_aside, node_.reads);
+  EXPECT_EQ(node_.figure("connections_returned"), 0);
+}
+
+TEST_F(Threads, AWatchGuardsATransactionThatNeverLeavesItsThread) {
+  client_("WATCH k");
+  front_.connect()("SET k other");
+  EXPECT_EQ(client_("MULTI; SET k mine; EXEC"), "OK; QUEUED; nil");
+  EXPECT_EQ(client_("WATCH k; MULTI; SET k mine; EXEC"), "OK; OK; QUEUED; [OK]");
   EXPECT_EQ(node_.figure("connections_returned"), 0);
 }
 
