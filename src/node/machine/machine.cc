@@ -10,7 +10,7 @@ namespace {
 constexpr keyspace::Version kOperationsPerCheckpointMax = 1'500'000;
 constexpr Duration kWorkPerCheckpointMax = 5s;
 constexpr int kReadWaitsMax = 16;
-constexpr cache::WorkLimit kBriefPatience{.units = 2048, .bytes = kMiB};      // about what a round of the log takes
+constexpr cache::WorkLimit kBriefPatience{.units = 2048, .bytes = kMiB};  // about what a round of the log takes
 constexpr size_t kCacheBytesMin = 32 * kKiB;
 
 }  // namespace

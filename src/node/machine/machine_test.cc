@@ -56,6 +56,26 @@ TEST(Machine, EveryTryAtAReadDrawsAlike) {
   EXPECT_EQ(try_it(), first);
 }
 
+TEST(Machine, AClientThreadGivesUpALargeReplyAndDoesNotFailIt) {
+  WrittenLog log;
+  log.write({split("SETRANGE k 20000 v")});
+  sim::World world(1);
+  MachineRig rig(world, {});
+  rig.play(log);
+  Bytes command = "MGET";
+  size_t answered = 0;
+  for (int keys = 1; keys <= 100; ++keys) {
+    Bytes out;
+    resp::Reply reply(out, resp::Protocol::kResp2);
+    Outcome outcome;
+    const bool done = rig.machine->read_aside(testing::Parsed({split(command += " k")}).request, {}, reply, outcome);
+    ASSERT_EQ(out.substr(0, 1), done ? "*" : "") << keys;
+    answered += done ? 1 : 0;
+  }
+  EXPECT_GT(answered, 10);
+  EXPECT_LT(answered, 100);
+}
+
 TEST(Machine, AClientThreadKeepsNoDraw) {
   WrittenLog log;
   log.write({split("SADD set a b c")});

@@ -12,7 +12,7 @@
 namespace lockstep::machine {
 namespace {
 
-constexpr size_t kBriefReplyBytesMax = 128 * kKiB;  // too little for the cache to have to make room
+constexpr size_t kBriefReplyBytesMax = 512 * kKiB;  // a client thread cannot have the cache make room
 // A dry run that goes on for longer than this is left for its turn: running it twice would cost more than it saves.
 constexpr cache::WorkLimit kScoutingLimit{.units = 8192, .bytes = 12 * kMiB};
 
@@ -394,6 +394,7 @@ void Runner::run_bounded(const Request& request, keyspace::Context& context, res
     over_limit = true;
   } catch (const resp::Reply::TooHeavy&) {
     over_limit = true;
+    if (brief) txn_.abandon();  // the loop allows more
   }
   outcome.reply_weight = weight_max - std::min(weight_max, reply.room());
   reply.limit_weight(UINT64_MAX);

@@ -26,7 +26,8 @@ Reach reach_of(const commands::Command& command, const Handler& handler) {
     const View container = command.name.substr(0, command.name.find('|'));
     return std::ranges::any_of(names, [&](View name) { return name == command.name || name == container; });
   };
-  if (!handler.exists() || is_among({"ping", "echo", "select", "strict", "once", "multi", "exec", "discard", "watch", "unwatch"}))
+  if (!handler.exists() ||
+      is_among({"ping", "echo", "select", "strict", "once", "multi", "exec", "discard", "watch", "unwatch"}))
     return Reach::kData;
   const bool sees_all = is_among({"info", "config", "slowlog", "latency", "client|list", "client|kill", "object|freq"});
   return sees_all ? Reach::kAllThreads : Reach::kLoop;

@@ -135,7 +135,8 @@ Flow run_transaction(Call& call, const Transaction& transaction) {
   std::vector<View> args;
   const std::vector<Step> steps = transaction.steps(args);
   const bool merges = needs_merging(call, steps);
-  if ((merges || transaction.unguarded || is_routed(call.session.port)) && !call.connection.require_loop()) return Flow::kLater;
+  if ((merges || transaction.unguarded || is_routed(call.session.port)) && !call.connection.require_loop())
+    return Flow::kLater;
   if (!call.connection.has_written() && turn_down(call, transaction, steps)) return Flow::kDone;
   const std::vector<keyspace::Watch> watches = transaction.watches();
   machine::Request request = call.request(steps);
