@@ -13,6 +13,7 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [What the fixes since 0.3.0 cost in speed](cost-of-the-fixes.md)
 - [Every command family beside Valkey](families.md)
 - [Stalls: the tail belonged to the background](stalls.md)
+- [The loop's long turns](long-turns.md)
 - [Sockets: sharing system calls, not connections](sockets.md)
 - [Client threads](threads.md)
 - [The processor's cache](processor-cache.md)
@@ -61,6 +62,7 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [A transaction in parts](transaction-parts.md)
 - [Snapshots for readers on many threads: a plan](snapshots-design.md)
 - [Snapshots that any thread can read](snapshots.md)
+- [Cold reads on client threads](cold-reads-on-threads.md)
 - [Staying inside 256 MB](memory.md)
 - [Keeping within the disk](capacity.md)
 - [Trimming and copying a large board](housekeeping.md)

@@ -431,7 +431,10 @@ void Node::fit_memory(size_t coming_bytes) {
   // Evicting gives back only whole pages, so when much is at stake it is measured again.
   for (int round = 0; round < kFitRoundsMax; ++round) {
     memory_in_use_ = options_.memory_in_use(wanted);
-    machine.set_memory(std::max(counted() + wanted, memory_in_use_ + least) - memory_in_use_, leeway);
+    const size_t beside_cache = memory_in_use_ - std::min<size_t>(memory_in_use_, machine.cache().memory_bytes());
+    const size_t recurring = std::min(reserve_.update(env_.loop.now(), beside_cache), headroom / 3);
+    const size_t taken = memory_in_use_ + recurring - std::min(recurring, coming_bytes);
+    machine.set_memory(std::max(counted() + wanted, taken + least) - taken, leeway);
     if (memory_in_use_ < wanted + headroom / 4) break;
   }
 }

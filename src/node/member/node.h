@@ -10,6 +10,7 @@
 #include "node/member/identity.h"
 #include "node/member/last_resort.h"
 #include "node/member/probation.h"
+#include "node/member/reserve.h"
 #include "node/member/resignation.h"
 #include "node/member/seeker.h"
 #include "node/member/shared_copy.h"
@@ -269,6 +270,7 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   size_t memory_in_use_ = 0;
   size_t memory_peak_ = 0;  // of its earlier values
   size_t unseen_bytes_ = 0;
+  Reserve reserve_;
   uint64_t disk_in_use_ = 0;
   uint64_t leases_lost_ = 0;
   uint64_t times_out_of_service_ = 0;

@@ -55,6 +55,13 @@ void refresh_figures() {
   mallctl("epoch", nullptr, nullptr, &epoch, sizeof epoch);
 }
 
+// Otherwise freed pages go back to the kernel on whichever thread allocates, which takes it milliseconds, and an idle
+// process keeps them for good.
+int start_background_purging() {
+  bool enabled = true;
+  return mallctl("background_thread", nullptr, nullptr, &enabled, sizeof enabled);
+}
+
 // Whole pages that are free, and that a purge would give back.
 size_t freed_bytes() { return allocator_figure("stats.arenas.4096.pdirty") * allocator_figure("arenas.page"); }
 
@@ -68,8 +75,7 @@ size_t hole_bytes() {
 }  // namespace
 
 size_t resident_bytes(size_t wanted_bytes) {
-  // Freed pages age out only while the allocator is in use, so an idle process would keep them for good.
-  mallctl("arena.4096.decay", nullptr, nullptr, nullptr, 0);
+  [[maybe_unused]] static const int kStarted = start_background_purging();
   // Purging takes milliseconds, and the pages must be faulted in again, so a small excess is left to the allocator.
   const size_t slack = wanted_bytes / 64;
   size_t resident = measure();
