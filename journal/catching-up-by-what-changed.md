@@ -47,5 +47,9 @@ One run each, on a machine with a load average near 60.
 | a new node with 3.6 GB, from one busy donor | 100 s | 24 s |
 | a catch-up there, after one write for every 100 keys | 68 s, 96 MB | 4.2 s, 191 MB |
 | three nodes on three cores, 3 GB, 52,000 writes a second, one paused for 60 s past a short log | | serves after 9.7 s: 4.2 for 291 MB, and 4.7 for the log meanwhile |
+| the same, paused for 240 s | | 17.1 s: 9.5 for 618 MB, and 6.7 for the log |
 
 The catch-up moves more than before, probably because it takes whole runs, and the receiver's position may lie inside one.
+
+The goal of 15 s after ten minutes is not met on those three cores, where the donors gave 65 MB/s together. It was not tried with two cores for each node. Next we would shorten the donors' rests,
+and fetch a second, small difference in place of applying the log with a cold cache.
