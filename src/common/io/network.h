@@ -27,7 +27,7 @@ class Socket {
   virtual ~Socket() = default;
   virtual void start(Handler& handler) = 0;
   // A started socket goes to another thread by these two, with nothing lost. The first may be called in a callback.
-  // In between it takes only its const calls, and may be destroyed.
+  // In between it takes only its const calls.
   virtual void leave_loop() = 0;
   virtual void join_loop(Loop& loop) = 0;
 

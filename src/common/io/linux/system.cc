@@ -7,6 +7,7 @@
 #include <map>
 
 #include "common/base/check.h"
+#include "common/io/linux/descriptor_limit.h"
 #include "common/io/linux/local_disk.h"
 #include "common/io/linux/tcp_network.h"
 
@@ -57,10 +58,13 @@ class Signals {
   std::map<int, std::shared_ptr<Task>> tasks_;
 };
 
+// A loop takes five descriptors. It may start when connections have all of theirs, so it has to fit what those leave.
+size_t loops_that_fit() { return 1 + (claim_descriptors() / 128); }
+
 class LinuxSystem final : public System {
  public:
   explicit LinuxSystem(const SystemOptions& options)
-      : loop_(options.cores), disk_(make_local_disk(options.io_uring)), network_(make_tcp_network(loop_)) {}
+      : loop_(std::min(options.cores, loops_that_fit())), disk_(make_local_disk(options.io_uring)), network_(make_tcp_network(loop_)) {}
 
   Env& env() override { return env_; }
   int run() override { return loop_.run(); }
