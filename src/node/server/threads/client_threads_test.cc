@@ -53,6 +53,7 @@ TEST_F(Threads, AReadDoesNotWaitForTheLoop) {
 
 TEST_F(Threads, AStrictReadWaitsForItsBarrier) {
   EXPECT_EQ(client_("STRICT GET k"), "nil");
+  front_.world.run_for(5ms);
   front_.stall_log();
   front_.connect().send("SET k v");
   front_.world.run_for(5ms);
@@ -74,6 +75,19 @@ TEST_F(Threads, WritesKeepTheirOrderWhileTheirConnectionMovesAndIsFetched) {
   for (int number = 1; number <= 3000; ++number) ASSERT_EQ(client_.receive(), std::to_string(number));
   EXPECT_GT(node_.figure("connections_fetched"), 10);
   EXPECT_GT(node_.figure("connections_returned"), 300);
+}
+
+TEST_F(Threads, WritesThatAFetchedConnectionHasLeftOnTheWayGoFirst) {
+  constexpr int kMoreThanOneTurnTakes = 1500;
+  Client& other = front_.connect();
+  const Bytes unblock = "CLIENT UNBLOCK " + client_("CLIENT ID");
+  for (int number = 0; number < 10 * kMoreThanOneTurnTakes;) {
+    client_("PING; PING");
+    for (int sent = 0; sent < kMoreThanOneTurnTakes; ++sent) client_.send("INCR n");
+    front_.world.run_for(front_.world.between(0us, 500us));
+    other(unblock);
+    for (int left = kMoreThanOneTurnTakes; left > 0; --left) ASSERT_EQ(client_.receive(), std::to_string(++number));
+  }
 }
 
 TEST_F(Threads, AWriteThatAThreadTookOnIsRefusedIfTheNodeNoLongerServes) {
