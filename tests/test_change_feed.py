@@ -140,6 +140,58 @@ def test_kills_and_broken_connections_lose_and_double_nothing(make_cluster, redi
     assert without_bookmark(target) == held(cluster)
 
 
+def test_an_export_resumes_from_a_copy_that_is_newer_than_its_last_write(cluster, redis_server, tmp_path):
+    client = cluster.client()
+    for number in range(3):
+        with exporter(cluster, redis_server.address, tmp_path, f"run{number}") as export:
+            await_output(export, "following")
+            client("RPUSH", "runs", number)
+            for _ in range(5):
+                client("DEL", "absent")
+            finish(export)
+    assert without_bookmark(redis_server.client()) == held(cluster)
+
+
+@pytest.mark.parametrize("write", ["SELECT 20; SET gold 2", "SWAPDB 20 0", "MOVE gold 20", "COPY gold gold DB 20"])
+def test_an_export_stops_before_a_database_that_the_target_lacks(make_cluster, tmp_path, write):
+    cluster, standby = make_cluster(logs=1, nodes=1), make_cluster(logs=1, nodes=1)
+    client, target = cluster.client(), standby.client()
+    with exporter(cluster, addresses(standby), tmp_path) as export:
+        await_output(export, "following")
+        for command in f"CONFIG SET databases 32; SET gold 1; {write}".split(";"):
+            client(*command.split())
+        assert export.wait() == 1 and "refused to select database 20" in export.output()
+        assert target("GET", "gold") == b"1"
+        target("CONFIG", "SET", "databases", 32)
+        export.start()
+        await_output(export, "following", 2)
+        finish(export)
+    without_bookmark(target)
+    assert standby.agreed_digest() == cluster.agreed_digest()
+
+
+def test_an_effect_that_is_too_large_for_a_standby_arrives_once_in_parts(make_cluster, tmp_path):
+    cluster, standby = make_cluster(logs=1, nodes=1), make_cluster(logs=1, nodes=1)
+    client, target = cluster.client(), standby.client()
+    client("SADD", "crowd", *range(50_000))
+    pushes = "for i = 1, 3000 do redis.call('RPUSH', 'queue:' .. i % 2, i) end "
+    with exporter(cluster, addresses(standby), tmp_path) as export:
+        await_output(export, "following")
+        target("CONFIG", "SET", "work-limit-units", 1000)
+        client.ask("EVAL", pushes + "redis.call('COPY', 'crowd', 'twin') " + pushes, 0)
+        assert export.wait() == 1 and "too much work" in export.output()  # for the COPY alone
+        assert target("LLEN", "queue:0") == 1500
+        target("CONFIG", "SET", "work-limit-units", 1_000_000)
+        client("SETBIT", "seen", 110_000_000, 1)
+        client.ask("BITOP", "NOT", "unseen", "seen")
+        export.start()
+        await_output(export, "following", 2)
+        finish(export)
+    assert target("STRLEN", "unseen") > 12 << 20
+    without_bookmark(target)
+    assert standby.agreed_digest() == cluster.agreed_digest()
+
+
 def test_an_export_ends_the_one_before_it(cluster, redis_server, tmp_path):
     with exporter(cluster, redis_server.address, tmp_path, "old") as old:
         await_output(old, "following")

@@ -25,16 +25,19 @@ constexpr View kDiffers = "differs";
 
 struct Progress {
   Position exact = 0;  // no key was stale here, so a later run finds all stale keys by going over the writes since
-  raft::Stamp entry;   // of the last write that was sent
-  keyspace::Version version = 0;
+  raft::Stamp entry;   // the last that was passed on. It is never before `exact`, so a later run reads and checks it
+  keyspace::Version version = 0;  // of the last write that was sent whole
+  size_t commands_of_next = 0;    // that were sent, if the next write goes in parts
 
   Bytes note() const {
-    return fmt::format("{} {} {} {} {}", exact, entry.position, entry.term.epoch, entry.term.round, version);
+    return fmt::format("{} {} {} {} {} {}", exact, entry.position, entry.term.epoch, entry.term.round, version,
+                       commands_of_next);
   }
   static std::optional<Progress> parse(const Bytes& note) {
     Progress read;
     std::istringstream in(note);
-    in >> read.exact >> read.entry.position >> read.entry.term.epoch >> read.entry.term.round >> read.version;
+    in >> read.exact >> read.entry.position >> read.entry.term.epoch >> read.entry.term.round >> read.version >>
+        read.commands_of_next;
     return in ? std::optional(read) : std::nullopt;
   }
 };
@@ -73,6 +76,7 @@ class LiveExport {
     size_t bytes = 0;
     raft::Stamp entry;
     keyspace::Version version = 0;
+    bool goes_on = false;  // it was cut, and the next has more of the same write
   };
 
   std::optional<Progress> take_over() {
@@ -104,19 +108,27 @@ class LiveExport {
 
   void forward(Position at_most) {
     follower_.wait();
+    raft::Stamp reached;
     while (gathered_bytes_ < transaction_bytes_) {
       std::optional<Follower::Applied> applied = follower_.next(at_most);
       if (!applied) break;
+      reached = applied->stamp;
       for (Effects::Write& write : applied->writes) {
-        if (write.version > sent_->version) {
-          add(std::move(write.commands), applied->stamp, write.version);
-        } else {  // an earlier run sent it, at some time before this one took over
-          for (const Effects::Command& command : write.commands) stale_.note(command, target_.time());
-        }
+        drop_sent(write);
+        if (!write.commands.empty()) add(std::move(write.commands), reached, write.version);
       }
     }
     if (!wholes_.empty() || errand_.now() >= bookmark_due_) send_gathered();
+    if (reached.position > sent_->entry.position) sent_->entry = reached;
     if (stale_.empty()) sent_->exact = position();
+  }
+
+  // Takes out what an earlier run sent, at some time before this one took over.
+  void drop_sent(Effects::Write& write) {
+    size_t count = write.commands.size();
+    if (write.version > sent_->version) count = wholes_.empty() ? std::min(count, sent_->commands_of_next) : 0;
+    for (const Effects::Command& command : std::span(write.commands).first(count)) stale_.note(command, target_.time());
+    write.commands.erase(write.commands.begin(), write.commands.begin() + static_cast<ptrdiff_t>(count));
   }
 
   // The target is brought to the position of a copy, and then gets the stale keys from that.
@@ -152,7 +164,8 @@ class LiveExport {
       size_t bytes = wholes_[first].bytes;
       while (last + 1 < wholes_.size() && bytes < transaction_bytes_) bytes += wholes_[++last].bytes;
       const Status status = send(std::span(gathered_).first(wholes_[last].end).subspan(first_command), wholes_[last]);
-      if (last == first) must(status);
+      const size_t count = wholes_[last].end - first_command;
+      if (last == first) absl::IsOutOfRange(status) && count > 1 ? cut(first, count / 2) : must(status);
       transaction_bytes_ = status.ok() ? std::min(kTransactionBytesMax, transaction_bytes_ / 64 * 65 + 64)
                                        : std::min(bytes, transaction_bytes_) / 2;
       if (!status.ok()) continue;
@@ -165,9 +178,22 @@ class LiveExport {
     bookmark_due_ = errand_.now() + kBetweenBookmarks;
   }
 
+  // An effect can be far larger than its write: one ZUNIONSTORE gives a ZADD of every member.
+  void cut(size_t index, size_t later_commands) {
+    Whole front = wholes_[index];
+    front.end -= later_commands;
+    front.bytes -= wholes_[index].bytes /= 2;
+    front.goes_on = true;
+    wholes_.insert(wholes_.begin() + static_cast<ptrdiff_t>(index), front);
+  }
+
   Status send(Target::Commands commands, const Whole& last) {
     std::optional<Progress> after = sent_;
-    if (after && last.version != 0) after = {after->exact, last.entry, last.version};
+    if (after && last.version != 0) {
+      after->entry = last.entry;
+      after->commands_of_next = last.goes_on ? after->commands_of_next + commands.size() : 0;
+      if (!last.goes_on) after->version = last.version;
+    }
     Result<Target::Errors> errors = target_.run(commands, after ? after->note() : Bytes(kCopying));
     RETURN_IF_ERROR(errors.status());
     sent_ = after;

@@ -3,6 +3,7 @@
 #include "common/base/logging.h"
 #include "common/base/numbers.h"
 #include "node/script/for_redis.h"
+#include "tools/transfer/effect.h"
 
 namespace lockstep::follow {
 namespace {
@@ -15,6 +16,8 @@ constexpr Duration kPatience = 60s;
 constexpr Duration kStalenessMax = 2s;  // of what a Lockstep node shows
 constexpr auto kPassingErrors =
     std::to_array<View>({"-BUSY ", "-CLUSTERDOWN ", "-INDOUBT ", "-LOADING ", "-NOTRUN ", "-TRYAGAIN "});
+constexpr auto kErrorsOfSize =
+    std::to_array<View>({"-ERR request too large", "-ERR too much work", "-ERR transaction too large"});
 constexpr size_t kOwn = SIZE_MAX;
 
 class Transaction {
@@ -58,6 +61,25 @@ void encode_watch(View key, Bytes& out) {
 }
 
 bool is_error(const Bytes& reply) { return reply.starts_with('-'); }
+
+bool is_among(View reply, std::span<const View> errors) {
+  return std::ranges::any_of(errors, [&](View start) { return reply.starts_with(start); });
+}
+
+int highest_database(Target::Commands commands) {
+  int highest = 0;
+  for (const auto& [database, words, holds_until] : commands) {
+    highest = std::max(highest, database);
+    const View name = words[0];
+    if (name == "SWAPDB") {
+      highest = std::max({highest, transfer::to_database(words[1]), transfer::to_database(words[2])});
+    } else if (name == "COPY" || name == "MOVE") {
+      const std::vector<View> args(words.begin(), words.end());
+      highest = std::max(highest, transfer::Effect(*commands::lookup(args), database, args).keys.back().database);
+    }
+  }
+  return highest;
+}
 
 }  // namespace
 
@@ -106,6 +128,11 @@ Result<Target::Errors> Target::run(Commands commands, View note) {
       errand_.sleep(kStalenessMax);
       continue;
     }
+    if (*found != next) {
+      const std::optional<Status> checked = check_database(highest_database(commands));
+      if (!checked) continue;
+      RETURN_IF_ERROR(*checked);
+    }
     std::optional<Result<Errors>> ran = transact(*found == next ? Commands() : commands, next);
     if (!ran) continue;
     if (*found == next) transfer::must(ran->status());  // the commands themselves have run
@@ -125,6 +152,22 @@ std::optional<Bytes> Target::watch() {
   return watched_ = parse(replies->back()).text;
 }
 
+// A transaction goes on after a SELECT that fails, and would write to another database.
+std::optional<Status> Target::check_database(int database) {
+  if (database <= checked_database_) return Status();
+  Bytes requests;
+  encode_request({"SELECT", IntegerText(database).view()}, requests);
+  encode_request({"SELECT", "0"}, requests);
+  const auto replies = exchange(requests, 2);
+  if (!replies) return std::nullopt;
+  if (is_error(replies->front())) {
+    return failure("{} refused to select database {}: {}. Raise its `databases`, and run this again", address(),
+                   database, quoted(parse(replies->front()).text));
+  }
+  checked_database_ = database;
+  return Status();
+}
+
 std::optional<Result<Target::Errors>> Target::transact(Commands commands, const Bytes& bookmark) {
   Transaction transaction(commands, key_, bookmark);
   encode_watch(key_, transaction.requests);  // for the next one
@@ -134,7 +177,10 @@ std::optional<Result<Target::Errors>> Target::transact(Commands commands, const 
   if (!replies) return std::nullopt;
   const auto error = std::ranges::find_if(*replies, is_error);
   if (error == replies->end()) watched_ = parse(replies->back()).text;
-  if (error < replies->end() - 2) return failure("{} refused a write: {}", address(), quoted(parse(*error).text));
+  if (error < replies->end() - 2) {
+    const Status refusal = failure("{} refused a write: {}", address(), quoted(parse(*error).text));
+    return is_among(*error, kErrorsOfSize) ? absl::OutOfRangeError(refusal.message()) : refusal;
+  }
   const std::vector<resp::Value> results = parse((*replies)[steps + 1]).items;
   if (results.size() != steps || results.back().items.size() != 2)
     return reconnect(failure("{} discards this export's transactions", address()));
@@ -150,13 +196,16 @@ std::optional<Result<Target::Errors>> Target::transact(Commands commands, const 
 }
 
 std::optional<std::vector<Bytes>> Target::exchange(View requests, size_t count) {
-  if (!client_) client_.emplace(errand_, address(), destination_.login);
+  if (!client_) {
+    client_.emplace(errand_, address(), destination_.login);
+    checked_database_ = 0;
+  }
   client_->send(requests);
   std::vector<Bytes> replies;
   while (replies.size() < count) {
     Result<Bytes> reply = client_->receive();
     if (!reply.ok()) return reconnect(reply.status());
-    if (is_error(*reply) && std::ranges::any_of(kPassingErrors, [&](View code) { return reply->starts_with(code); }))
+    if (is_error(*reply) && is_among(*reply, kPassingErrors))
       return reconnect(failure("{} answers {}", address(), quoted(parse(*reply).text)));
     replies.push_back(*std::move(reply));
   }

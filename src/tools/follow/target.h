@@ -20,7 +20,8 @@ class Target {
   // Ends any other export from this source, and returns the last note. If there is none, the target must be empty, and
   // gets `first_note`.
   Bytes take_over(View first_note);
-  // Runs the commands and leaves the note, all at once. A failure means that the target refused them all.
+  // Runs the commands and leaves the note, all at once. A failure means that the target refused them all, and
+  // OutOfRange that they are too much for one of its transactions.
   Result<Errors> run(Commands commands, View note);
 
   UnixMs time() const { return time_; }  // by its own clock, no earlier than the last transaction
@@ -30,6 +31,7 @@ class Target {
   // These give nothing after a passing fault.
   std::optional<std::vector<Bytes>> exchange(View requests, size_t count);
   std::optional<Bytes> watch();  // the bookmark, which is empty if there is none
+  std::optional<Status> check_database(int database);
   std::optional<Result<Errors>> transact(Commands commands, const Bytes& bookmark);
   std::nullopt_t reconnect(const Status& cause);
 
@@ -45,6 +47,7 @@ class Target {
   std::optional<transfer::Client> client_;
   Bytes bookmark_;
   std::optional<Bytes> watched_;  // what the key held when this connection began to watch it
+  int checked_database_ = 0;      // the highest that this connection has found
   UnixMs time_ = 0;
   std::optional<Instant> failing_since_;
 };

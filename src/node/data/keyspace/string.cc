@@ -95,8 +95,13 @@ Object create(Database db, View key, const Pieces& pieces, UnixMs deadline) {
 void record_value(const Database& db, View key, View value, UnixMs deadline) {
   const Context& context = db.context();
   if (context.effects == nullptr) return;
-  deadline == kNoDeadline ? context.record(db.index(), {"SET", key, value})
-                          : context.record(db.index(), {"SET", key, value, "PXAT", IntegerText(deadline).view()});
+  const View start = value.substr(0, cache::kValueBytesMax);  // BITOP can make more than a request may hold
+  deadline == kNoDeadline ? context.record(db.index(), {"SET", key, start})
+                          : context.record(db.index(), {"SET", key, start, "PXAT", IntegerText(deadline).view()});
+  for (size_t at = start.size(); at < value.size(); at += start.size()) {
+    context.record(db.index(), {"APPEND", key, value.substr(at, start.size())},
+                   deadline == kNoDeadline ? kNever : deadline);
+  }
 }
 
 }  // namespace
