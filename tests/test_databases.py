@@ -25,6 +25,13 @@ def test_added_databases_work_on_every_node_and_after_a_replay(cluster: Cluster)
     assert client.pipeline([("FLUSHALL",), ("SELECT", 255), ("DBSIZE",)])[-1] == 0
 
 
+def test_one_can_be_selected_on_another_node_at_once(cluster: Cluster) -> None:
+    admin, clients = cluster.client(), [cluster.client(1), cluster.client(2, strict=True)]
+    for database in range(16, 256):
+        admin("CONFIG", "SET", "databases", database + 1)
+        assert clients[database % 2].pipeline([("SELECT", database), ("INCR", "visits")]) == ["OK", 1]
+
+
 def test_they_are_imported_and_exported(cluster: Cluster, tmp_path: Path) -> None:
     with RedisServer(tmp_path / "redis", ["--databases", 64]) as server:
         server.client().pipeline([("SELECT", 63), ("SET", "gold", 7), ("SAVE",)])

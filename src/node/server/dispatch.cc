@@ -114,6 +114,12 @@ bool is_new_to_home(const Call& call) {
          (call.command->has(commands::kSince4) && !call.command->is_known_in(home.behaviour()));
 }
 
+// It may just have been added through another node, and what follows a refused SELECT runs in the wrong database.
+bool selects_unknown_database(const Call& call) {
+  if (call.command->name != "select" || !is_new_to_home(call)) return false;
+  return parse_integer(call.args[1]) < keyspace::kDatabasesMax && !call.connection.read_refusal();
+}
+
 Flow route(Call& call, const commands::Command* command) {
   call.command = command;
   if (call.command == nullptr) return reject_unknown(call);
@@ -149,6 +155,8 @@ Flow route(Call& call, const commands::Command* command) {
   if (call.connection.in_flight() > 0 && !handler.has(kEager)) return call.connection.wait(Wait::kReplies);
   if (is_long_report(call.command->name) && call.connection.first_try() && call.connection.waited() >= kReportWaitMax)
     return call.connection.refuse(machine::Refusal::kTryAgain);
+  if (selects_unknown_database(call) && !call.connection.strict_barrier_passed())
+    return call.connection.wait_in_time(Wait::kBarrier, "the log's leader is slow to answer");
   if (awaits_barrier) {
     const std::optional<Answer> passed = call.connection.ask(call.request(), {.strict = true});
     if (!passed) return Flow::kLater;
