@@ -118,7 +118,11 @@ std::optional<machine::Refusal> Node::refusal() {
 }
 
 View Node::hindrance() const {
-  return log_ && log_->clocks_disagree() ? "the clocks of the log replicas disagree; see `lockstep status`" : "";
+  if (!log_) return {};
+  if (log_->clocks_disagree()) return "the clocks of the log replicas disagree; see `lockstep status`";
+  if (log_->intake() == feed::LogClient::Intake::kFull)
+    return "the log is full and waits for data nodes; see `lockstep status`";
+  return {};
 }
 
 bool Node::crowded() {

@@ -7,6 +7,7 @@
 #include "sim/cluster/connection.h"
 #include "sim/cluster/new_node.h"
 #include "sim/cluster/seeds.h"
+#include "testing/store_driver.h"
 
 namespace lockstep::node {
 namespace {
@@ -75,6 +76,20 @@ TEST_F(SlowNode, TwoOfThreeAreWaitedFor) {
   ASSERT_GT(cluster.node(kLoaded).figure("apply_busy_us"), 2s / 1us) << "only a busy node waits for others";
   for (const size_t node : {kSlow - 1, kSlow}) set_speed(node, 0.15);
   EXPECT_LT(load_for(4s), usual * 3 / 4);
+}
+
+TEST_F(SlowNode, AWriteIsToldThatTheLogIsFullWhileMostNodesAreStopped) {
+  for (const size_t node : {kSlow - 1, kSlow}) cluster.node(node).retire();
+  Bytes reply = "OK";
+  for (int write = 0; write < 1000 && reply == "OK"; ++write) {
+    loader->send({"SET", "noise", testing::random_bytes(world.rng(), 100 * kKiB)},
+                 [&](const sim::Answer& answer) { reply = answer.value.text; });
+    ASSERT_TRUE(world.run_until([&] { return loader->idle(); }, 5s));
+  }
+  sim::Connection next(cluster, verdict, kLoaded);
+  next.send({"SET", "k", "1"}, [&](const sim::Answer& answer) { reply = answer.value.text; });
+  ASSERT_TRUE(world.run_until([&] { return next.idle(); }, 5s));
+  EXPECT_THAT(reply, ::testing::StartsWith("TRYAGAIN the log is full"));
 }
 
 // Returns how long a node that keeps up stays out.
