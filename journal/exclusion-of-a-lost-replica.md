@@ -163,4 +163,5 @@ skipped, as it is when every replica votes. The order outlasts the 8 s for which
 **`status`** names that command only where it would be taken, and advises `remove-node` for a silent node only while there is a leader.
 
 **Tests.** `lost_zone_test.cc` has three zones 30 to 80 ms apart, under load. One is killed, loses power, is paused or is cut off. Then the other replicas restart on sound, old or empty disks, or the zone returns around the drop, or the fault moves on.
+Its six stories held on 2,000 seeds each. They fail without the early drop, and if an order lets an empty disk count.
 Not built from the plan: the model's planted mistakes as planted bugs in the real code, and tests of `--skip` and of an upgrade with a zone down.

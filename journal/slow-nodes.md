@@ -25,6 +25,7 @@ The other options were reasoned about, and not built. A node that keeps up only 
 | frozen for 75 ms in 100 | 94 ms, 66 ms | 285,000 and 373,000 |
 
 **The cost.** A node at 0.3 of the others' speed used to keep its lease in a crowd of costly pipelines. Now it loses it once the budget is spent, so the test of that has two slower nodes of three.
+In one simulated run the one slow node took 2,003 ms to refuse a write. Other work then changed the timing, and it was not traced.
 
 **What is not part of the throttle.** The plan was to fold two more mechanisms into it.
 
@@ -32,3 +33,4 @@ The other options were reasoned about, and not built. A node that keeps up only 
 - [The slowest node keeps the sweeps](slowest-node-keeps-the-sweeps.md) of a mass expiry. That holds back no client's write, and without it a sound node with a cold cache would lose its lease.
 
 The throttle does not address [the refusals in crowds of costly pipelines](headway.md#still-open-crowds-from-several-nodes), most of which come from bounces and not from holds.
+With 16 pipelines of 200 scripts on three crowded cores, 65, 78 and 65% were refused before, and 75, 73 and 69% after. The two builds differ in other work too.

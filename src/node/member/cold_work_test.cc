@@ -246,6 +246,21 @@ TEST_F(ColdWork, ANodeThatDiesWhileItReadsIsNotWaitedForLong) {
   heal();
 }
 
+TEST_F(ColdWork, HeavyWritesDoNotKeepWaitingForOneNodeThatAnswersLate) {
+  const auto time_of_heavy_writes = [&] {
+    const Duration began = world.now();
+    for (int write = 0; write < 12; ++write)
+      EXPECT_EQ(ask({"EVAL", "for i = 1, 2e7 do end return redis.call('SET', 'k', 1)", "0"}), "OK");
+    return world.now() - began;
+  };
+  const Duration usual = time_of_heavy_writes();
+  ASSERT_GE(cluster.node(0).figure("heavy_writes"), 12);
+  for (const sim::Machine& other : world.machines())
+    world.network().set_delay(cluster.node(2).machine.name(), other.name(), {250ms, 250ms});
+  time_of_heavy_writes();
+  EXPECT_LT(time_of_heavy_writes(), usual + 1s);
+}
+
 TEST_F(ColdWork, ADigestReadsThePagesOfLargeValuesSideBySide) {
   for (int first = 0; first < 30'000; first += 1000) {
     ask({"EVAL",

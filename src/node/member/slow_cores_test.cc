@@ -30,7 +30,10 @@ class SlowCores : public ::testing::Test {
     for (int write = 0; write < depth; ++write) {
       connection.send({"EVAL", "for i = 1, ARGV[1] do end return redis.call('INCR', KEYS[1])", "1", "runs",
                        std::to_string(units * kLoopsPerUnit)},
-                      [this](const sim::Answer& answer) { ++answers[answer.kind]; });
+                      [this, node](const sim::Answer& answer) {
+                        ++answers[answer.kind];
+                        if (answer.kind == Kind::kUnknown) ++doubts_at[node];
+                      });
     }
   }
   void await_answers() {  // each connection holds its node to the deadlines
@@ -43,6 +46,7 @@ class SlowCores : public ::testing::Test {
   sim::Cluster cluster{world};
   std::deque<sim::Connection> connections;
   std::map<Kind, int> answers;
+  std::map<size_t, int> doubts_at;  // by node
 };
 
 TEST_F(SlowCores, PipelinesOfCostlyWritesRunWhole) {
@@ -60,21 +64,35 @@ TEST_F(SlowCores, AlsoIfEachNodeHasOnlyOneInTheLog) {
 }
 
 // As when their cores' other hardware threads are busy. The others are sending again what has bounced, not new writes.
-class TwoSlowerNodes : public SlowCores, public ::testing::WithParamInterface<std::tuple<int, int>> {};
+class SlowerNodes : public SlowCores, public ::testing::WithParamInterface<std::tuple<int, int>> {
+ protected:
+  // Returns how many writes were left in doubt on the nodes before `first_slow`.
+  int run_costly_crowd(size_t first_slow) {
+    const auto [depth, units] = GetParam();
+    for (size_t node = 0; node < 3; ++node)
+      cluster.node(node).machine.loop().processor().set_costs({.look = 6us, .speed = node >= first_slow ? 0.3 : 1});
+    for (size_t client = 0; client < (depth == 1 ? 100 : 30); ++client) send(client % 3, depth, units);
+    await_answers();
+    world.run_for(3s);
+    EXPECT_GT(answers[Kind::kReply], 0);
+    int doubts = 0;
+    for (size_t node = 0; node < first_slow; ++node) doubts += doubts_at[node];
+    return doubts;
+  }
+};
 
-TEST_P(TwoSlowerNodes, AreWaitedForInACostlyCrowd) {
-  const auto [depth, units] = GetParam();
-  for (size_t node = 0; node < 3; ++node)
-    cluster.node(node).machine.loop().processor().set_costs({.look = 6us, .speed = node > 0 ? 0.3 : 1});
-  for (size_t client = 0; client < (depth == 1 ? 100 : 30); ++client) send(client % 3, depth, units);
-  await_answers();
-  world.run_for(3s);
-  EXPECT_GT(answers[Kind::kReply], 0);
+TEST_P(SlowerNodes, TwoAreWaitedForInACostlyCrowd) {
+  run_costly_crowd(1);
   EXPECT_EQ(answers[Kind::kUnknown], 0);
   for (sim::Member& member : cluster.nodes()) EXPECT_EQ(member.figure("leases_lost"), 0);
 }
 
-INSTANTIATE_TEST_SUITE_P(Writes, TwoSlowerNodes,
+TEST_P(SlowerNodes, OneMayDropOutButAnswersInTimeAndReturns) {
+  EXPECT_EQ(run_costly_crowd(2), 0);
+  EXPECT_TRUE(world.run_until([&] { return cluster.healthy(); }, 12s));
+}
+
+INSTANTIATE_TEST_SUITE_P(Writes, SlowerNodes,
                          ::testing::Values(std::tuple(1, 250'000), std::tuple(50, 12'000), std::tuple(1000, 130)));
 
 // Refusing it instead would refuse it for as long as the cores are slow.
