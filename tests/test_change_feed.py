@@ -8,7 +8,7 @@ import time
 
 import pytest
 
-from datasets import contents, fill
+from datasets import LIBRARY, contents, fill
 from differential import TEMPLATES, Generator
 from harness import PROGRAM, Process, lockstep, wait_until
 from importing import addresses, field_deadlines, held
@@ -190,6 +190,25 @@ def test_an_effect_that_is_too_large_for_a_standby_arrives_once_in_parts(make_cl
     assert target("STRLEN", "unseen") > 12 << 20
     without_bookmark(target)
     assert standby.agreed_digest() == cluster.agreed_digest()
+
+
+def test_no_library_stays_from_an_earlier_copy(cluster, redis_server, tmp_path):
+    client, target = cluster.client(), redis_server.client()
+    client("FUNCTION", "LOAD", LIBRARY)
+    client.pipeline([("SET", key, random.randbytes(100_000)) for key in range(120)])
+    target("CONFIG", "SET", "maxmemory", "8mb")
+    target("FUNCTION", "LOAD", LIBRARY)
+    with exporter(cluster, redis_server.address, tmp_path) as export:
+        assert export.wait() == 1 and "has function libraries" in export.output()
+        target("FUNCTION", "FLUSH")
+        export.start()
+        assert export.wait() == 1 and "OOM" in export.output() and target("FUNCTION", "LIST")
+        client("FUNCTION", "FLUSH")
+        target("CONFIG", "SET", "maxmemory", 0)
+        export.start()
+        await_output(export, "following")
+        finish(export)
+    assert without_bookmark(target) == held(cluster)
 
 
 def test_an_export_ends_the_one_before_it(cluster, redis_server, tmp_path):

@@ -93,6 +93,7 @@ class LiveExport {
     while (follower_.applied() < present) follower_.wait();
     const Copy copy = follower_.copy();
     gather({{.words = {"FLUSHALL"}}});  // of what an interrupted copy has left
+    if (target_.has_libraries()) gather({{.words = {"FUNCTION", "FLUSH"}}});
     uint64_t parts = 0;
     const uint64_t keys = spell_all(copy, [&](std::vector<Effects::Command> part) {
       gather(std::move(part));

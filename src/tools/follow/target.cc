@@ -112,7 +112,16 @@ bool Target::is_known_empty() {
   if (is_error(replies->front())) fail("{} refused INFO: {}", address(), quoted(parse(replies->front()).text));
   if (replies->front().find("\ndb") != Bytes::npos)
     fail("{} has keys, and no export from this cluster has written them. Give an empty server", address());
-  return true;
+  if (has_libraries()) fail("{} has function libraries. Give an empty server, or send it FUNCTION FLUSH", address());
+  return watched_.has_value();  // a broken connection has lost its watch
+}
+
+bool Target::has_libraries() {
+  Bytes request;
+  encode_request({"FUNCTION", "LIST"}, request);
+  while (true) {
+    if (const auto replies = exchange(request, 1)) return !parse(replies->front()).items.empty();
+  }
 }
 
 Result<Target::Errors> Target::run(Commands commands, View note) {

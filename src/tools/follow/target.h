@@ -24,6 +24,7 @@ class Target {
   // OutOfRange that they are too much for one of its transactions.
   Result<Errors> run(Commands commands, View note);
 
+  bool has_libraries();                  // a user that may not list them has none
   UnixMs time() const { return time_; }  // by its own clock, no earlier than the last transaction
   const Bytes& address() const { return destination_.nodes[current_]; }
 
