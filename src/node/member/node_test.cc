@@ -48,9 +48,9 @@ class Nodes : public ::testing::Test {
     for (size_t key = 0; key < bytes / kValueBytes; ++key)
       ask(1, {"SET", fmt::format("noise{}", key), testing::random_bytes(world.rng(), kValueBytes)});
   }
-  void write_past_the_logs_start() {
-    for (int key = 0; key < 100; ++key) {
-      ask(1, {"SET", fmt::format("filler{}", key), Bytes(100 * kKiB, 'f')});
+  void write_past_the_logs_start(int keys = 100) {
+    for (int write = 0; write < 100; ++write) {
+      ask(1, {"SET", fmt::format("filler{}", write % keys), Bytes(100 * kKiB, 'f')});
       world.run_for(50ms);
     }
   }
@@ -498,6 +498,27 @@ TEST_F(ThreeNodes, OneThatMetABadFileWhileCatchingUpTrustsItsCopyAfterwards) {
   member.start();
   disk.flip_bit("data/store/manifest", 8);  // its store has opened, so only the catch-up can notice
   ASSERT_TRUE(heals());
+  EXPECT_EQ(get(0, "gold"), "value");
+  EXPECT_EQ(member.figure("repairs"), 1);
+  EXPECT_EQ(Identity::read(disk, "data")->health, Identity::Health::kSound);
+}
+
+TEST_F(ThreeNodes, OneWhoseTablesWereDamagedWhileItWasAwayEndsWithASoundCopy) {
+  sim::Member& member = cluster.node(0);
+  sim::Disk& disk = member.machine.disk();
+  ask(1, {"SET", "gold", "value"});
+  write_noise(12 * kMiB);
+  world.run_for(2min);  // the peers merge it into their oldest run, so the catch-up keeps the damaged tables
+  member.crash(false);
+  for (const Bytes& path : disk.paths()) {
+    if (path.ends_with(".table")) disk.flip_bit(path, 8);
+  }
+  write_past_the_logs_start(1);
+  member.start();
+  ASSERT_TRUE(heals());
+  const auto agrees = [&] { return ask(0, {"LOCKSTEP", "DIGEST"}) == ask(1, {"LOCKSTEP", "DIGEST"}); };
+  if (!agrees()) ASSERT_TRUE(heals());  // the digest reads everything, so it may be the first to meet the damage
+  EXPECT_TRUE(agrees());
   EXPECT_EQ(get(0, "gold"), "value");
   EXPECT_EQ(member.figure("repairs"), 1);
   EXPECT_EQ(Identity::read(disk, "data")->health, Identity::Health::kSound);

@@ -80,6 +80,7 @@ TEST_F(Pipelines, ARefusalBehindAPassedReadDoesNotWaitForALaterWrite) {
   front_.world.run_for(1s);
   node_.unreachable_after = UINT64_MAX;
   EXPECT_EQ(codes(client_.send("INCR n") + 6, 990ms), "INDOUBT INDOUBT NOTRUN NOTRUN NOTRUN NOTRUN");
+  EXPECT_EQ(codes(1, 1100ms), "INDOUBT") << "the later write came after the refusal, so it went to the log";
 }
 
 TEST_F(Pipelines, AWriteThatBouncesForGoodIsRefusedWithAllBehindIt) {
@@ -235,13 +236,14 @@ TEST_F(Pipelines, OneThatMakesHeadwayIsSlowedAndNotRefusedWhateverItsLength) {
 }
 
 TEST_F(Pipelines, OneThatCrowdsTheWayToTheLogLetsAnotherClientsLargeWritePass) {
-  if (testing::Front::threads_are_asked_for()) GTEST_SKIP() << "a client thread learns of the crowd a turn late";
   front_.requests_per_commit = 1;
   node_.crowded_from = 100;
   for (int count = 0; count < 3000; ++count) client_.send("INCR n");
   front_.world.run_for(10ms);
+  // A client thread learns of the crowd a turn late, and by then it has handed over a whole batch.
+  const int ahead = testing::Front::threads_are_asked_for() ? 1100 : 100;
   auto& other = front_.connect();
-  EXPECT_EQ(other.receive(other.send("SET save " + Bytes(10 * kKiB, 'v')), 110ms), "OK") << "100 are ahead";
+  EXPECT_EQ(other.receive(other.send("SET save " + Bytes(10 * kKiB, 'v')), (ahead + 10) * 1ms), "OK");
   EXPECT_THAT(codes(3000), ::testing::EndsWith(" 3000"));
 }
 

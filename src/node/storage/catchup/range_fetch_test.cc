@@ -172,6 +172,29 @@ TEST_F(CatchUp, AnEmptyStoreGetsAShareFromEachDonorAndWritesItOnce) {
   EXPECT_LT(progress.usage->bytes_written, kDataBytes / 10 * 11);
 }
 
+class FailingDonors : public CatchUp, public ::testing::WithParamInterface<size_t> {};
+INSTANTIATE_TEST_SUITE_P(First, FailingDonors, ::testing::Range<size_t>(0, 3));
+
+TEST_P(FailingDonors, TheLastFinishesWhatASilentOneAndAClosedOneBegan) {
+  world.chaos().force("a small copy is shared", 1);
+  donors_apply();
+  start();
+  ASSERT_TRUE(run_until_received(2 * kMiB));
+  donors[GetParam()].machine.pause();
+  ASSERT_TRUE(run_until_received(4 * kMiB));
+  donors[(GetParam() + 1) % donors.size()].close();
+  ASSERT_EQ(finish(), Status());
+  expect_right_copy();
+}
+
+TEST_F(CatchUp, WithNoDonorLeftItFails) {
+  donors_apply();
+  start();
+  ASSERT_TRUE(run_until_received(kDataBytes / 2));
+  for (Peer& donor : donors) donor.close();
+  EXPECT_FALSE(finish().ok());
+}
+
 TEST_F(CatchUp, OnlyWhatChangedIsReadAndSent) {
   all_apply();
   const store::Inspection old = donors[0].inspect();
