@@ -16,7 +16,7 @@ There the trial's reply stands if its keys are unchanged, or the read runs again
 | requests are still dispatched one by one, and a trial further back is only a cache for its request | a queue of dispatched writes that wait outside the log | Dispatch changes the session, and refusals rest on its order. A trial guesses the database and protocol, and is dropped if it guessed wrongly |
 | a read is passed only if a write has arrived behind it | always | A last read keeps the ordinary path, with its checkpoints, and can never be in doubt |
 | the keyspace notes the first deadline that a read meets, and whether it tells the time | a list of such commands | `TTL` is not the only one: `XPENDING`, `XINFO` and hashes with field deadlines are too |
-| when the write ahead is in doubt, so is the read, at once | wait for the write behind | That one may be void behind a bounce, and the first still run later. It is at most 250 ms younger anyway |
+| when the write ahead is in doubt, the read's error waits for the fate of the write behind | `INDOUBT` at once. Built first | The history test found reads in doubt whose write had only waited for admission, and was then refused. The read cannot be answered at that write's point either, since the first may still run later |
 
 Trials replaced the prefetcher, which guessed by the kind of command how deep to read. Each cold trial has a hold of its own, so the descents of 256 requests through their trees overlap.
 

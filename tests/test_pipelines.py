@@ -108,6 +108,13 @@ def test_a_trial_does_not_stand_for_another_database_or_protocol_or_past_a_deadl
         assert seen == sorted(seen, reverse=True)
 
 
+def restart_cold(node):
+    node.stop()
+    (node.directory / "hot").unlink(missing_ok=True)
+    node.start()
+    node.wait_for("serving")
+
+
 def race(cluster, client, change, reads, last):
     """Another client's `change` is applied after the trials of the reads, and before the write ahead of them."""
     other, onlooker = cluster.client(), cluster.client()
@@ -125,9 +132,7 @@ def race(cluster, client, change, reads, last):
 def test_reads_that_have_become_large_and_cold_are_answered_from_a_snapshot(make_cluster, last, its_reply):
     cluster, value = make_cluster(logs=1, nodes=1), os.urandom(5 * MIB)
     cluster.client()("SET", "large", value)
-    cluster.nodes[0].stop()
-    cluster.nodes[0].start()
-    cluster.wait_until_serving()
+    restart_cold(cluster.nodes[0])
     client = cluster.client()
     race(cluster, client, ("RENAME", "large", "k"), [("GET", "k")] * 40, last)
     assert cluster.client()("STRICT", "STRLEN", "k") <= 1, "apply does not wait for the reader"
@@ -157,9 +162,7 @@ def test_a_read_that_has_become_huge_is_streamed_and_invalidated(make_cluster):
 def test_reads_that_have_become_too_slow_are_in_doubt_and_the_write_behind_them_is_not(make_cluster):
     cluster = make_cluster(logs=1, nodes=1, node_flags=["--read-delay-ms", 5])
     cluster.client()("MSET", *[word for link in range(1500) for word in (f"link:{link}", f"link:{link + 1}")])
-    cluster.nodes[0].stop()
-    cluster.nodes[0].start()
-    cluster.wait_until_serving()
+    restart_cold(cluster.nodes[0])
     client, walk = cluster.client(), ("EVAL_RO", "local k = 'head' while k do k = redis.call('GET', k) end", 0)
     client.pipeline([("SET", "w", 0), walk] * 20)  # so that the connection's scripts count as small
     race(cluster, client, ("SET", "head", "link:0"), [walk, ("GET", "w")], ("INCR", "w"))

@@ -19,6 +19,11 @@ bool is_headway(View reply, const machine::Outcome* outcome) {
          (outcome != nullptr && outcome->failed && !outcome->turned_down && !outcome->refused_as_full);
 }
 
+bool is_stranded(const Started* request) {
+  return request != nullptr && !request->is_logged && !request->is_settled &&
+         static_cast<const TriedRead*>(request)->is_stranded;
+}
+
 }  // namespace
 
 void Pipeline::on_applied(uint64_t number, View reply, const machine::Outcome& outcome) {
@@ -44,13 +49,17 @@ void Pipeline::end_overdue(Instant now) {
     const machine::ReadHold* hold = static_cast<TriedRead&>(unanswered_.first()).waiter.hold.get();
     if (wait_ == Wait::kDrain || (hold != nullptr && hold->is_huge())) note_headway(now);
   }
-  while (!unanswered_.empty() && start_of(unanswered_.first()) + unanswered_.first().patience <= now) {
-    has_due_read() ? give_up_first_read() : give_up_logged_before(unanswered_.in_log().front()->number + 1);
+  while (!unanswered_.empty()) {
+    const bool is_read = has_due_read() && !is_stranded(&unanswered_.first());
+    const Started& first = is_read ? unanswered_.first() : *unanswered_.in_log().front();
+    if (now < start_of(first) + first.patience) return;
+    is_read ? give_up_first_read() : give_up_logged_before(unanswered_.in_log().front()->number + 1);
     go_on_after_replies();
   }
 }
 
 void Pipeline::complete(InFlight& request, View reply, const machine::Outcome& outcome) {
+  if (is_stranded(unanswered_.before(request))) give_up(start_of_reads_before(request), &request);
   current_until_ = request.received;
   Bytes receivers;
   if (request.tells_time) {
@@ -86,7 +95,8 @@ void Pipeline::refuse_from(InFlight& request, Refusal cause, View text) {
     if (at->writes) refusals_.on_write_without_effect();
     watched = watched || at->watched;
   }
-  for (Started* next = &request; next != nullptr;) {
+  Started* next = is_stranded(unanswered_.before(request)) ? &start_of_reads_before(request) : &request;
+  while (next != nullptr) {
     Started& refused = *std::exchange(next, unanswered_.after(*next));
     fail(refused, refusal_reply(cause, text, watched));
   }
@@ -96,7 +106,12 @@ void Pipeline::refuse_from(InFlight& request, Refusal cause, View text) {
 void Pipeline::give_up_logged_before(uint64_t number) {
   while (!unanswered_.in_log().empty() && unanswered_.in_log().front()->number < number) {
     InFlight& lost = *unanswered_.in_log().front();
-    give_up(start_of_reads_before(lost), unanswered_.has_write_behind(lost) ? unanswered_.in_log()[1] : nullptr);
+    Started* next = unanswered_.has_write_behind(lost) ? unanswered_.after(lost) : nullptr;
+    give_up(start_of_reads_before(lost), next);
+    for (; next != nullptr && !next->is_logged; next = unanswered_.after(*next)) {
+      auto& read = static_cast<TriedRead&>(*next);
+      read.is_stranded = read.awaits_point = true;
+    }
   }
 }
 

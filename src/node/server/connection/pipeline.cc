@@ -82,6 +82,8 @@ bool Pipeline::strict_barrier_passed() {
 // Waits or refuses, unless the first request may go to the log now.
 std::optional<Flow> Pipeline::hold_back(const Intent& intent) {
   if (unanswered_.in_log().size() >= kInFlightPerConnectionMax) return wait(Wait::kReplies);
+  // Those reads could otherwise no longer be refused, and the refusal behind them would wait for this write too.
+  if (!unanswered_.empty() && unanswered_.first().place <= refused_behind_read_) return wait(Wait::kReplies);
   const std::optional<Refusal> cause = home_->write_refusal();
   if (cause && *cause != Refusal::kTryAgain) return refuse(*cause);
   if (intent.writes && refusals_.bars_writes()) return turn_away();
@@ -209,6 +211,7 @@ Flow Pipeline::refuse(Refusal cause, View text) {
   }
   wrote_ = owes_write();
   first_.set_back = true;
+  if (!unanswered_.empty() && !unanswered_.last().is_logged) refused_behind_read_ = unanswered_.last().place;
   Bytes refusal = refusal_reply(cause, text);
   home_->count_error(View(refusal).substr(1), nullptr);
   if (first_.asking) {

@@ -79,8 +79,20 @@ TEST_F(Pipelines, ARefusalBehindAPassedReadDoesNotWaitForALaterWrite) {
   client_.send("INCR n; GET n" + kMoreWrites);
   front_.world.run_for(1s);
   node_.unreachable_after = UINT64_MAX;
-  EXPECT_EQ(codes(client_.send("INCR n") + 6, 990ms), "INDOUBT INDOUBT NOTRUN NOTRUN NOTRUN NOTRUN");
-  EXPECT_EQ(codes(1, 1100ms), "INDOUBT") << "the later write came after the refusal, so it went to the log";
+  EXPECT_EQ(codes(client_.send("INCR n") + 6, 990ms), "INDOUBT NOTRUN NOTRUN NOTRUN NOTRUN NOTRUN NOTRUN");
+}
+
+TEST_F(Pipelines, AReadBehindAWriteInDoubtIsRefusedIfTheWriteBehindItIs) {
+  for (const bool bounces : {true, false}) {
+    front_.stall_log();
+    client_.send("INCR n; GET n; GET a");
+    front_.world.run_for(150ms);
+    EXPECT_EQ(codes(client_.send("DEL x"), 1740ms), "INDOUBT");
+    node_.answer(1, ":0\r\n", {.bounced = bounces});
+    EXPECT_EQ(codes(3), bounces ? "NOTRUN NOTRUN NOTRUN" : "INDOUBT INDOUBT 0");
+    front_.stall_log(false);
+    front_.world.run_for(1s);
+  }
 }
 
 TEST_F(Pipelines, AWriteThatBouncesForGoodIsRefusedWithAllBehindIt) {

@@ -61,6 +61,7 @@ void Pipeline::before_apply(uint64_t number) {
   machine::SnapshotPtr snapshot;
   uint64_t units = 0;
   for (Started* next = &start_of_reads_before(request); TriedRead* read = as_open_read(next);) {
+    if (read->is_stranded) return;
     next = unanswered_.after(*read);
     read->is_timely = true;
     read->awaits_point = false;
