@@ -1,3 +1,5 @@
+#include "node/server/buffers/budget.h"
+
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
@@ -446,6 +448,23 @@ TEST(Limits, WritersThatNeverReadHoldUpNeitherOneThatReadsLateNorAnyOther) {
   late.stop_reading(false);
   ASSERT_TRUE(front.world.run_until([&] { return late.replies.size() == count; }, 10s));
   EXPECT_THAT(late.replies[count - 2], StartsWith("-NOTRUN"));
+}
+
+TEST(Limits, ShortRepliesToWritersThatNeverReadDoNotAddUpPastTheBudget) {
+  constexpr size_t kWriters = 30;
+  testing::Front front(1, {.buffer_bytes = kBudgetBytes, .spool_bytes = 0});
+  front.world.network().timing().window_bytes = 64 * kKiB;
+  front.data({"SET", "k", Bytes(900, 'v')});
+  uint64_t peak = 0;
+  for (size_t count = 0; count < kWriters; ++count) {
+    Client& writer = front.connect();
+    writer("GETEX k PERSIST");
+    writer.stop_reading();
+    writer.send(repeated("GETEX k PERSIST", 1000));
+    front.world.run_for(20ms);
+    peak = std::max(peak, front.node().figure("mem_clients_normal"));
+  }
+  EXPECT_LE(peak, kBudgetBytes + kBudgetBytes / 4 + kWriters * Budget::kUncountedBytes);
 }
 
 TEST(Limits, PackedRefusalsLeaveAtTheirClientsPace) {

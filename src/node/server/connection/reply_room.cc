@@ -6,8 +6,9 @@ namespace lockstep::server {
 namespace {
 
 constexpr Duration kHalfLife = 100ms;
-constexpr size_t kGenerousShare = 8;  // of what is free, for all requests in flight together
-constexpr size_t kHeldPerFree = 4;    // so any number of clients that do not read leave some for a newcomer
+constexpr size_t kShortReplyBytes = 128;  // no longer than a refusal
+constexpr size_t kGenerousShare = 8;      // of what is free, for all requests in flight together
+constexpr size_t kHeldPerFree = 4;        // so any number of clients that do not read leave some for a newcomer
 
 }  // namespace
 
@@ -15,8 +16,11 @@ std::optional<size_t> ReplyRoom::choose(const Situation& situation, Instant now)
   const size_t held = situation.promised + situation.unsent;
   // A client that reads gets what its socket takes at once.
   const size_t certain = held == 0 ? Budget::kSmallBytes : Budget::kLeastBytes;
+  // Replies of nearly that size add up, so unless its replies are short, only one at a time is certain.
+  const bool has_certain = situation.promised == 0 || largest_ <= kShortReplyBytes;
   const auto fits = [&](size_t bytes) {
-    return bytes <= certain || (bytes <= situation.free && held <= kHeldPerFree * (situation.free - bytes));
+    return (has_certain && bytes <= certain) ||
+           (bytes <= situation.free && held <= kHeldPerFree * (situation.free - bytes));
   };
   const size_t least = std::max(situation.needed, certain);
   const size_t likely = std::max(least, expected(now));
