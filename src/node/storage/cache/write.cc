@@ -76,6 +76,7 @@ void Write::prepare_undo(Change& change, const Edit& edit, bool moves) {
     if (!leaves_original) undo_bytes_.append(item.value().substr(from, size));
     ++change.writes;
   };
+  // A charge may throw, so all come before `save`. An undo of a move that was never made would free the original.
   if (!change.saved_whole) {
     if (change.paid_bytes < kPaidBytesBeforeSavingWhole + item.value_bytes / 4 ||
         item.value_bytes > kSavedWholeBytesMax) {
@@ -85,13 +86,12 @@ void Write::prepare_undo(Change& change, const Edit& edit, bool moves) {
       return;
     }
     meter_.charge_bytes(kBytesPerWrite + item.value_bytes);
-    save(0, item.value_bytes, Undo::kAll);
-    change.saved_whole = true;
-    change.paid_bytes = item.value_bytes;
   }
-  const size_t size = std::max(change.paid_bytes, item.value_bytes + inserted - edit.removed);
-  meter_.charge_bytes(size - change.paid_bytes);
+  const size_t paid_bytes = change.saved_whole ? change.paid_bytes : item.value_bytes;
+  const size_t size = std::max(paid_bytes, item.value_bytes + inserted - edit.removed);
+  meter_.charge_bytes(size - paid_bytes);
   change.paid_bytes = size;
+  if (!std::exchange(change.saved_whole, true)) save(0, item.value_bytes, Undo::kAll);
 }
 
 bool Write::must_move(const Change& change, size_t size) const {

@@ -108,5 +108,27 @@ TEST(Write, PaysForAPageOnceHoweverOftenItEditsIt) {
   EXPECT_EQ(writer.rig.get("page"), Bytes(4000, 'a'));
 }
 
+// Edits in place lead up to one that both saves the value whole and moves it. Each of their charges fails in turn.
+TEST(Write, LeavesTheRecordWholeWhicheverChargeMeetsTheLimit) {
+  const Bytes value(100, 'v');
+  for (int edits = 0; edits < 12; ++edits) {
+    CacheRig rig(1, kMiB);
+    rig.put("page", value);
+    for (uint64_t bytes = 0; bytes < 1000; bytes += 10) {
+      rig.txn.begin({.bytes = bytes});
+      const auto edit_and_grow = [&] {
+        Record page = rig.txn.find(kSpace, "page");
+        for (int edit = 0; edit < edits; ++edit) page.splice(0, 1, "e");
+        page.splice(0, 0, Bytes(1000, 'g'));
+      };
+      EXPECT_THROW(edit_and_grow(), OverWorkLimit);
+      rig.txn.abort();
+      rig.put(std::to_string(1000 + bytes), Bytes(100, 'x'));  // it would take the memory, had that been freed
+      const Item* page = rig.cache.peek(store::Key::of(kSpace, "page"));
+      ASSERT_TRUE(page != nullptr && page->value() == value) << edits << " edits, " << bytes << " bytes";
+    }
+  }
+}
+
 }  // namespace
 }  // namespace lockstep::cache
