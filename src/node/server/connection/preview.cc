@@ -135,7 +135,7 @@ void Preview::visit_next_keys(Visitor<void(std::span<const uint64_t>)> visit) {
 void Preview::try_reads(Visitor<bool(const machine::Step&, std::unique_ptr<TriedRead>&)> run) {
   if (!queue_ && !parse_one()) return;
   Queue& queue = *queue_;
-  thread_local resp::Arguments arguments;
+  resp::Arguments arguments;
   bool goes_on = true;
   const auto stays_cold = [&](Parsed& parsed) {
     if (parsed.trial && parsed.trial->waits()) return true;
