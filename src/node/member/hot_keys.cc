@@ -13,6 +13,8 @@ constexpr uint64_t kMissesPerListingMin = 1000;
 constexpr size_t kListedPerTurn = 1024;
 constexpr size_t kReloadedAtOnce = 128;
 
+uint64_t misses_of(const cache::Cache& cache) { return cache.counters().misses + cache.counters().offers; }
+
 }  // namespace
 
 HotKeys::HotKeys(io::Env& env, const Options& options)
@@ -65,7 +67,7 @@ void HotKeys::reload_some() {
 
 // So that there is a list after a crash too.
 void HotKeys::list_if_changed() {
-  if (!listing_ && cache_->counters().misses >= listed_misses_ + kMissesPerListingMin) listing_.emplace();
+  if (!listing_ && misses_of(*cache_) >= listed_misses_ + kMissesPerListingMin) listing_.emplace();
   if (listing_) list_some();
   listing_ ? next_listing_->next_turn() : next_listing_->after(kListingPeriod);
 }
@@ -77,7 +79,7 @@ void HotKeys::list_some() {
   if (more && listing_->names.size() < bytes_max_) return;
   Bytes names = std::move(listing_->names);
   listing_.reset();
-  listed_misses_ = cache_->counters().misses;
+  listed_misses_ = misses_of(*cache_);
   if (names.size() < kBytesMin) return;
   names.resize(std::min(names.size(), bytes_max_));  // a name that is cut short ends the list
   worker_->run(

@@ -237,6 +237,7 @@ Item* Cache::insert(const store::Key& key, std::optional<View> value) {
 void Cache::adopt(const store::Key& key, View value) { insert(key, value); }
 
 void Cache::adopt(const store::Key& key, std::optional<View> value, uint64_t store_writes) {
+  ++counters_.offers;
   if (store_writes != this->store_writes()) return;
   if (Item* item = insert(key, value)) item->note_use();
   shrink();

@@ -33,6 +33,7 @@ class Cache final : private store::Store::Reader {
   struct Counters {
     uint64_t lookups = 0;
     uint64_t misses = 0;
+    uint64_t offers = 0;  // of records that client threads have missed
     uint64_t evictions = 0;
   };
 
