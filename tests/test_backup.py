@@ -312,6 +312,10 @@ def test_find_follows_a_select_in_a_transaction(cluster, tmp_path):
     assert back_up(cluster, tmp_path / "backup").returncode == 0
     found = lockstep("restore", "--from", tmp_path / "backup", "--find", "flushdb", check=True).stdout
     assert re.findall(r" db (\d+) ", found)[:2] == ["0", "1"]
+    cluster.client()("CONFIG", "SET", "databases", 100)
+    cluster.client().pipeline([["MULTI"], ["SELECT", 99], ["FLUSHDB"], ["EXEC"]])
+    assert back_up(cluster, tmp_path / "backup").returncode == 0
+    assert " db 99 " in lockstep("restore", "--from", tmp_path / "backup", "--find", "flushdb", check=True).stdout
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can write as another user")

@@ -4,9 +4,21 @@
 
 #include "common/base/logging.h"
 #include "common/base/numbers.h"
+#include "node/commands/arguments.h"
 #include "tools/transfer/archive.h"
 
 namespace lockstep::transfer {
+namespace {
+
+int64_t databases_set_by(const machine::Step& step) {
+  for (size_t name = 2; step.command->name == "lockstep|set" && name + 1 < step.args.size(); name += 2) {
+    const int64_t count = parse_integer(step.args[name + 1]).value_or(0);
+    if (commands::is_word(step.args[name], "databases") && count <= keyspace::kDatabasesMax) return count;
+  }
+  return 0;
+}
+
+}  // namespace
 
 void check_backup(Errand& errand, const Bytes& backup) {
   const Archive archive = Archive::open_whole(errand.env().disk, backup);
@@ -28,6 +40,7 @@ void search_backup(Errand& errand, const Bytes& backup, View command) {
     wanted.push_back(named);
   if (wanted.empty()) fail("there is no command {}", quoted(command));
   feed::Roster roster = archive.snapshot().roster;
+  int64_t databases = archive.snapshot().catalog.settings.databases;
   machine::Operation operation;
   archive.replay([&](const feed::Entry& entry) {
     machine::each_operation(
@@ -38,8 +51,9 @@ void search_backup(Errand& errand, const Bytes& backup, View command) {
             const int64_t database = selected;
             if (step.command->name == "select") {
               const int64_t number = parse_integer(step.args[1]).value_or(-1);
-              if (number >= 0 && number < keyspace::kDatabasesMax) selected = number;
+              if (number >= 0 && number < databases) selected = number;
             }
+            databases = std::max(databases, databases_set_by(step));
             if (std::ranges::count(wanted, step.command) == 0) continue;
             Bytes line = fmt::format("{}.{}  {}  db {}  {}", operation_id.position, operation_id.index,
                                      format_time(entry.time), database, step.command->name);
