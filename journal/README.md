@@ -7,6 +7,7 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 ### Speed, and how it is measured
 
 - [Seeing a cluster's faults on one machine](one-machine-benchmark.md)
+- [Timing the redesign](redesign-timings.md)
 - [Where a node's microseconds go](main-job.md)
 - [The baseline](baseline.md)
 - [The bench: checking every answer at a million a second](bench.md)

@@ -8,7 +8,7 @@
 
 A line has the operations a second, read/write latency in ms on the worst node, the first node's cores (its main
 thread's in brackets), its processor time for each of its operations, and the load generator's cores. A row at a set
-rate adds whether the limits were kept, the first node's disk reads and logged reads for each of its operations, and its
+rate adds whether the limits were kept, the first node's disk reads for each of its operations, and its
 peak memory. With several nodes, it also has the cores of the busiest.
 """
 
@@ -73,7 +73,7 @@ def group_setup(group: Group, options: argparse.Namespace) -> Setup:
 
 def read_counts(deployment: Deployment) -> dict[str, int]:
     info = send(deployment.ports[0], "INFO lockstep")
-    return {name: int(count) for name, count in re.findall(r"^(disk|logged)_reads:(\d+)", info, re.MULTILINE)}
+    return {name: int(count) for name, count in re.findall(r"^(disk)_reads:(\d+)", info, re.MULTILINE)}
 
 
 def counts_after(delay_s: int, stop: threading.Event, deployment: Deployment) -> tuple[float, dict[str, int]]:

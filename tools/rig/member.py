@@ -56,13 +56,13 @@ class Meter:
         self._began = self._ended = 0
 
     def sample(self, pid: int) -> None:
+        try:
+            counters = self._read(pid)
+        except (OSError, KeyError):  # it, or one of its threads, has just ended
+            return
         first = self._began == 0
         self._ended = time.monotonic()
         self._began = self._began or self._ended
-        try:
-            counters = self._read(pid)
-        except (OSError, KeyError):  # it has just ended
-            return
         for key, value in counters.items():
             self._sums[key[1]] += 0 if first else int(value - self._last.get(key, 0))
         self._last.update(counters)
