@@ -9,7 +9,6 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness import Error, encode, wait_until
-from harness.busy_machine import Starvation
 from harness.resp import Push
 
 MIB = 1024 * 1024
@@ -61,13 +60,12 @@ def test_a_long_pipeline_of_large_pops_runs_whole(make_cluster):
 def test_large_writes_are_served_beside_loaders_that_crowd_the_way_to_the_log(make_cluster):
     cluster = make_cluster(nodes=1, logs=1)
     write = ("EVAL", "for i = 1, 1e6 do end return 1", 0, b"x" * 8000)
-    with Starvation(cluster) as starvation, ThreadPoolExecutor(3) as pool, cluster.client() as client:
+    with ThreadPoolExecutor(3) as pool, cluster.client() as client:
         loads = [pool.submit(stream, cluster.client(), [write] * 1000) for _ in range(3)]
         while not all(load.done() for load in loads):
             assert client("SET", "save", b"v" * 100_000) == "OK"
     errors = {reply.prefix: str(reply) for load in loads for reply in load.result()[0] if reply != 1}
-    # On overloaded cores, costly writes are refused early so that they do not end in doubt.
-    assert set(errors) <= ({"TRYAGAIN", "NOTRUN"} if starvation.seen else set()), errors
+    assert not errors
 
 
 def test_reads_and_writes_by_turns_do_not_take_a_round_of_the_log_each(pair):
