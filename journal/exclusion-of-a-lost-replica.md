@@ -160,6 +160,11 @@ For these, `status` must name one command that works. That is `lockstep recover`
 and that no node in touch is ahead. If the operator is right, that is a plain Raft election. The plan was to hear the witnesses that are in touch all the same. But the check that none is ahead has asked them already, so the step is
 skipped, as it is when every replica votes. The order outlasts the 8 s for which a replica on a rebooted machine stands in no recovery.
 
+**The order skips epochs.** At first it raised the epoch by one, like any recovery. But let zone b sleep through a recovery of a and c, and let a be put back from an earlier snapshot. Then only the lost zone knows
+that epoch, and the order used it again. With real processes, the returning replica kept its own entries, whose stamps matched the leader's, and a new node that replayed them served other data than the rest.
+A fixed step, as `rebuild` had, fails in the same way if the forgotten recovery was ordered too. So both commands now add 100, and one for each second since the last entry that is kept.
+`OneThatReturnsAfterAnOrderGivesUpWhatASnapshotLacked` fails on all of 200 seeds without the step. Two forgotten orders within 100 s, or a clock that is far behind, could still defeat it.
+
 **`status`** names that command only where it would be taken, and advises `remove-node` for a silent node only while there is a leader.
 
 **Tests.** `lost_zone_test.cc` has three zones 30 to 80 ms apart, under load. One is killed, loses power, is paused or is cut off. Then the other replicas restart on sound, old or empty disks, or the zone returns around the drop, or the fault moves on.

@@ -162,6 +162,8 @@ std::optional<PreVoter::Plan> PreVoter::plan() {
     return std::nullopt;
   uint32_t epoch = term.epoch;
   for (const auto& [node, witness] : state_.in_touch) epoch = std::max(epoch, witness.epoch);
+  if (disks_are_vouched_for(state_, willing, damaged))
+    return Plan{{epoch_after_order(epoch, state_.log.latest_time(), state_.now.wall), 0}, willing, true};
   return Plan{{epoch + 1, 0}, willing};
 }
 
@@ -184,6 +186,7 @@ PreVoter::Awaited PreVoter::awaited() const {
 Candidate::Candidate(State& state, PreVoter::Plan plan, Duration patience)
     : state_(state),
       voters_expected_(plan.voters),
+      ordered_(plan.ordered),
       patience_(patience),
       began_(state.now.steady),
       close_at_(state.now.steady + kCloseVotersAfter),
@@ -236,8 +239,8 @@ void Candidate::flush() {
   if (phase_ == Phase::kVotes && recovering() && state_.hard_state_synced() && voters_.size() >= state_.majority() &&
       (voters_.size() >= voters_expected_ || (now >= close_at_ && witnessed(state_.log, state_.in_touch)))) {
     const size_t damaged = std::ranges::count_if(voters_, [](const auto& voter) { return voter.second.damaged; });
-    const bool suffice =
-        unanimous(state_, voters_.size(), damaged) || disks_are_vouched_for(state_, voters_.size(), damaged);
+    const bool suffice = unanimous(state_, voters_.size(), damaged) ||
+                         (ordered_ && disks_are_vouched_for(state_, voters_.size(), damaged));
     enter(suffice ? Phase::kConfirmations : Phase::kWitnesses);
   }
   if (std::exchange(new_testimony_, false) && witnessed(state_.log, testimony_)) enter(Phase::kConfirmations);

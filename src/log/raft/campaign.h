@@ -21,7 +21,8 @@ class PreVoter {
 
   struct Plan {
     Term term;
-    size_t voters = 0;  // how many are expected
+    size_t voters = 0;     // how many are expected
+    bool ordered = false;  // by an operator
   };
   std::optional<Plan> plan();
 
@@ -87,6 +88,7 @@ class Candidate {
 
   State& state_;
   size_t voters_expected_;
+  bool ordered_;
   Duration patience_;
   Instant began_;
   Instant close_at_;

@@ -1,6 +1,7 @@
 // The terms of the consensus protocol.
 #pragma once
 
+#include <algorithm>
 #include <compare>
 
 #include "common/base/serial.h"
@@ -16,6 +17,15 @@ struct Term {
   auto operator<=>(const Term&) const = default;
   FIELDS(epoch, round)
 };
+
+// The epoch in which a log goes on after an operator's order. Absent members may know later epochs than `known`, and
+// the new one must pass those, or their entries would be taken for its own. They may have had an order too, so the step
+// grows with the time since the last entry that is kept.
+constexpr uint32_t epoch_after_order(uint32_t known, UnixMs last_entry, UnixMs now) {
+  constexpr uint32_t kMargin = 100;
+  constexpr UnixMs kSecondsMax = 1'000'000;  // so that a wrong clock cannot use up the epochs
+  return known + kMargin + static_cast<uint32_t>(std::clamp<UnixMs>((now - last_entry) / 1000, 0, kSecondsMax));
+}
 
 // Names one entry, and so all before it. Of two logs, the one whose last stamp is greater is the better.
 struct Stamp {

@@ -152,6 +152,45 @@ TEST_P(LostZone, StatusNamesTheCommandThatEndsAWait) {
   expect_all_to_serve_again();
 }
 
+// One zone sleeps through a recovery, and another forgets it. Only the lost one knows of its epoch.
+TEST_P(LostZone, OneThatReturnsAfterAnOrderGivesUpWhatASnapshotLacked) {
+  spread();
+  const size_t sleeper = (lost + 1) % kZones;
+  const size_t restored = (lost + 2) % kZones;
+  cluster().load(0ms, 0);
+  world().run_for(1s);
+  std::map<Bytes, sim::DiskImage> snapshots;
+  for (const Bytes& name : names_in(restored)) snapshots[name] = world().machine(name).disk().copy();
+  const Position kept = cluster().standing(sleeper)->last.position;
+  cut_off(sleeper);
+  const bool by_order = world().rng().chance(0.5);
+  world().run_for(by_order ? 1s : 8s);
+  replica(restored).restart();
+  world().run_for(5s);
+  if (by_order) ASSERT_EQ(recover(), Status());
+  world().run_for(3s);
+  const raft::Stamp given_up = cluster().standing(lost)->last;
+  ASSERT_GT(given_up.term.epoch, cluster().standing(sleeper)->term.epoch);
+
+  for (const Bytes& name : names_in(lost)) world().machine(name).kill();
+  for (const auto& [name, snapshot] : snapshots) {
+    world().machine(name).kill();
+    world().machine(name).disk().restore(snapshot);
+  }
+  for (const Bytes& name : names_in(sleeper)) world().machine(name).restart();  // or it gets what was on its way
+  cluster().ledger().history.resize(kept + 1);
+  cluster().ledger().promised.clear();
+  bring_back(restored);
+  world().run_for(2s);
+  ASSERT_EQ(recover(), Status());
+  EXPECT_GT(cluster().standing(leader())->term.epoch, given_up.term.epoch);
+  cluster().load(100ms, 50);
+  ASSERT_TRUE(others_serve_within(15s)) << report();
+  world().run_for(2s);
+  for (size_t i = lost; i < kNodes; i += kZones) cluster().node_machine(i).disk().wipe();
+  expect_all_to_serve_again();
+}
+
 TEST_P(LostZone, NoOrderMakesAnEmptyDiskCount) {
   spread();
   lose(lost);

@@ -12,7 +12,6 @@ namespace {
 
 constexpr Duration kNodesCallWithin = 2s;
 constexpr Duration kPatience = 15s;
-constexpr uint32_t kEpochMargin = 100;  // the lost replicas and absent nodes may know later epochs than any heard of
 
 struct Evidence {
   std::set<ClusterId> clusters;
@@ -94,7 +93,8 @@ Result<RebuildPlan> plan_from(const Survey& survey, const Evidence& found) {
   const Standing& best = *found.best_log->second;
   const Waiter& furthest = *found.furthest;
   const Position position = furthest.bookmark.stamp.position;
-  RebuildPlan plan{found.best_log->first, {.cluster = *found.clusters.begin(), .epoch = found.epoch + kEpochMargin}};
+  const uint32_t epoch = raft::epoch_after_order(found.epoch, furthest.bookmark.time, best.wall_time);
+  RebuildPlan plan{found.best_log->first, {.cluster = *found.clusters.begin(), .epoch = epoch}};
   for (const auto& [address, standing] : survey) plan.order.order.replicas.push_back(standing->address);
 
   const auto its_view = std::ranges::find(best.waiters, furthest.address, &Waiter::address);
