@@ -96,3 +96,5 @@ sending them (9bc7a6e), the row went from 1.03 to 2.63 million a second on anoth
 - With 10,000 busy clients reads took 8 ms and writes 1.4 s. A write crosses the members' sockets several times, and each
   time waited its turn in epoll's round. Members' sockets and the disk are now in a second epoll too, which is asked
   whenever the first has more than a turn can take.
+
+The shared calls went when [threads came to own their connections](connections-on-threads.md).

@@ -77,4 +77,4 @@ The last row may be a loss, though the ranges overlap. Either way, two cores wor
 
 A write, a cold read or any other command crosses from a thread to the loop, which is one more waking on an idle node.
 
-[snapshots-design.md](snapshots-design.md) plans to replace this.
+[Threads that own their connections](connections-on-threads.md) have replaced this.
