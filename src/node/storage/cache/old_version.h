@@ -18,12 +18,13 @@ struct OldVersion : boost::intrusive::slist_base_hook<boost::intrusive::link_mod
 
   // For the newest of a chain. Null: the snapshot sees the latest version, and only the store has that.
   Item* seen_by(SnapshotNumber snapshot) const {
-    const std::atomic<Item*>* seen = &latest;
-    for (const auto* next = this; next != nullptr && snapshot < next->until; next = next->older.load()) {
-      seen = &next->item;
+    if (snapshot >= until) return latest.load();
+    for (const OldVersion* seen = this;;) {
       io::interleave();
+      const OldVersion* next = seen->older.load();
+      if (next == nullptr || snapshot >= next->until) return seen->item.load();
+      seen = next;
     }
-    return seen->load();
   }
 
   std::atomic<Item*> item;  // it changes only from `unread` to what the store had
