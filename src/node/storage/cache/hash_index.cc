@@ -1,5 +1,7 @@
 #include "node/storage/cache/hash_index.h"
 
+#include <sanitizer/lsan_interface.h>
+
 #include "common/base/check.h"
 
 namespace lockstep::cache {
@@ -49,6 +51,9 @@ void HashIndex::resize(Part& part, uint32_t size) {
   CHECK(size >> (64 - kPointerBits) == 0);
   const Cells old = part.cells();
   const Cells resized{new std::atomic<uint64_t>[size](), size};
+#if __has_feature(address_sanitizer)
+  __lsan_ignore_object(resized.first);  // the only pointer to them is packed, which the leak checker cannot follow
+#endif
   for (uint32_t at = 0; at < old.size; ++at) {
     if (old.get(at).word != 0) resized.put(old.get(at));
   }
