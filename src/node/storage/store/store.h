@@ -196,8 +196,10 @@ struct Options {
   Duration read_delay{0};
   size_t files_max = 8192;           // that it may have open. With fewer, its files are larger
   bool snapshots_are_brief = false;  // so merges need not wait for them on a crowded disk
-  bool shares_files = false;         // by hard links from another directory, so none is ever written over
-  std::shared_ptr<Loans> loans;      // shared by the stores that follow each other in this directory. May be null
+  // Gains saved copies that cost only hard links, since no file is ever written over. Off, as freeing files stalls many
+  // disks (spares.h). Turn it on for a store whose files are linked elsewhere (journal/change-feed.md).
+  bool shares_files = false;
+  std::shared_ptr<Loans> loans;  // shared by the stores that follow each other in this directory. May be null
   // Where in the log the checkpoint with these bytes is. Without it, the store keeps no history.
   Mark (*mark_of)(View checkpoint) = nullptr;
 
