@@ -11,6 +11,7 @@ constexpr double kBusy = 0.6;   // if all in use are, one more is taken
 constexpr double kFull = 0.9;   // or twice as many
 constexpr double kLight = 0.4;  // one is given up, if that leaves the others no busier than this
 constexpr double kUneven = 0.1;
+constexpr int kLightPeriodsMin = 20;  // a lull, as when the log stalls, is no reason to move connections
 
 }  // namespace
 
@@ -22,9 +23,10 @@ void Balancer::resize(std::span<const double> loads) {
     least = std::min(least, loads[at_rank(rank)]);
     sum += loads[at_rank(rank)];
   }
+  light_periods_ = sum < kLight * static_cast<double>(count - 1) ? light_periods_ + 1 : 0;
   if (least > kBusy) {
     in_use_ = std::min(least > kFull ? 2 * count : count + 1, count + 1 < threads_ ? threads_ - 1 : threads_);
-  } else if (sum < kLight * static_cast<double>(count - 1)) {
+  } else if (light_periods_ >= kLightPeriodsMin) {
     in_use_ = count - 1;
   }
 }
@@ -38,13 +40,15 @@ void Balancer::review(std::span<const double> loads) {
   auto heir = idlest_first.begin();
   for (auto next = idlest_first.rbegin(); next != idlest_first.rend(); ++next) {
     Thread& thread = all_[*next];
-    const double gap = loads[*next] - loads[*heir];
+    // One period alone may have held a burst of apply, or a stall of one core.
+    const double gap = std::min(loads[*next] - loads[*heir], last_loads_[*next] - last_loads_[*heir]);
     const bool hands_over = gap > kUneven && thread.busy_connections > (*next == 0 ? 0 : 1);
     thread.heir = *heir;
     thread.surplus = hands_over ? std::chrono::duration_cast<Duration>(kPeriod * gap / 2) : 0us;
     thread.busy_connections = 0;
     if (hands_over) ++heir;
   }
+  std::ranges::copy(loads, last_loads_.begin());
   period_ += 1;
 }
 

@@ -53,6 +53,8 @@ class Balancer {
   const size_t threads_;
   Relaxed<size_t> in_use_ = 1;
   Relaxed<uint64_t> period_ = 1;
+  int light_periods_ = 0;  // in a row
+  std::array<double, io::kClientThreadsMax> last_loads_{};
   std::array<Thread, io::kClientThreadsMax> all_;
 };
 

@@ -71,6 +71,17 @@ TEST(Balancer, OnTwoCoresTheLoopTakesWhatApplyLeavesItTimeFor) {
   }
 }
 
+TEST(Balancer, ABurstOfApplyMovesNothing) {
+  Model model(2);
+  model.connect(128, 0.01);
+  model.run(10);
+  model.apply = 0.3;
+  model.run(1);
+  model.apply = 0;
+  model.run(5);
+  EXPECT_EQ(model.moves, 0);
+}
+
 TEST(Balancer, TheLoopIsSparedWhileThereAreIdleThreads) {
   Model model(16);
   model.connect(500, 0.01);
@@ -101,7 +112,9 @@ TEST(Balancer, ThreadsAreGivenUpWhenTheLoadFalls) {
   model.connect(100, 0.04);
   EXPECT_THAT(model.run(20), Each(DoubleNear(1, 0.11)));
   model.scale(0.05);
-  EXPECT_THAT(model.run(10), ElementsAre(0, DoubleNear(0.2, 0.01), 0, 0));
+  model.run(10);
+  EXPECT_EQ(model.moves, 0) << "it may be only a lull";
+  EXPECT_THAT(model.run(20), ElementsAre(0, DoubleNear(0.2, 0.01), 0, 0));
 }
 
 }  // namespace
