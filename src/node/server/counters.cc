@@ -24,7 +24,8 @@ Counters& Counters::operator+=(const Counters& other) {
                                 &Counters::returned,
                                 &Counters::fetched,
                                 &Counters::errors};
-  static_assert(sizeof *this == kNumbers.size() * sizeof(uint64_t) + sizeof errors_by_code, "a number is missing");
+  static_assert(sizeof *this == kNumbers.size() * sizeof(uint64_t) + sizeof(decltype(errors_by_code)),
+                "a number is missing");
   for (const auto number : kNumbers) this->*number += other.*number;
   for (const auto& [code, count] : other.errors_by_code) add_errors(code, count);
   return *this;

@@ -64,7 +64,9 @@ size_t loops_that_fit() { return 1 + (claim_descriptors() / 128); }
 class LinuxSystem final : public System {
  public:
   explicit LinuxSystem(const SystemOptions& options)
-      : loop_(std::min(options.cores, loops_that_fit())), disk_(make_local_disk(options.io_uring)), network_(make_tcp_network(loop_)) {}
+      : loop_(std::min(options.cores, loops_that_fit())),
+        disk_(make_local_disk(options.io_uring)),
+        network_(make_tcp_network(loop_)) {}
 
   Env& env() override { return env_; }
   int run() override { return loop_.run(); }

@@ -33,16 +33,16 @@ void Balancer::resize(std::span<const double> loads) {
 
 void Balancer::review(std::span<const double> loads) {
   resize(loads);
-  std::vector<size_t> idlest_first;
-  for (size_t rank = 0; rank < in_use_; ++rank) idlest_first.push_back(at_rank(rank));
-  std::ranges::sort(idlest_first, {}, [&](size_t thread) { return loads[thread]; });
+  std::vector<size_t> busiest_first(in_use_);
+  for (size_t rank = 0; rank < busiest_first.size(); ++rank) busiest_first[rank] = at_rank(rank);
+  std::ranges::sort(busiest_first, std::greater(), [&](size_t thread) { return loads[thread]; });
 
-  auto heir = idlest_first.begin();
-  for (auto next = idlest_first.rbegin(); next != idlest_first.rend(); ++next) {
-    Thread& thread = all_[*next];
+  auto heir = busiest_first.rbegin();
+  for (const size_t number : busiest_first) {
+    Thread& thread = all_[number];
     // One period alone may have held a burst of apply, or a stall of one core.
-    const double gap = std::min(loads[*next] - loads[*heir], last_loads_[*next] - last_loads_[*heir]);
-    const bool hands_over = gap > kUneven && thread.busy_connections > (*next == 0 ? 0 : 1);
+    const double gap = std::min(loads[number] - loads[*heir], last_loads_[number] - last_loads_[*heir]);
+    const bool hands_over = gap > kUneven && thread.busy_connections > (number == 0 ? 0 : 1);
     thread.heir = *heir;
     thread.surplus = hands_over ? std::chrono::duration_cast<Duration>(kPeriod * gap / 2) : 0us;
     thread.busy_connections = 0;
