@@ -17,19 +17,13 @@ constexpr int kLightPeriodsMin = 20;  // a lull, as when the log stalls, is no r
 
 void Balancer::resize(std::span<const double> loads) {
   const size_t count = in_use_;
-  if (count == 0) {
-    if (loads[0] > kLight) in_use_ = 1;
-    light_periods_ = 0;
-    return;
-  }
   double least = 1;
   double sum = 0;
   for (size_t rank = 0; rank < count; ++rank) {
     least = std::min(least, loads[at_rank(rank)]);
     sum += loads[at_rank(rank)];
   }
-  const bool is_light = count == 1 ? sum + loads[0] < kLight / 2 : sum < kLight * static_cast<double>(count - 1);
-  light_periods_ = is_light ? light_periods_ + 1 : 0;
+  light_periods_ = sum < kLight * static_cast<double>(count - 1) ? light_periods_ + 1 : 0;
   if (least > kBusy) {
     in_use_ = std::min(least > kFull ? 2 * count : count + 1, count + 1 < threads_ ? threads_ - 1 : threads_);
   } else if (light_periods_ >= kLightPeriodsMin) {
@@ -60,9 +54,7 @@ void Balancer::review(std::span<const double> loads) {
 
 size_t Balancer::choose(Account& account, size_t here) {
   Thread& thread = all_[here];
-  const size_t count = in_use_;
-  if (count == 0) return 0;  // the loop serves an all but idle node alone
-  if (!is_in_use(account.thread_)) account.thread_ = at_rank(thread.turn++ % count);
+  if (!is_in_use(account.thread_)) account.thread_ = at_rank(thread.turn++ % in_use_);
   const uint64_t period = period_;
   if (account.period_ == period) return account.thread_;
 
