@@ -31,8 +31,9 @@ class Socket {
   virtual void leave_loop() = 0;
   virtual void join_loop(Loop& loop) = 0;
 
-  // Append to this buffer; it is sent at the end of the turn. Ask again in each callback: asking is what schedules the
-  // send, and bytes appended in one callback may be cut off again until it returns. The owner bounds it by `unsent`.
+  // Append to this buffer; it is sent at the end of the turn, or some turns later if very many clients have output.
+  // Ask again in each callback: asking is what schedules the send, and bytes appended in one callback may be cut off
+  // again until it returns. The owner bounds it by `unsent`.
   virtual Bytes& output() = 0;
   virtual size_t unsent() const = 0;
   virtual uint64_t sent() const = 0;     // in all

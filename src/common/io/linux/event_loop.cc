@@ -171,7 +171,7 @@ void EventLoop::arm_timer() {
 }
 
 int EventLoop::look_for_events() {
-  const bool free = !schedule_.busy() && senders_.empty();
+  const bool free = !schedule_.busy() && senders_.empty() && crowd_of_senders_.empty();
   if (free) arm_timer();
   const Instant began = now();
   weigh_load(began);
@@ -225,18 +225,20 @@ void EventLoop::turn() {
   run_posted();
   schedule_.run_timers();
   schedule_.run_deferred();
-  send_all();
+  send(senders_, SIZE_MAX);
+  send(crowd_of_senders_, kCrowdSendsPerTurn);
 }
 
 // Those that join meanwhile are for the next turn.
-void EventLoop::send_all() {
+void EventLoop::send(Chain<Sender>& senders, size_t count_max) {
   Chain<Sender> due;
-  due.swap(senders_);
-  while (!due.empty()) {
+  due.swap(senders);
+  for (size_t count = 0; count < count_max && !due.empty(); ++count) {
     Sender& sender = due.front();
     due.pop_front();
     sender.send_gathered();
   }
+  senders.splice(senders.begin(), due);
 }
 
 }  // namespace lockstep::io

@@ -67,8 +67,8 @@ class EventLoop final : public Loop {
   void release();
 
   int run();
-  void send_later(Sender& sender) {
-    if (!sender.is_linked()) senders_.push_back(sender);
+  void send_later(Sender& sender, Watch::Rank rank = Watch::Rank::kPrompt) {
+    if (!sender.is_linked()) (rank == Watch::Rank::kPrompt ? senders_ : crowd_of_senders_).push_back(sender);
   }
   std::span<char> input_space(size_t bytes) {  // which all its sockets share
     if (input_.size() < bytes) input_.resize(bytes);
@@ -78,9 +78,11 @@ class EventLoop final : public Loop {
 
  private:
   static constexpr size_t kEventsPerTurn = 32;  // so replies leave while others wait to be read
+  // One message may be for thousands of subscribers, and apply must not wait for all those sends.
+  static constexpr size_t kCrowdSendsPerTurn = 2 * kEventsPerTurn;
 
   void turn();
-  void send_all();
+  static void send(Chain<Sender>& senders, size_t count_max);
   void arm_timer();
   int look_for_events();
   void weigh_load(Instant now);
@@ -102,6 +104,7 @@ class EventLoop final : public Loop {
   Schedule schedule_{*this};
   Instant armed_for_ = Instant::max();
   Chain<Sender> senders_;
+  Chain<Sender> crowd_of_senders_;
   Bytes input_;
   Instant weighed_at_ = now();
   Duration idle_then_{0};

@@ -149,13 +149,15 @@ void PolledSocket::fail(const Status& cause) {
   handler_->on_closed(cause);
 }
 
+EventLoop::Watch::Rank PolledSocket::rank() const {
+  using enum EventLoop::Watch::Rank;
+  return traffic_ == Traffic::kClients ? kCrowd : kPrompt;
+}
+
 void PolledSocket::update_watch() {
   if (handler_ == nullptr || !descriptor_ || failed_) return;
-  using enum EventLoop::Watch::Rank;
   if (!watch_) {
-    watch_.emplace(
-        *loop_, *descriptor_, [this](uint32_t events) { on_ready(events); },
-        traffic_ == Traffic::kClients ? kCrowd : kPrompt);
+    watch_.emplace(*loop_, *descriptor_, [this](uint32_t events) { on_ready(events); }, rank());
   }
   watch_->set((reading() ? EPOLLIN : 0U) | (blocked_ ? EPOLLOUT : 0U));
 }

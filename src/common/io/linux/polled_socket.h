@@ -35,7 +35,8 @@ class PolledSocket final : public Socket, EventLoop::Sender {
   Bytes local_address() const override { return SocketAddress::local_of(*descriptor_).text(); }
 
  private:
-  void send_later() { loop_->send_later(*this); }
+  EventLoop::Watch::Rank rank() const;
+  void send_later() { loop_->send_later(*this, rank()); }
   void send_gathered() override;
   void on_ready(uint32_t events);
   void receive();

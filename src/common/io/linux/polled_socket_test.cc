@@ -105,6 +105,33 @@ class Storm {
 
 TEST(PolledSocket, EveryByteComesBackInOrderFromThreadToThread) { EXPECT_GT(Storm().run(2000), 2000); }
 
+TEST(PolledSocket, SendsToACrowdOfClientsHoldUpNeitherTheNextTurnNorAMember) {
+  constexpr size_t kClients = 300;
+  const std::unique_ptr<System> system = make_system();
+  Env& env = system->env();
+  std::list<testing::SocketRecorder> crowd;
+  std::list<testing::SocketRecorder> members;
+  const auto listener =
+      env.network.listen("127.0.0.1:0", Traffic::kClients, [&](auto socket) { crowd.emplace_back(std::move(socket)); });
+  while (members.size() < kClients) members.emplace_back(env.network.connect((*listener)->address()));
+  ASSERT_TRUE(testing::run_until(*system, [&] { return crowd.size() == kClients; }, 60s));
+  const auto served = [&]() -> size_t {
+    return std::ranges::count_if(crowd, [](auto& one) { return one.socket->sent() > 0; });
+  };
+  bool has_looked = false;
+  const auto look = env.loop.alarm([&] {
+    has_looked = true;
+    EXPECT_LT(served(), kClients);
+    EXPECT_EQ(members.back().socket->sent(), 1);
+  });
+  env.loop.post([&] {
+    for (testing::SocketRecorder& one : crowd) one.socket->output() += "c";
+    members.back().socket->output() += "m";
+    look->next_turn();
+  });
+  EXPECT_TRUE(testing::run_until(*system, [&] { return has_looked && served() == kClients; }, 60s));
+}
+
 TEST(PolledSocket, WhatTheKernelRefusesIsNotCountedAsSent) {
   const std::unique_ptr<System> system = make_system();
   Network& network = system->env().network;
