@@ -15,6 +15,12 @@ Bytes address_of(size_t node, server::Port port) {
   return fmt::format("servers:{}", 6000 + (1000 * static_cast<size_t>(port)) + node);
 }
 
+// All threads share one runner and one cache, so no other runs while one uses those.
+struct Alone {
+  ~Alone() { io::Interleaver::current = interleaver; }
+  io::Interleaver* interleaver = std::exchange(io::Interleaver::current, nullptr);
+};
+
 }  // namespace
 
 class Front::Node::Hold final : public machine::ReadHold {
@@ -73,22 +79,27 @@ Front::Node::Read Front::Node::read(const machine::Request& request, resp::Reply
   for (const machine::Step& step : request.steps) {
     if (step.args.size() < 2) continue;
     if (due.contains(step.args[1]) && !request.timely) return Read::kNeedsLog;
-    const bool is_rerun = request.brief && !request.trial;  // there are no snapshots here, so it must not be cold
-    if (!cold.contains(step.args[1]) || is_rerun) continue;
+    if (!cold.contains(step.args[1])) continue;
     if (request.brief && reads_are_long) return Read::kLong;
     fetched.emplace_back(step.args[1]);
     waiter.hold = std::make_unique<Hold>(*this, step.args[1], waiter);
     return Read::kCold;
   }
-  const Bytes bytes = front_.run(request, request.protocol);
+  const Bytes bytes = front_.run(request, request.protocol, waiter.snapshot.get());
   reply.raw(bytes, bytes);
   outcome = front_.data.outcome;
-  if (request.trial) outcome.version = front_.position_;
   return Read::kDone;
 }
 
+machine::SnapshotPtr Front::Node::snapshot() {
+  const Alone alone;
+  front_.state_.catalog = front_.data.catalog.copy_for_reads();
+  front_.state_.time = front_.data.now;
+  return front_.lender_.take();
+}
+
 bool Front::Node::confirm(const machine::Sight& sight, bool timely) {
-  return sight.is_complete && sight.version == front_.position_ && front_.data.now <= sight.valid_until &&
+  return sight.is_complete && sight.version >= front_.state_.version && front_.data.now <= sight.valid_until &&
          (timely || due.empty());
 }
 
@@ -238,12 +249,19 @@ void Front::stir() {
   if (!alarm_->pending()) alarm_->after(kCommitTime);
 }
 
-Bytes Front::run(const machine::Request& request, resp::Protocol protocol) {
+Bytes Front::run(const machine::Request& request, resp::Protocol protocol, machine::Snapshot* snapshot) {
+  const Alone alone;
+  lender_.end_returned();
   data.options.protocol = protocol;
-  io::Interleaver* interleaver = std::exchange(io::Interleaver::current, nullptr);  // all threads share one runner
-  Bytes reply = data.run(request);
-  io::Interleaver::current = interleaver;
-  return reply;
+  if (snapshot == nullptr) return data.run(request);
+  machine::Runner runner(data.cache(), cache::Txn::Kind::kRetained);
+  runner.read_from(snapshot->records, snapshot->catalog);
+  Bytes bytes;
+  resp::Reply reply(bytes, protocol);
+  const machine::Runner::Run how{.now = snapshot->time, .clock = snapshot->time, .version = snapshot->version};
+  CHECK(runner.run(&request, how, reply, data.outcome, []() -> cache::Hold& { DIE("nothing is cold here"); }) ==
+        machine::Runner::End::kDone);
+  return bytes;
 }
 
 void Front::apply_all() {
@@ -261,6 +279,7 @@ void Front::apply_all() {
     ++position_;
     const Bytes reply = run(operation.request, submitted.protocol);
     data.outcome.reply_weight = reply.size();
+    state_.version = data.outcome.version;
     for (Node& node : nodes_) {
       if (!node.server_) continue;
       if (!operation.request.note.empty() && node.hears_notes)

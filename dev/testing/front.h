@@ -12,6 +12,7 @@
 #include <set>
 
 #include "node/machine/behaviour.h"
+#include "node/machine/snapshot.h"
 #include "node/resp/reply_parser.h"
 #include "node/server/server.h"
 #include "testing/session.h"
@@ -29,6 +30,10 @@ class Front {
     feed::NodeState state() override { return condition; }
     Read read(const machine::Request& request, resp::Reply& reply, Waiter& waiter, machine::Outcome& outcome) override;
     bool confirm(const machine::Sight& sight, bool timely) override;
+    bool confirm_aside(const machine::Sight& sight, bool timely, Instant /*now*/, size_t /*thread*/) override {
+      return confirm(sight, timely);
+    }
+    machine::SnapshotPtr snapshot() override;
     Read read_aside(const machine::Request& request, Instant now, resp::Reply& reply, size_t thread,
                     machine::ColdReads* cold_reads, Waiter& waiter, machine::Outcome& outcome) override;
     bool serves_aside(Instant /*now*/, size_t /*thread*/) override { return condition == feed::NodeState::kServing; }
@@ -144,7 +149,7 @@ class Front {
     resp::Protocol protocol;
   };
 
-  Bytes run(const machine::Request& request, resp::Protocol protocol);
+  Bytes run(const machine::Request& request, resp::Protocol protocol, machine::Snapshot* snapshot = nullptr);
   void stir();
   void apply_all();
 
@@ -154,6 +159,8 @@ class Front {
   std::unique_ptr<io::Alarm> alarm_;
   std::deque<Submitted> log_;
   Position position_ = 1;
+  machine::Checkpoint state_;  // only for snapshots. Its version is that of the last request in the log
+  machine::SnapshotLender lender_{data.cache(), state_, [] {}};
   bool stalled_ = false;
   std::deque<Node> nodes_;
   std::deque<Client> clients_;

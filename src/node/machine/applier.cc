@@ -511,7 +511,6 @@ void Applier::deliver(Queued& queued) {
 
 // The state is whole again by now, so the listener may read it.
 void Applier::answer(Outbox::Submission& own) {
-  listener_.on_changed();
   late_replies_ += state_.version <= late_until_ ? 1 : 0;
   if (const auto ticket = std::exchange(own.ticket, std::nullopt)) listener_.on_own(*ticket, reply_, outcome_);
   if (reply_.size() > kKiB && reply_backlog() != Observer::Backlog::kNone) replies_pile_up_ = true;

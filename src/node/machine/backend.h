@@ -97,7 +97,7 @@ class Backend {
     Footing footing = Footing::kSnapshot;
     bool has_read_much = false;    // in some try at this request. The owner resets these three for the next
     std::optional<uint64_t> seed;  // every try draws alike, or the draws that need another would come up too seldom
-    // If set, the read runs on this, at its log time. kOvertaken then says that it never can.
+    // If set, the read runs on this. kOvertaken then says that it never can.
     SnapshotPtr snapshot;
 
     bool is_long() const { return hold && hold->is_long(); }
@@ -106,8 +106,13 @@ class Backend {
   // The state as it is now, between two operations. Writes copy what they change for as long as it is held. It may be
   // dropped on any thread.
   virtual SnapshotPtr snapshot() { return nullptr; }
+  // Lets client threads see all that has been applied. It must be called before a write's reply may leave.
+  virtual void publish() {}
   // Whether a trial's reply is what its read would give now. Now and then it is wrongly false.
   virtual bool confirm(const Sight& sight, bool timely) = 0;
+  virtual bool confirm_aside(const Sight& /*sight*/, bool /*timely*/, Instant /*now*/, size_t /*thread*/) {
+    return false;
+  }
   // Whether the node serves, as far as a client thread can tell.
   virtual bool serves_aside(Instant /*now*/, size_t /*thread*/) { return false; }
   // As `read`, on a client thread, for a request that arrived before `now`. It is kDone or kCold if the node serves and

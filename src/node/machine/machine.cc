@@ -84,7 +84,7 @@ Backend::Read Machine::read(const Request& request, UnixMs clock, resp::Reply& r
   cache::Hold* hold = cold != nullptr && cold->hold ? &*cold->hold : nullptr;
   if (!waiter.seed) waiter.seed = rng_();
   Runner::Run how = how_to_read(snapshot);
-  if (snapshot == nullptr && !request.timely) how.set_clock(clock, clock_doubt_ms_);
+  if (!request.timely) how.set_clock(clock, clock_doubt_ms_);
   how.seed = *waiter.seed;
   how.hold = hold;
   how.traced = request.traced;
@@ -120,18 +120,20 @@ Runner& Machine::runner_for(Snapshot* snapshot) {
   return *snapshot_runner_;
 }
 
-bool Machine::is_unchanged(int database, std::span<const uint64_t> hashes, keyspace::Version since) {
-  const auto has_changed = [&](uint64_t hash) { return cache_.recent_changes().any_since(hash, since); };
-  return since <= state_.version && state_.catalog.upheavals[database].swap <= since &&
-         std::ranges::none_of(hashes, has_changed);
-}
-
-bool Machine::confirm(const Sight& sight, UnixMs latest_time) {
-  if (!sight.is_complete || std::max(latest_time, state_.time) > sight.valid_until ||
-      !(strikes(trials_always_stand_) || is_unchanged(sight.database, sight.keys, sight.version))) {
-    return false;
+bool Machine::confirm(const Sight& sight, UnixMs latest_time, size_t thread) {
+  const auto stands_in = [&](const auto& state) {
+    const auto has_changed = [&](uint64_t hash) { return cache_.recent_changes().any_since(hash, sight.version); };
+    return sight.is_complete && std::max(latest_time, state.time) <= sight.valid_until &&
+           sight.version <= state.version && state.catalog.upheavals[sight.database].swap <= sight.version &&
+           (strikes(trials_always_stand_) || std::ranges::none_of(sight.keys, has_changed));
+  };
+  if (thread == 0 && !stands_in(state_)) return false;
+  if (thread != 0) {
+    const cache::Epochs::Guard guard(cache_.epochs(), thread);
+    const Snapshot* latest = publisher_.latest(guard);
+    if (latest == nullptr || !stands_in(*latest)) return false;
   }
-  runner_.counts().add({sight.hits, sight.misses});
+  shared_counts_[thread].add({sight.hits, sight.misses});
   return true;
 }
 
@@ -190,12 +192,11 @@ bool Machine::run_aside(const Request& request, const Aside& aside, Snapshot* sn
   own->records.read_from(snapshot != nullptr ? &snapshot->records : nullptr, aside.cold_records);
   own->runner.read_from(own->records, snapshot != nullptr ? snapshot->catalog : state_.catalog);
   Runner::Run how = how_to_read(snapshot);
-  if (aside.snapshot == nullptr && !request.timely) how.set_clock(aside.clock, aside.clock_doubt_ms);
+  if (!request.timely) how.set_clock(aside.clock, aside.clock_doubt_ms);
   how.patience = kBriefPatience;
   const auto no_hold = []() -> cache::Hold& { DIE("a client thread cannot wait"); };
   if (own->runner.run(&request, how, reply, outcome, no_hold) != Runner::End::kDone) return false;
-  shared_counts_[aside.thread].hits.store(own->runner.counts().hits, std::memory_order_relaxed);
-  shared_counts_[aside.thread].misses.store(own->runner.counts().misses, std::memory_order_relaxed);
+  shared_counts_[aside.thread].add(std::exchange(own->runner.counts(), {}));
   return true;
 }
 

@@ -3,6 +3,7 @@
 
 #include <boost/intrusive/list.hpp>
 
+#include "common/base/planted.h"
 #include "node/machine/applier.h"
 #include "node/machine/backend.h"
 #include "node/machine/long_reads.h"
@@ -36,8 +37,10 @@ class Machine final : private Applier::Listener {
   // As on Backend. `clock` is the node's estimate of log time.
   Backend::Read read(const Request& request, UnixMs clock, resp::Reply& reply, Backend::Waiter& waiter,
                      Outcome& outcome);
+  void publish() {
+    if (!strikes(replies_first_)) publisher_.refresh();
+  }
   std::shared_ptr<Snapshot> snapshot() { return lender_.take(); }
-  bool is_unchanged(int database, std::span<const uint64_t> hashes, keyspace::Version since);
   // These two are for any thread. Thread 0 is the loop, which reads the latest state and needs no snapshot.
   struct Aside {
     size_t thread = 0;
@@ -49,7 +52,8 @@ class Machine final : private Applier::Listener {
   bool read_aside(const Request& request, const Aside& aside, resp::Reply& reply, Outcome& outcome);
   void expect_keys(int database, std::span<const uint64_t> hashes, size_t thread);
   void set_clock_doubt(int64_t ms) { clock_doubt_ms_ = ms; }  // see keyspace::Context
-  bool confirm(const Sight& sight, UnixMs latest_time);       // that log time may have reached
+  // On any thread. Log time may have reached `latest_time`.
+  bool confirm(const Sight& sight, UnixMs latest_time, size_t thread);
 
   // Made at once between entries, else when this one ends. `done` may be null.
   void checkpoint(Callback<void(SnapshotPtr)> done);
@@ -93,6 +97,11 @@ class Machine final : private Applier::Listener {
     Runner runner;
   };
   struct alignas(64) SharedCounts {  // a thread's keyspace::KeyCounts, for the loop to read
+    void add(const keyspace::KeyCounts& counts) {
+      hits.store(hits.load(std::memory_order_relaxed) + counts.hits, std::memory_order_relaxed);
+      misses.store(misses.load(std::memory_order_relaxed) + counts.misses, std::memory_order_relaxed);
+    }
+
     std::atomic<uint64_t> hits = 0;
     std::atomic<uint64_t> misses = 0;
   };

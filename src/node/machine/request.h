@@ -55,13 +55,14 @@ struct Request {
   std::optional<Terms> terms;  // not the server's business: see Admission
 
   // These stay on this node.
-  bool traced = false;      // asks for `Outcome::trace`
-  uint32_t connection = 0;  // requests with the same number, other than 0, keep their order
-  Instant expires;          // it may be refused from then on, if it has had no effect
-  uint64_t reply_room = 0;  // for its terms
-  bool brief = false;       // a read that is given up unless it is short
-  bool trial = false;       // a read whose hits and misses count only if it is confirmed
-  bool timely = false;      // a read that was sent before the last entry applied, whose time is therefore late enough
+  bool traced = false;         // asks for `Outcome::trace`
+  uint32_t connection = 0;     // requests with the same number, other than 0, keep their order
+  Instant expires;             // it may be refused from then on, if it has had no effect
+  uint64_t reply_room = 0;     // for its terms
+  bool follows_reads = false;  // of its connection, which are unanswered, and so need `Observer::before_apply`
+  bool brief = false;          // a read that is given up unless it is short
+  bool trial = false;          // a read whose hits and misses count only if it is confirmed
+  bool timely = false;  // a read that was sent before the last entry applied, whose time is therefore late enough
 };
 
 // A write, or a whole request, that came to nothing, and so must come to nothing in a replay (precedent.h).

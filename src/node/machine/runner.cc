@@ -277,7 +277,11 @@ Runner::End Runner::try_run(const Request* request, const Run& how, resp::Reply&
   const bool gave_up =
       txn_.gave_up() || ((txn_.cold() || outcome.drawn_with) && txn_.kind() == cache::Txn::Kind::kShared);
   if (!txn_.cold() && !gave_up && !too_early && !context.dry && !outcome.bounced) {
-    if (how.purpose == Purpose::kApply) txn_.note_changes(how.version);
+    if (how.purpose == Purpose::kApply) {
+      // Only keys are asked about, and most other records are pages of the request's database.
+      const store::Space pages = catalog_->databases[request != nullptr ? request->database : 0].pages;
+      txn_.note_changes(how.version, [pages](store::Space space) { return space != pages; });
+    }
     if (catalog_->settings.work != setting) cache_.recent_changes().note_all(how.version);  // any read may now fail
     txn_.commit();
     fingerprint_ = fingerprint;

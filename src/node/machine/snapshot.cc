@@ -3,10 +3,14 @@
 namespace lockstep::machine {
 
 std::shared_ptr<Snapshot> SnapshotLender::take() {
+  std::shared_ptr<Snapshot> snapshot = last_.lock();
+  if (snapshot && snapshot->version == state_.version && snapshot->time == state_.time && !snapshot->records.revoked())
+    return snapshot;
   end_returned();
   lent_.push_back(*new Lent(cache_, state_, [this] { on_revoked_(); }));
   lent_.back().records.hold_back_removals();  // its reads cannot begin again on a later one
-  return {&lent_.back(), [returned = returned_](Lent* lent) { returned->add(lent); }};
+  last_ = snapshot = {&lent_.back(), [returned = returned_](Lent* lent) { returned->add(lent); }};
+  return snapshot;
 }
 
 void SnapshotLender::revoke_all() {

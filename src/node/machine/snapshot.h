@@ -57,6 +57,7 @@ class SnapshotLender {
   Checkpoint& state_;
   Task on_revoked_;
   boost::intrusive::list<Lent, boost::intrusive::constant_time_size<false>> lent_;
+  std::weak_ptr<Snapshot> last_;
   std::shared_ptr<Returned> returned_ = std::make_shared<Returned>();
 };
 

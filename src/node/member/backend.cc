@@ -35,6 +35,7 @@ void Node::detach() {
 
 feed::NodeState Node::state() {
   now_ = env_.loop.now();
+  clock_readings_[0] = {Instant::min()};
   const bool is_sound = !damaged_ && !disputed();
   const feed::NodeState by_lease = lease_.state(now_);
   if (!is_sound || by_lease != feed::NodeState::kServing) ++times_out_of_service_;
@@ -52,7 +53,7 @@ machine::Outbox* Node::outbox_if_current() {
 Node::Read Node::read(const machine::Request& request, resp::Reply& reply, Waiter& waiter, machine::Outcome& outcome) {
   if (!copy_ && waiter.snapshot) return Read::kOvertaken;
   if (!copy_) return machine::LongReads::collect_rest(reply, waiter, outcome);  // nothing else is asked for then
-  copy_->machine().set_clock_doubt(lease_.log_time_doubt_ms(now_));
+  copy_->machine().set_clock_doubt(lease_.terms().log_time_doubt_ms(now_, wall_at(now_, 0)));
   const Read result = copy_->machine().read(request, lease_.log_time(now_), reply, waiter, outcome);
   if (result == Read::kNeedsLog) copy_->sweep_now_if_due();
   return result;
@@ -61,7 +62,7 @@ Node::Read Node::read(const machine::Request& request, resp::Reply& reply, Waite
 Node::Read Node::read_aside(const machine::Request& request, Instant now, resp::Reply& reply, size_t thread,
                             machine::ColdReads* cold_reads, Waiter& waiter, machine::Outcome& outcome) {
   const SharedCopy::Reader copy(shared_copy_, thread);
-  const UnixMs wall = env_.loop.wall_ms();
+  const UnixMs wall = wall_at(now, thread);
   if (!copy || !copy->lease.is_current(now, wall)) {
     waiter.hold.reset();
     return Read::kLong;
@@ -83,7 +84,8 @@ std::shared_ptr<machine::ColdReads> Node::cold_reads(io::Loop& loop) {
 
 bool Node::serves_aside(Instant now, size_t thread) {
   const SharedCopy::Reader copy(shared_copy_, thread);
-  return copy && copy->lease.is_current(now, env_.loop.wall_ms());
+  clock_readings_[thread] = {Instant::min()};
+  return copy && copy->lease.is_current(now, wall_at(now, thread));
 }
 
 void Node::share_copy() {
@@ -94,7 +96,24 @@ void Node::share_copy() {
 bool Node::confirm(const machine::Sight& sight, bool timely) {
   const bool needs_clock = !timely && sight.valid_until != keyspace::kNever;
   return usable() && !disputed() &&
-         copy_->machine().confirm(sight, needs_clock ? lease_.log_time(now_) + lease_.log_time_doubt_ms(now_) : 0);
+         copy_->machine().confirm(
+             sight, needs_clock ? lease_.log_time(now_) + lease_.terms().log_time_doubt_ms(now_, wall_at(now_, 0)) : 0,
+             0);
+}
+
+bool Node::confirm_aside(const machine::Sight& sight, bool timely, Instant now, size_t thread) {
+  const SharedCopy::Reader copy(shared_copy_, thread);
+  if (!copy) return false;
+  const UnixMs latest_time =
+      timely ? 0 : copy->lease.log_time(now) + copy->lease.log_time_doubt_ms(now, wall_at(now, thread));
+  return copy->machine->confirm(sight, latest_time, thread);
+}
+
+// Many reads are asked for with one reading of the other clock.
+UnixMs Node::wall_at(Instant now, size_t thread) {
+  ClockReading& reading = clock_readings_[thread];
+  if (reading.now != now) reading = {now, env_.loop.wall_ms()};
+  return reading.wall;
 }
 
 void Node::expect_keys(int database, std::span<const uint64_t> hashes, size_t thread) {

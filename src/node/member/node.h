@@ -37,7 +37,11 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   uint64_t times_out_of_service() const { return times_out_of_service_; }
   Read read(const machine::Request& request, resp::Reply& reply, Waiter& waiter, machine::Outcome& outcome) override;
   machine::SnapshotPtr snapshot() override { return copy_ ? copy_->machine().snapshot() : nullptr; }
+  void publish() override {
+    if (copy_) copy_->machine().publish();
+  }
   bool confirm(const machine::Sight& sight, bool timely) override;
+  bool confirm_aside(const machine::Sight& sight, bool timely, Instant now, size_t thread) override;
   bool serves_aside(Instant now, size_t thread) override;
   Read read_aside(const machine::Request& request, Instant now, resp::Reply& reply, size_t thread,
                   machine::ColdReads* cold_reads, Waiter& waiter, machine::Outcome& outcome) override;
@@ -114,6 +118,7 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
 
   bool usable() const { return copy_ && !damaged_; }
   bool disputed() const { return identity_.health == Identity::Health::kDisputed; }
+  UnixMs wall_at(Instant now, size_t thread);
   size_t outgoing_bytes() { return outbox_->bytes() + copy_->machine().admission().waiting_bytes(); }
   store::Options store_options() const;
   Status adopt_copy(std::shared_ptr<Gate> gate, Caretaker::Opened store);
@@ -192,6 +197,11 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   Options options_;
   Callback<void(const Status&)> on_fatal_;
   const bool lease_runs_from_receipt_;  // a planted bug
+  struct alignas(64) ClockReading {
+    Instant now;
+    UnixMs wall = 0;
+  };
+  std::array<ClockReading, io::kClientThreadsMax> clock_readings_;  // each thread's last
   machine::Submitter* submitter_ = nullptr;
   machine::Observer* observer_ = nullptr;
 

@@ -185,8 +185,12 @@ std::optional<Refusal> Clients::write_refusal() {
 }
 
 void Clients::submit(Connection& connection, const machine::Request& request, uint64_t request_number) {
+  submit(connection, request, {connection.session().id, request_number, request.follows_reads});
+}
+
+void Clients::submit(Connection& connection, const machine::Request& request, const Tickets::Holder& holder) {
   ++connection.placement.tickets;
-  backend.submit(request, tickets_.add({connection.session().id, request_number}));
+  backend.submit(request, tickets_.add(holder));
 }
 
 void Clients::await(Connection& connection, Wait reason) {
@@ -227,33 +231,37 @@ std::pair<Connection*, uint64_t> Clients::holder_of(uint64_t ticket) {
   return {find(holder.connection), holder.number};
 }
 
-std::pair<Connection*, uint64_t> Clients::release(uint64_t ticket) {
+std::pair<Connection*, Tickets::Holder> Clients::release(uint64_t ticket) {
   const Tickets::Holder holder = tickets_.holder_of(ticket);
   tickets_.release(ticket);
   Connection* connection = locate(holder.connection);
   if (connection != nullptr) --connection->placement.tickets;
-  return {connection, holder.number};
+  return {connection, holder};
 }
 
 void Clients::before_apply(uint64_t ticket) {
-  if (in_flight.tried_units == 0) return;
   const Tickets::Holder holder = tickets_.holder_of(ticket);
-  Connection* connection = locate(holder.connection);
-  if (connection != nullptr && connection->placement.thread == nullptr) connection->before_apply(holder.number);
+  Connection* connection = holder.follows_reads ? locate(holder.connection) : nullptr;
+  if (connection == nullptr) return;
+  connection->placement.thread != nullptr ? threads.before_apply(*connection, holder)
+                                          : connection->before_apply(holder.number);
 }
 
 void Clients::on_applied(uint64_t ticket, View reply, const machine::Outcome& outcome) {
   tracker.set_author(0);
-  const auto [connection, number] = release(ticket);
-  if (connection == nullptr || threads.pass_reply(*connection, number, reply, outcome)) return;
+  const auto [connection, holder] = release(ticket);
+  const uint64_t number = holder.number;
+  if (connection == nullptr || threads.pass_reply(*connection, holder, reply, outcome)) return;
   threads.fetch(*connection);
   if (outcome.bounced && connection->awaits(number)) threads.drop_leftovers(*connection);  // they are refused with it
+  backend.publish();
   connection->on_applied(number, reply, outcome);
 }
 
 // What its thread has sent behind it is lost too, since that could not be placed before or after it.
 void Clients::on_lost(uint64_t ticket) {
-  const auto [connection, number] = release(ticket);
+  const auto [connection, holder] = release(ticket);
+  const uint64_t number = holder.number;
   if (connection == nullptr) return;
   threads.fetch(*connection);
   connection->on_lost(std::max(number, connection->awaits(number) ? threads.drop_leftovers(*connection) : 0));

@@ -96,6 +96,7 @@ class Clients final : public Home, private machine::Submitter, private machine::
   uint64_t note_write() override;
   Tally& own(Tally& tally) override { return tally; }
 
+  void submit(Connection& connection, const machine::Request& request, const Tickets::Holder& holder);
   size_t requests_in_flight() const { return tickets_.size(); }
   bool keeps_all_on_loop() { return pause.holds_any() || diagnostics.monitored() || draining() || read_refusal(); }
   bool draining() const { return draining_since_.has_value(); }
@@ -125,8 +126,8 @@ class Clients final : public Home, private machine::Submitter, private machine::
                 Duration length) override;
   void on_discard(const machine::Guard& guard, uint64_t watch) override { watch_keeper.on_discard(guard, watch); }
 
-  std::pair<Connection*, uint64_t> holder_of(uint64_t ticket);  // null if it has gone, and the request's number
-  std::pair<Connection*, uint64_t> release(uint64_t ticket);    // likewise, but that one stays where it is
+  std::pair<Connection*, uint64_t> holder_of(uint64_t ticket);       // null if it has gone, and the request's number
+  std::pair<Connection*, Tickets::Holder> release(uint64_t ticket);  // likewise, but that one stays where it is
   void accept(std::unique_ptr<io::Socket> socket, Port port);
   bool drop_anonymous();
   void review_logins();

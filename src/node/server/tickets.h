@@ -14,8 +14,12 @@ class Tickets {
   static constexpr uint64_t kNone = 0;  // for what no connection waits for
 
   struct Holder {
-    uint64_t connection = 0;  // its id, which is never 0
-    uint64_t number = 0;      // see InFlight
+    uint64_t connection = 0;     // its id, which is never 0
+    uint64_t number = 0;         // see InFlight
+    bool follows_reads = false;  // see machine::Request
+    // The reads between two requests that went to the log together need only one point. These mark the two.
+    bool announces_next = false;
+    bool is_announced = false;
   };
 
   uint64_t add(Holder holder) {

@@ -26,10 +26,10 @@ bool is_stranded(const Started* request) {
 
 }  // namespace
 
-void Pipeline::on_applied(uint64_t number, View reply, const machine::Outcome& outcome) {
+void Pipeline::on_applied(uint64_t number, View reply, const machine::Outcome& outcome, const Point& point) {
   give_up_logged_before(number);  // they were skipped
   if (InFlight* request = unanswered_.find(number))
-    outcome.bounced ? refuse_from(*request, Refusal::kTryAgain, kNoTurn) : complete(*request, reply, outcome);
+    outcome.bounced ? refuse_from(*request, Refusal::kTryAgain, kNoTurn) : complete(*request, reply, outcome, point);
   go_on_after_replies();
 }
 
@@ -58,7 +58,7 @@ void Pipeline::end_overdue(Instant now) {
   }
 }
 
-void Pipeline::complete(InFlight& request, View reply, const machine::Outcome& outcome) {
+void Pipeline::complete(InFlight& request, View reply, const machine::Outcome& outcome, const Point& point) {
   if (is_stranded(unanswered_.before(request))) give_up(start_of_reads_before(request), &request);
   current_until_ = request.received;
   Bytes receivers;
@@ -73,7 +73,7 @@ void Pipeline::complete(InFlight& request, View reply, const machine::Outcome& o
   settle(request, reply, &outcome);
   if (outcome.trace != nullptr) follow_scripts(*outcome.trace, tracked.get());
   if (tracked) clients_.tracker.on_reply(session_.id, *tracked);
-  settle_reads_from(next);
+  settle_reads_from(next, point, outcome.version);
 }
 
 void Pipeline::note_applied(const InFlight& request, const machine::Outcome& outcome) {

@@ -91,14 +91,16 @@ void Connection::enter(Home& home) {
   set_home(home);
   account_.set_on_loop(home.is_loop());
   socket_->join_loop(home.loop);
+  if (in_flight() > 0) home.read_refusal();  // which sets the clock that its reads go by
   wake();
 }
 
 size_t Connection::take_replies() {
   size_t bytes = 0;
   home().applied_batch = {};
-  for (const Exchange::Reply& reply : placement.exchange.take_replies()) {
-    on_applied(reply.number, reply.text, reply.outcome());
+  for (Exchange::Reply& reply : placement.exchange.take_replies()) {
+    const Point point{.is_past = true, .snapshot = std::move(reply.snapshot)};
+    reply.is_announcement ? before_apply(reply.number, point) : on_applied(reply.number, reply.text, reply.outcome(), point);
     if (reply.text.size() > Budget::kLeastBytes) bytes += reply.text.size();
   }
   return bytes;

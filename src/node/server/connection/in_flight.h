@@ -1,8 +1,6 @@
 // The requests that a connection has started and not yet answered.
 #pragma once
 
-#include <boost/intrusive/list_hook.hpp>
-
 #include "common/base/relaxed.h"
 #include "node/server/connection/pending_writes.h"
 #include "node/server/diagnostics.h"
@@ -11,7 +9,7 @@
 namespace lockstep::server {
 
 // One place in the order of a connection's replies: an InFlight, or a TriedRead.
-struct Started : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::normal_link>> {
+struct Started {
   explicit Started(bool goes_to_log) : is_logged(goes_to_log) {}
   virtual ~Started() = default;
 

@@ -153,11 +153,13 @@ Flow Pipeline::submit(const machine::Request& request, const Intent& intent) {
   logged->tells_time = intent.tells_time;
   logged->effect = PendingWrites::effect_of(request);
   logged->brief = Brief(request, clients_.diagnostics.notes_fast_commands());
+  const bool follows_reads = !unanswered_.empty() && !unanswered_.last().is_logged;
   InFlight& submitted = unanswered_.add(std::move(logged));
   if (intent.writes) refusals_.on_write_logged(home_->note_write());
   wrote_ = wrote_ || intent.writes;
   machine::Request own = request;
   own.reply_room = promise_room(submitted.number, 0).value_or(Budget::kLeastBytes);
+  own.follows_reads = follows_reads;
   own.connection = 1 + session_.id % kConnectionNumbers;
   own.expires = submitted.arrival + kWriteWaitMax;
   session_.tracking ? submit_tracked(own, submitted) : home_->submit(connection_, own, submitted.number);

@@ -47,6 +47,12 @@ enum class Wait : uint8_t {
   kLoopToBegin,  // the same, before its command has been counted
 };
 
+// A place just before or after a request in the log, where the reads next to it can take effect.
+struct Point {
+  bool is_past = false;           // apply has gone on since, as it has when a client thread hears of it
+  machine::SnapshotPtr snapshot;  // then this is all that is left of it, if anything is
+};
+
 class Pipeline {
  public:
   static constexpr uint64_t kUnitsAtOneGo = 8192;  // of trials, or of reruns at one point: a millisecond or two
@@ -118,8 +124,9 @@ class Pipeline {
   // For Clients.
 
   // These take the number of an InFlight, which may have been given up since.
-  void before_apply(uint64_t number);
-  void on_applied(uint64_t number, View reply, const machine::Outcome& outcome);
+  bool has_reads_behind(uint64_t number) const { return last_with_reads_behind_ >= number; }  // for any thread
+  void before_apply(uint64_t number, const Point& point = {});
+  void on_applied(uint64_t number, View reply, const machine::Outcome& outcome, const Point& point = {});
   void on_lost(uint64_t number);
   bool awaits(uint64_t number) const { return unanswered_.find(number) != nullptr; }
   Instant renewed_expiry(uint64_t number) const;
@@ -211,6 +218,7 @@ class Pipeline {
 
   // trials.cc
   size_t window_bytes() const;
+  void warm(std::span<const uint64_t> hashes);
   void warm_next_keys();
   machine::Backend::Read run_briefly(machine::Request& request, TriedRead& read, View& reply,
                                      machine::Outcome& outcome);
@@ -222,8 +230,8 @@ class Pipeline {
 
   // reruns.cc
   Started& start_of_reads_before(InFlight& request);
-  void settle_reads_from(Started* start);
-  bool settle_here(TriedRead& read, uint64_t& units);
+  void settle_reads_from(Started* start, Point point, keyspace::Version version);
+  bool settle_at(const Point& point, TriedRead& read, uint64_t& units);
   void answer(TriedRead& read, View reply, const commands::ScriptTrace* trace, bool is_late);
   Flow make_point();
   Flow rerun(TriedRead& read, bool is_cornered);
@@ -243,7 +251,7 @@ class Pipeline {
 
   // answers.cc
   Instant start_of(const Started& request) const { return clock_.renewed(request.arrival); }
-  void complete(InFlight& request, View reply, const machine::Outcome& outcome);
+  void complete(InFlight& request, View reply, const machine::Outcome& outcome, const Point& point);
   void note_applied(const InFlight& request, const machine::Outcome& outcome);
   void refuse_from(InFlight& request, machine::Refusal cause, View text);
   void give_up_logged_before(uint64_t number);
@@ -280,6 +288,7 @@ class Pipeline {
   uint64_t current_until_ = 0;  // likewise: it was sent before a request that has been applied, which is as good
   uint64_t timely_until_ = 0;
   uint64_t refused_behind_read_ = 0;  // the place of the last passed read that holds back a refusal
+  Relaxed<uint64_t> last_with_reads_behind_;  // the number of an InFlight
   ReplyRoom reply_room_;
   Preview preview_{inbox_, first_.bytes};
   std::optional<Instant> now_;

@@ -117,25 +117,29 @@ bool Preview::begins_with_slow_local() const {
   return command != nullptr && command->has(commands::kLocal) && !command->has(commands::kFast);
 }
 
-void Preview::visit_next_keys(Visitor<void(std::span<const uint64_t>)> visit) {
-  if (queue_ ? queue_->first_unwarmed > queue_->first : !parse_one()) return;
-  Queue& queue = *queue_;
-  std::array<uint64_t, kWarmedTogether> hashes;  // NOLINT(cppcoreguidelines-pro-type-member-init)
-  size_t count = 0;
-  queue.first_unwarmed = queue.first;
-  while (queue.first_unwarmed < queue.first + hashes.size() &&
-         (queue.first_unwarmed < queue.parsed.size() || parse_one())) {
-    const Parsed& parsed = queue.parsed[queue.first_unwarmed++];
-    if (!can_be_tried(parsed.command) || parsed.arguments < 2 || parsed.trial) continue;
-    hashes[count++] = hash64(input_at(parsed.offset).substr(parsed.spans[1].start, parsed.spans[1].bytes));
-  }
-  if (count > 1) visit(std::span(hashes).first(count));
+void Preview::visit_next_keys(Warm visit) {
+  if (queue_ || parse_one()) visit_keys_from(queue_->first, visit);
 }
 
-void Preview::try_reads(Visitor<bool(const machine::Step&, std::unique_ptr<TriedRead>&)> run) {
+void Preview::visit_keys_from(size_t place, Warm visit) {
+  Queue& queue = *queue_;
+  if (queue.first_unwarmed > place) return;
+  absl::InlinedVector<uint64_t, 2 * kWarmedTogether> hashes;
+  queue.first_unwarmed = place;
+  for (size_t left = kWarmedTogether; left > 0 && (queue.first_unwarmed < queue.parsed.size() || parse_one()); --left) {
+    const Parsed& parsed = queue.parsed[queue.first_unwarmed++];
+    if (!can_be_tried(parsed.command) || parsed.trial) continue;
+    const size_t end = std::min<size_t>(parsed.arguments, parsed.command->keys.last < 0 ? SIZE_MAX : 2);
+    for (size_t key = 1; key < end; ++key)
+      hashes.push_back(hash64(input_at(parsed.offset).substr(parsed.spans[key].start, parsed.spans[key].bytes)));
+  }
+  if (hashes.size() > 1) visit(hashes);
+}
+
+void Preview::try_reads(Warm warm, Visitor<bool(const machine::Step&, std::unique_ptr<TriedRead>&)> run) {
   if (!queue_ && !parse_one()) return;
   Queue& queue = *queue_;
-  thread_local resp::Arguments arguments;
+  resp::Arguments arguments;
   bool goes_on = true;
   const auto stays_cold = [&](Parsed& parsed) {
     if (parsed.trial && parsed.trial->waits()) return true;
@@ -148,6 +152,7 @@ void Preview::try_reads(Visitor<bool(const machine::Step&, std::unique_ptr<Tried
   std::erase_if(queue.cold, [&](size_t place) { return place < queue.first || !stays_cold(queue.parsed[place]); });
   queue.first_untried = std::max(queue.first_untried, queue.first);
   while (goes_on && (queue.first_untried < queue.parsed.size() || parse_one())) {
+    visit_keys_from(queue.first_untried, warm);
     const size_t place = queue.first_untried++;
     if (can_be_tried(queue.parsed[place].command) && stays_cold(queue.parsed[place])) queue.cold.push_back(place);
   }

@@ -36,11 +36,12 @@ class Preview {
   bool begins_with_slow_local() const;
 
   // The hashes of the keys of the next few reads, unless they have been given before.
-  void visit_next_keys(Visitor<void(std::span<const uint64_t>)> visit);
+  using Warm = Visitor<void(std::span<const uint64_t>)>;
+  void visit_next_keys(Warm visit);
 
   // `run` makes or continues a trial, for each read that has had none and each whose cold records have come. It may
   // drop one. Once it has returned false, it is given no new reads.
-  void try_reads(Visitor<bool(const machine::Step&, std::unique_ptr<TriedRead>&)> run);
+  void try_reads(Warm warm, Visitor<bool(const machine::Step&, std::unique_ptr<TriedRead>&)> run);
   void drop_trials();
   size_t held_bytes() const { return queue_ ? queue_->trial_bytes + queue_->parsed.size() * sizeof(Parsed) : 0; }
 
@@ -60,6 +61,7 @@ class Preview {
   Parsed& take_next();
   bool parse_one();
   void drop_taken();
+  void visit_keys_from(size_t place, Warm visit);
   void note(const commands::Command* command, resp::Args args, uint64_t end);
 
   const Inbox& inbox_;

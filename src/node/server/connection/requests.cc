@@ -41,14 +41,15 @@ bool Pipeline::is_ordinary() const {
          !session_.subscribed && !session_.monitoring && !session_.tracking && !session_.rdb_only &&
          (transaction == nullptr || !transaction->logged_watch) && !refusals_.bars_writes() &&
          !refusals_.covering(inbox_.offset()) && !first_.job && !first_.answer && !first_.waiter.hold &&
-         wait_ != Wait::kBarrier && unanswered_.reserved_bytes() == 0;
+         wait_ != Wait::kBarrier && !has_due_read();
 }
 
 // Holds and barriers belong to one thread, so its reads begin again on the next.
 void Pipeline::forget_home() {
   preview_.drop_trials();
-  first_.trial.reset();
+  if (first_.trial) first_.waiter.seed = std::exchange(first_.trial, nullptr)->waiter.seed;
   first_.waiter.hold.reset();
+  if (has_due_read()) static_cast<TriedRead&>(unanswered_.first()).waiter.hold.reset();
   barrier_until_ = 0;
 }
 

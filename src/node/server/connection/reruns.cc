@@ -5,6 +5,8 @@
 // once. If that proves cold or long, the connection runs it in its own time, and starts nothing else meanwhile. Should
 // the second point come first, the read is given a snapshot, so apply never waits. If it still cannot be answered in
 // time or in memory it is in doubt, since the write behind it cannot be called back.
+//
+// A connection on a client thread hears of each point only when it is past, and so gets a snapshot with both.
 #include "common/base/codec.h"
 #include "node/machine/operation.h"
 #include "node/server/clients.h"
@@ -45,28 +47,31 @@ Started& Pipeline::start_of_reads_before(InFlight& request) {
   return *start;
 }
 
-// No read may see an earlier state than the one before it, so this ends at the first that has to wait.
-void Pipeline::settle_reads_from(Started* start) {
+// Just after the operation with that version. No read may see an earlier state than the one before it, so this ends at
+// the first that has to wait.
+void Pipeline::settle_reads_from(Started* start, Point point, keyspace::Version version) {
   uint64_t units = 0;
   while (TriedRead* read = as_open_read(start)) {
     start = unanswered_.after(*read);
-    if (read->awaits_point || !settle_here(*read, units)) return wake();
+    // It may have arrived when the point was past already, and after later writes were acknowledged.
+    if (read->sight.version >= version) point.snapshot.reset();
+    if (read->awaits_point || !settle_at(point, *read, units)) return wake();
   }
 }
 
-void Pipeline::before_apply(uint64_t number) {
+void Pipeline::before_apply(uint64_t number, const Point& point) {
   if (!has_due_read() || unanswered_.in_log().empty() || unanswered_.in_log().front()->number != number) return;
   InFlight& request = *unanswered_.in_log().front();
-  const bool is_passed = request.writes || &request != &unanswered_.last();
-  machine::SnapshotPtr snapshot;
+  const bool is_passed = point.is_past || request.writes || &request != &unanswered_.last();
+  machine::SnapshotPtr snapshot = point.snapshot;
   uint64_t units = 0;
   for (Started* next = &start_of_reads_before(request); TriedRead* read = as_open_read(next);) {
     if (read->is_stranded) return;
     next = unanswered_.after(*read);
     read->is_timely = true;
     read->awaits_point = false;
-    if (!is_passed || (!read->waiter.hold && settle_here(*read, units))) continue;
-    if (!snapshot) snapshot = clients_.backend.snapshot();
+    if (!is_passed || (!read->waiter.hold && settle_at(point, *read, units))) continue;
+    if (!snapshot && !point.is_past) snapshot = clients_.backend.snapshot();
     read->waiter.snapshot = snapshot;
     read->waiter.footing = Footing::kSnapshot;
     ++home_->counters.snapshot_reads;
@@ -76,16 +81,18 @@ void Pipeline::before_apply(uint64_t number) {
   wake();
 }
 
-// At a point, inside apply. `units` counts the work that is done there.
-bool Pipeline::settle_here(TriedRead& read, uint64_t& units) {
+// `units` counts the work that is done at the point.
+bool Pipeline::settle_at(const Point& point, TriedRead& read, uint64_t& units) {
   if (home_->confirm(read.sight, read.is_timely)) {
     answer(read, read.reply, nullptr, false);
     return true;
   }
-  if (units >= kUnitsAtOneGo) return false;
+  if (units >= kUnitsAtOneGo || (point.is_past && !point.snapshot)) return false;
+  read.waiter.snapshot = point.snapshot;
   View reply;
   machine::Outcome outcome;
   const Read result = run_briefly(request_of(read, *home_), read, reply, outcome);
+  read.waiter.snapshot.reset();
   read.waiter.hold.reset();  // it may be long until it is run again
   units += result == Read::kLong ? kUnitsAtOneGo : outcome.units + 1 + reply.size() / kKiB;
   // By this node's clock it might tell a later time than the requests behind it.
@@ -120,7 +127,9 @@ bool Pipeline::run_due_reads(bool is_cornered) {
   const Instant start = now();
   while (has_due_read()) {
     auto& read = static_cast<TriedRead&>(unanswered_.first());
-    if (read.awaits_point && !unanswered_.in_log().empty()) return true;
+    // On a client thread, the latest state may already have the write behind it.
+    const bool needs_point = read.awaits_point || (!home_->is_loop() && !read.waiter.snapshot);
+    if (needs_point && !unanswered_.in_log().empty()) return true;
     const Flow flow = home_->loop.now() - start > kSlice ? wait(Wait::kTurn)
                       : read.awaits_point                ? make_point()
                                                          : rerun(read, is_cornered);
@@ -140,7 +149,7 @@ Flow Pipeline::make_point() {
 }
 
 Flow Pipeline::rerun(TriedRead& read, bool is_cornered) {
-  if (is_cornered || clients_.backend.state() != feed::NodeState::kServing ||
+  if (is_cornered || (home_->is_loop() && clients_.backend.state() != feed::NodeState::kServing) ||
       (replies_.has_draft() && !replies_.find_room_for_draft())) {
     give_up_first_read();
     return Flow::kDone;
@@ -157,6 +166,7 @@ Flow Pipeline::rerun(TriedRead& read, bool is_cornered) {
   machine::Outcome outcome;
   read.waiter.takes_parts = !read.parts_failed;
   const Read result = home_->read(request_of(read, *home_), writer, read.waiter, outcome);
+  if (result == Read::kLong && !require_loop()) return Flow::kLater;
   if (result == Read::kPart && !replies_.has_draft()) replies_.begin_draft(reply, 0);
   if (result == Read::kPart || result == Read::kCold) return wait(Wait::kDisk);
   if (result != Read::kDone) return rerun_afresh(read, result, was_long);

@@ -28,10 +28,12 @@ bool Pipeline::window_takes(size_t bytes) const {
   return unanswered_.held_back_bytes() + unanswered_.reserved_bytes() + bytes <= window_bytes();
 }
 
+void Pipeline::warm(std::span<const uint64_t> hashes) {
+  clients_.backend.expect_keys(session_.database, hashes, home_->number);
+}
+
 void Pipeline::warm_next_keys() {
-  if (inbox_.rest().size() == first_.bytes) return;
-  preview_.visit_next_keys(
-      [&](auto hashes) { clients_.backend.expect_keys(session_.database, hashes, home_->number); });
+  if (inbox_.rest().size() > first_.bytes) preview_.visit_next_keys([this](auto hashes) { warm(hashes); });
 }
 
 // The reply lasts until the next call on this thread.
@@ -82,7 +84,8 @@ void Pipeline::look_ahead() {
     return preview_.drop_trials();
   if (wait_ == Wait::kTurn) return;
   uint64_t units = 0;
-  preview_.try_reads([&](const machine::Step& step, std::unique_ptr<TriedRead>& trial) {
+  const auto warm_keys = [this](auto hashes) { warm(hashes); };
+  preview_.try_reads(warm_keys, [&](const machine::Step& step, std::unique_ptr<TriedRead>& trial) {
     const auto may_go_on = [&] { return units < kUnitsAtOneGo && preview_.held_bytes() < window_bytes() / 2; };
     if (!may_go_on()) {
       trial.reset();
@@ -129,8 +132,9 @@ Flow Pipeline::read_behind_writes(const machine::Request& request, const Intent&
     warm_next_keys();
     run_trial(request, *session_.tally, first_.trial);
   }
+  // The loop can run more kinds of reads, and longer ones.
+  if (first_.trial->verdict == Verdict::kLong && preview_.write_follows() && !require_loop()) return Flow::kLater;
   const bool is_timely = end_of_first() <= unanswered_.in_log().back()->received;
-  if (preview_.write_follows() && !require_loop()) return Flow::kLater;
   if (let_pass(request, is_timely, intent.strict)) return Flow::kDone;
   if (intent.strict && !is_timely) strict_barrier_passed();  // asked for now, so that the two waits overlap
   return wait(Wait::kReplies);
@@ -164,6 +168,8 @@ bool Pipeline::let_pass(const machine::Request& request, bool is_timely, bool is
   read.awaits_point = is_strict && !is_timely;
   read.is_unbounded = !growth;
   read.traced = request.traced;
+  if (const uint64_t number = unanswered_.in_log().back()->number; !has_reads_behind(number))
+    last_with_reads_behind_ = number;
   unanswered_.add(std::move(first_.trial));
   ++home_->counters.passed_reads;
   return true;

@@ -6,7 +6,9 @@
 namespace lockstep::server {
 namespace {
 
-constexpr size_t kPlacesKept = 32;
+constexpr size_t kFetchedAhead = 4;
+constexpr size_t kFetchedReplyBytes = 512;
+constexpr uint64_t kUnitsCountedTogether = 256;  // since all threads share the total
 
 size_t beyond_socket(size_t bytes) { return bytes - std::min(bytes, Budget::kSmallBytes); }
 
@@ -19,30 +21,35 @@ Unanswered::~Unanswered() {
   }
 }
 
-void Unanswered::append(Started& request) {
+void Unanswered::append(std::unique_ptr<Started> request) {
   if (!empty()) recount(last());
-  request.place = ++places_;
-  all_.push_back(request);
-  recount(request);
+  request->place = ++places_;
+  recount(*request);
+  all_.push(std::move(request));
 }
 
 InFlight& Unanswered::add(std::unique_ptr<InFlight> request) {
-  InFlight& added = *request.release();
-  append(added);
+  InFlight& added = *request;
+  append(std::move(request));
   added.number = ++logged_count_;
-  logged_.push_back(&added);
+  logged_.push(&added);
   if (added.writes) last_write_place_ = added.place;
   units_behind_last_logged_ = 0;
   return added;
 }
 
 void Unanswered::add(std::unique_ptr<TriedRead> read) {
-  TriedRead& added = *read.release();
-  append(added);
+  TriedRead& added = *read;
+  append(std::move(read));
   reserved_bytes_ += added.reserved_bytes();
   unbounded_reads_ += added.is_unbounded ? 1 : 0;
   units_behind_last_logged_ += added.units;
-  totals_.tried_units += added.units;
+  set_tried_units(tried_units_ + added.units);
+}
+
+void Unanswered::set_tried_units(uint64_t units) {
+  const uint64_t steps = units / kUnitsCountedTogether - std::exchange(tried_units_, units) / kUnitsCountedTogether;
+  if (steps != 0) totals_.tried_units += steps * kUnitsCountedTogether;
 }
 
 void Unanswered::settle(Started& request) {
@@ -51,32 +58,31 @@ void Unanswered::settle(Started& request) {
     const auto& read = static_cast<TriedRead&>(request);
     reserved_bytes_ -= read.reserved_bytes();
     unbounded_reads_ -= read.is_unbounded ? 1 : 0;
-    totals_.tried_units -= read.units;
+    set_tried_units(tried_units_ - read.units);
     return;
   }
-  InFlight& logged = *logged_[first_in_log_++];
+  InFlight& logged = *logged_.pop();
   CHECK(&logged == &request);
-  // The next come back soon, after a wait that has put them out of the processor's cache.
-  if (in_log().size() > 1) prefetch_bytes(in_log()[1], sizeof(InFlight));
-  if (first_in_log_ >= in_log().size()) {
-    logged_.erase(logged_.begin(), logged_.begin() + std::exchange(first_in_log_, 0));
-    if (logged_.empty() && logged_.capacity() > kPlacesKept) logged_.shrink_to_fit();
-  }
   promise(logged, 0);
   pending_writes_.remove(logged.effect);
 }
 
 std::unique_ptr<Started> Unanswered::take_first() {
-  std::unique_ptr<Started> request(&first());
-  all_.pop_front();
+  std::unique_ptr<Started> request = all_.pop();
+  // The next are answered soon, after a wait that has put them out of the processor's cache.
+  if (size() > 2 * kFetchedAhead) {
+    prefetch_bytes(all_.items()[2 * kFetchedAhead].get(), std::max(sizeof(TriedRead), sizeof(InFlight)));
+    const Bytes& reply = all_.items()[kFetchedAhead]->reply;
+    prefetch_bytes(reply.data(), std::min(reply.size(), kFetchedReplyBytes));
+  }
   held_back_bytes_ -= request->counted_bytes;
   return request;
 }
 
 // Writes are entered only when a read asks, so a connection that only writes pays nothing for it.
 PendingWrites& Unanswered::pending_writes() {
-  for (auto at = all_.rbegin(); at != all_.rend() && at->is_logged && !at->is_settled; ++at) {
-    PendingWrites::Effect& effect = static_cast<InFlight&>(*at).effect;
+  for (Started* next = at(places_); next != nullptr && next->is_logged && !next->is_settled; next = before(*next)) {
+    PendingWrites::Effect& effect = static_cast<InFlight&>(*next).effect;
     if (effect.is_added) break;
     pending_writes_.add(effect);
   }

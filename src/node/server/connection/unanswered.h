@@ -1,8 +1,7 @@
 // One connection's requests that have been started, in the order in which their replies must leave.
 #pragma once
 
-#include <boost/intrusive/list.hpp>
-
+#include "node/server/connection/fifo.h"
 #include "node/server/connection/tried_read.h"
 
 namespace lockstep::server {
@@ -14,14 +13,12 @@ class Unanswered {
   Unanswered& operator=(const Unanswered&) = delete;
   ~Unanswered();  // nobody waits for them any more
 
-  size_t size() const { return all_.size(); }
-  bool empty() const { return all_.empty(); }
-  Started& first() { return all_.front(); }
-  const Started& first() const { return all_.front(); }
-  Started& last() { return all_.back(); }
-  const Started& last() const { return all_.back(); }
-  Started* after(Started& request) { return &request == &last() ? nullptr : &*++all_.iterator_to(request); }
-  Started* before(Started& request) { return &request == &first() ? nullptr : &*--all_.iterator_to(request); }
+  size_t size() const { return all_.items().size(); }
+  bool empty() const { return all_.items().empty(); }
+  Started& first() const { return *all_.items().front(); }
+  Started& last() const { return *all_.items().back(); }
+  Started* after(const Started& request) const { return at(request.place + 1); }
+  Started* before(const Started& request) const { return at(request.place - 1); }
   bool has_write_behind(const Started& request) const { return last_write_place_ > request.place; }
 
   InFlight& add(std::unique_ptr<InFlight> request);
@@ -30,10 +27,10 @@ class Unanswered {
   std::unique_ptr<Started> take_first();  // which is settled
 
   // Of those that are not settled.
-  std::span<InFlight* const> in_log() const { return std::span(logged_).subspan(first_in_log_); }
+  std::span<InFlight* const> in_log() const { return logged_.items(); }
   InFlight* find(uint64_t number) const {
     const uint64_t from_end = logged_count_ - number;
-    return from_end < in_log().size() ? logged_[logged_.size() - 1 - from_end] : nullptr;
+    return from_end < in_log().size() ? in_log()[in_log().size() - 1 - from_end] : nullptr;
   }
   size_t unbounded_reads() const { return unbounded_reads_; }
   PendingWrites& pending_writes();
@@ -51,18 +48,23 @@ class Unanswered {
   }
 
  private:
-  void append(Started& request);
+  Started* at(uint64_t place) const {
+    const uint64_t from_end = places_ - place;
+    return from_end < size() ? all_.items()[size() - 1 - from_end].get() : nullptr;
+  }
+  void append(std::unique_ptr<Started> request);
+  void set_tried_units(uint64_t units);
 
   InFlightTotals& totals_;
-  boost::intrusive::list<Started> all_;  // it owns them
-  std::vector<InFlight*> logged_;        // those before `first_in_log_` are gone
+  Fifo<std::unique_ptr<Started>> all_;
+  Fifo<InFlight*> logged_;
   uint64_t logged_count_ = 0;
   PendingWrites pending_writes_;
   uint64_t places_ = 0;
   uint64_t last_write_place_ = 0;
-  uint32_t first_in_log_ = 0;
   uint32_t unbounded_reads_ = 0;
   uint64_t units_behind_last_logged_ = 0;
+  uint64_t tried_units_ = 0;
   size_t held_back_bytes_ = 0;
   size_t reserved_bytes_ = 0;
   size_t promised_bytes_ = 0;

@@ -56,11 +56,16 @@ void ClientThread::give_back(Connection& connection) {
 Home::Read ClientThread::read(const machine::Request& request, resp::Reply& reply, Waiter& waiter,
                               machine::Outcome& outcome) {
   if (!request.watches.empty() || !std::ranges::all_of(request.steps, reads_only_named_keys)) return Read::kLong;
-  return clients_.backend.read_aside(request, loop.now(), reply, number, cold_reads_.get(), waiter, outcome);
+  return clients_.backend.read_aside(request, checked_at_, reply, number, cold_reads_.get(), waiter, outcome);
+}
+
+bool ClientThread::confirm(const machine::Sight& sight, bool timely) {
+  return clients_.backend.confirm_aside(sight, timely, checked_at_, number);
 }
 
 std::optional<machine::Refusal> ClientThread::read_refusal() {
-  if (clients_.backend.serves_aside(loop.now(), number)) return std::nullopt;
+  checked_at_ = loop.now();
+  if (clients_.backend.serves_aside(checked_at_, number)) return std::nullopt;
   return machine::Refusal::kLoading;
 }
 

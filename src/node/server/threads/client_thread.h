@@ -48,7 +48,7 @@ class ClientThread final : public Home {
   void send_counts();
 
   Read read(const machine::Request& request, resp::Reply& reply, Waiter& waiter, machine::Outcome& outcome) override;
-  bool confirm(const machine::Sight& /*sight*/, bool /*timely*/) override { return false; }
+  bool confirm(const machine::Sight& sight, bool timely) override;
   std::optional<machine::Refusal> read_refusal() override;
   uint64_t request_barrier() override;
   std::optional<machine::Refusal> write_refusal() override;
@@ -77,6 +77,7 @@ class ClientThread final : public Home {
   absl::flat_hash_map<uint64_t, Connection*> connections_;
   std::unique_ptr<Counts> counts_ = std::make_unique<Counts>();
   Bytes operation_;
+  Instant checked_at_;  // the lease, as is done after each read has arrived
   uint64_t barriers_asked_ = 0;
   std::unique_ptr<io::Alarm> barrier_alarm_;
   std::unique_ptr<io::Alarm> sweep_alarm_;

@@ -7,6 +7,7 @@
 #include "common/io/env.h"
 #include "node/machine/operation.h"
 #include "node/server/threads/client_thread.h"
+#include "node/server/tickets.h"
 
 namespace lockstep::server {
 
@@ -54,11 +55,14 @@ class ClientThreads {
   std::optional<Hold> hold_for(const commands::Command& command);  // if its Reach needs that. For any thread
 
   void submit_leftovers(Connection& connection) {
-    if (connection.placement.has_leftovers) empty_exchange(connection);
+    if (connection.placement.has_leftovers) empty_exchanges(std::array{connection.session().id});
   }
   uint64_t drop_leftovers(Connection& connection);  // returns the number of the last, or 0
   // Returns false if the connection has to take it on the loop.
-  bool pass_reply(Connection& connection, uint64_t number, View reply, const machine::Outcome& outcome);
+  bool pass_reply(Connection& connection, const Tickets::Holder& request, View reply, const machine::Outcome& outcome);
+  void before_apply(Connection& connection, const Tickets::Holder& request);  // for one on a thread
+  // Replies are gathered until this is called, so that one snapshot serves many.
+  void send_gathered();
   void on_barrier(uint64_t number);
 
  private:
@@ -74,10 +78,12 @@ class ClientThreads {
   void take_from_thread(Connection& connection);
   void take_back(Connection& connection);
   void on_message(Runner& runner, ClientThread::ToLoop& message);
+  void gather(Connection& connection, Exchange::Reply reply);
   void collect_counts();
   void add_counts(const ClientThread::Counts& counts);
   Exchange::ForLoop take_exchange(Connection& connection);
-  void empty_exchange(Connection& connection);
+  bool turn_away_if_hopeless(Connection& connection);
+  void empty_exchanges(std::span<const uint64_t> connections);
   void review_soon();
   void review();
 
@@ -90,6 +96,9 @@ class ClientThreads {
   size_t holds_ = 0;
   size_t handed_over_ = 0;  // connections
   machine::Operation operation_;
+  std::vector<Connection*> with_gathered_;
+  std::vector<uint64_t> noticed_;  // connections that have put something into their exchanges
+  std::unique_ptr<io::Alarm> notice_alarm_;
   std::unique_ptr<io::Alarm> review_alarm_;
   Instant reviewed_at_;
   std::array<Duration, io::kClientThreadsMax> idle_times_{};  // by then

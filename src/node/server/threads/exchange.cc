@@ -24,16 +24,19 @@ machine::Outcome Exchange::Reply::outcome() const {
 bool Exchange::add_request(const machine::Request& request, uint64_t number, View operation) {
   io::interleave();
   const std::lock_guard lock(mutex_);
-  for_loop_.submissions.push_back({number, request.expires, request.reply_room, request.connection, request.protocol});
+  for_loop_.submissions.push_back(
+      {number, request.expires, request.reply_room, request.connection, request.protocol, request.follows_reads});
   for_loop_.operations += operation;
   return for_loop_.submissions.size() == 1;
 }
 
-bool Exchange::add_reply(Reply reply) {
+bool Exchange::add_replies(std::vector<Reply>& replies) {
   io::interleave();
   const std::lock_guard lock(mutex_);
-  replies_.push_back(std::move(reply));
-  return replies_.size() == 1;
+  const bool was_empty = replies_.empty();
+  was_empty ? replies_.swap(replies) : void(std::ranges::move(replies, std::back_inserter(replies_)));
+  replies.clear();
+  return was_empty;
 }
 
 void Exchange::note_return() {

@@ -5,7 +5,7 @@
 #include <mutex>
 #include <vector>
 
-#include "node/machine/request.h"
+#include "node/machine/backend.h"
 
 namespace lockstep::server {
 
@@ -18,6 +18,7 @@ class Exchange {
     uint64_t reply_room = 0;
     uint32_t connection = 0;
     resp::Protocol protocol = resp::Protocol::kResp2;
+    bool follows_reads = false;
   };
   struct ForLoop {
     std::vector<Submission> submissions;
@@ -26,20 +27,23 @@ class Exchange {
   };
   struct Reply {
     Reply(uint64_t request_number, View reply, const machine::Outcome& outcome);
+    explicit Reply(uint64_t request_number) : number(request_number), is_announcement(true) {}
     machine::Outcome outcome() const;  // as much of it as an ordinary request needs
 
     uint64_t number;
     Bytes text;
-    uint64_t weight;
-    keyspace::Version version;
-    bool failed;
-    bool turned_down;
-    bool refused_as_full;
+    machine::SnapshotPtr snapshot;  // for the reads next to the request
+    uint64_t weight = 0;
+    keyspace::Version version = 0;
+    bool is_announcement = false;  // and no reply: the request is next to be applied
+    bool failed = false;
+    bool turned_down = false;
+    bool refused_as_full = false;
   };
 
   // Each of these returns whether the other side has to be told, since nothing was waiting for it.
   [[nodiscard]] bool add_request(const machine::Request& request, uint64_t number, View operation);
-  [[nodiscard]] bool add_reply(Reply reply);
+  [[nodiscard]] bool add_replies(std::vector<Reply>& replies);  // which it takes
 
   void note_return();
   ForLoop take_for_loop();

@@ -38,8 +38,9 @@ struct Placement {
   // Only the loop uses these.
   ClientThread* thread = nullptr;  // from when the loop hands it over until the loop has it back
   ClientThread* last_thread = nullptr;
-  bool has_leftovers = false;  // it was fetched, so requests may still be in the exchange
-  size_t tickets = 0;          // of its requests that the backend has
+  bool has_leftovers = false;             // it was fetched, so requests may still be in the exchange
+  size_t tickets = 0;                     // of its requests that the backend has
+  std::vector<Exchange::Reply> gathered;  // and not yet put into the exchange
 
   // These go with the connection.
   Balancer::Account account;

@@ -14,7 +14,7 @@ void SharedSnapshot::expect(Space space, std::span<const uint64_t> hashes) const
   const HashIndex& table = table_of(space);
   for (const uint64_t hash : hashes) table.fetch_part(hash);
   for (const uint64_t hash : hashes) table.fetch_cell(hash);
-  for (const uint64_t hash : hashes) table.fetch_item(hash);
+  for (const uint64_t hash : hashes) table.fetch_item(hash, 2 * HashIndex::kUsualBytes);
 }
 
 // A change since the snapshot would have left an old version. So after a miss the snapshot sees the latest version,

@@ -86,7 +86,9 @@ class Txn final : public Read {
   void fingerprint_into(uint64_t& sum);
   // Just before its commit, for RecentChanges. If it has written anything, all that it has opened counts as changed,
   // since a key's pages may change while its own record does not.
-  void note_changes(uint64_t version) { write().note_changes(version); }
+  void note_changes(uint64_t version, Visitor<bool(Space)> is_asked_about) {
+    write().note_changes(version, is_asked_about);
+  }
 
   Savepoint mark() { return write_ ? write_->mark() : Savepoint(); }
   void rollback(Savepoint savepoint) {

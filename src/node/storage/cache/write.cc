@@ -154,11 +154,13 @@ void Write::erase_unread(Space space, View name, size_t value_bytes) {
   unread_.push_back({space, Bytes(name), size});
 }
 
-void Write::note_changes(uint64_t version) {
+void Write::note_changes(uint64_t version, Visitor<bool(Space)> is_asked_about) {
   if (!has_effect()) return;
   RecentChanges& recent = cache_.recent_changes();
   if (!dropped_.empty()) recent.note_all(version);
-  for (const Slot& slot : opened_.slots()) recent.note(slot.hash, version);
+  for (const Slot& slot : opened_.slots()) {
+    if (is_asked_about(slot.item->space)) recent.note(slot.hash, version);
+  }
 }
 
 uint64_t Write::changed_bytes() const {

@@ -48,7 +48,7 @@ class Write {
   void save(std::span<std::byte> part) { words_.save(part); }
   void warn_on_commit(Bytes line) { warnings_.emplace_back(undo_.size(), std::move(line)); }
   void fingerprint_into(uint64_t& sum) { fingerprint_ = &sum; }
-  void note_changes(uint64_t version);
+  void note_changes(uint64_t version, Visitor<bool(Space)> is_asked_about);
   uint64_t changed_bytes() const;
 
   // Both include its own changes.
