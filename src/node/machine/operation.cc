@@ -174,7 +174,10 @@ bool Operation::decode(View bytes) {
   if ((flags & kHasNote) != 0) request.note = in.string();
   if ((who & kHasRules) != 0) request.rules = in.string();
   while (!in.empty()) {
-    for (size_t left = counts_.emplace_back(in.count()); left > 0; --left) args_.push_back(in.string());
+    for (size_t left = counts_.emplace_back(in.count()); left > 0; --left) {
+      const View arg = in.string();
+      args_.emplace_back(arg.data(), arg.size());  // a copy of the whole view would stall on its two stores
+    }
   }
   if (!in.ok() || request.privilege > commands::Privilege::kAdmin) return false;
 

@@ -88,6 +88,7 @@ void Clients::accept(std::unique_ptr<io::Socket> socket, Port port) {
   }
   ++counters.connections;
   Connection& connection = connections_.try_emplace(connections_.end(), ++last_id_, *this, std::move(socket))->second;
+  by_id_.emplace(last_id_, &connection);
   Session& session = connection.session();
   session.id = last_id_;
   session.created = session.last_active = coarse_now();
@@ -146,8 +147,8 @@ Connection* Clients::find(uint64_t id) {
 }
 
 Connection* Clients::locate(uint64_t id) {
-  const auto found = connections_.find(id);
-  return found == connections_.end() ? nullptr : &found->second;
+  const auto found = by_id_.find(id);
+  return found == by_id_.end() ? nullptr : found->second;
 }
 
 uint64_t Clients::output_bytes() const {
@@ -168,6 +169,7 @@ void Clients::remove(Connection& connection) {
   end_pushes(connection);
   closed_output_bytes_ += connection.socket().sent();
   std::unique_ptr<io::Socket> socket = connection.release_socket();
+  by_id_.erase(connection.session().id);
   connections_.erase(connection.session().id);
   if (socket) farewells_.add(std::move(socket));
 }

@@ -163,6 +163,7 @@ class Clients final : public Home, private machine::Submitter, private machine::
   uint64_t closed_output_bytes_ = 0;
   uint64_t last_id_;
   Farewells farewells_{loop};
+  absl::flat_hash_map<uint64_t, Connection*> by_id_;  // a search in the map would touch other threads' connections
   std::map<uint64_t, Connection> connections_;
 };
 

@@ -198,11 +198,12 @@ void ClientThreads::empty_exchanges(std::span<const uint64_t> connections) {
     size_t submitted_bytes = 0;
   };
   std::vector<Batch> batches;
+  std::vector<Connection*> returned;
   for (const uint64_t id : connections) {
     Connection* connection = clients_.locate(id);
     if (connection == nullptr) continue;
     Exchange::ForLoop taken = take_exchange(*connection);
-    if (taken.has_returned) take_back(*connection);
+    if (taken.has_returned) take_back(*returned.emplace_back(connection));
     if (!taken.submissions.empty() && !turn_away_if_hopeless(*connection))
       batches.push_back({connection, std::move(taken)});
   }
@@ -229,6 +230,7 @@ void ClientThreads::empty_exchanges(std::span<const uint64_t> connections) {
   if (!batches.empty()) clients_.note_write();
   while (!batches.empty()) std::erase_if(batches, submit_some);
   publish_conditions();
+  for (Connection* connection : returned) place(*connection);  // it may only be on its way to another thread
 }
 
 bool ClientThreads::pass_reply(Connection& connection, const Tickets::Holder& request, View reply,

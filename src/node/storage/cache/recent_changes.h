@@ -22,6 +22,7 @@ class alignas(64) RecentChanges {
     if (tag_of(last) != tag_of(hash)) place.others_version.store(last & kVersionBits, std::memory_order_relaxed);
     place.last.store(tag_of(hash) | version, std::memory_order_release);
   }
+  void fetch_place_of(uint64_t hash) const { __builtin_prefetch(&places_[hash % kPlaces], 1); }
   void note_all(uint64_t version) { all_version_.store(version, std::memory_order_relaxed); }
 
   bool any_since(uint64_t hash, uint64_t version) const {

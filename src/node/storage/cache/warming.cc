@@ -26,6 +26,7 @@ void Cache::warm(std::span<Expected> records) const {
     record.state = Expected::State::kCold;
     if (state == nullptr) continue;
     state->table.fetch_part(record.hash);
+    if (record.use == Expected::Use::kWrite) recent_changes_.fetch_place_of(record.hash);
     all[count++] = {&record, &state->table, nullptr};
   }
   const std::span lookups = std::span(all).first(count);
