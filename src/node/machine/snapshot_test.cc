@@ -101,7 +101,10 @@ TEST_F(Snapshots, CanBePublishedBeforeTheReplyToAWrite) {
     read_on_thread("GET k");
     rig_.read("GET k");
     Bytes seen;
-    rig_.on_reply = [&](uint64_t /*ticket*/, View /*reply*/) { rig_.machine->publish(); seen = read_on_thread("GET k"); };
+    rig_.on_reply = [&](uint64_t /*ticket*/, View /*reply*/) {
+      rig_.machine->publish();
+      seen = read_on_thread("GET k");
+    };
     write("SET k new");
     rig_.on_reply = nullptr;
     EXPECT_EQ(seen, planted ? "$3\r\nold\r\n" : "$3\r\nnew\r\n");

@@ -3,8 +3,10 @@
 namespace lockstep::server {
 namespace {
 
-constexpr Duration kTurnMax = 5ms;
-constexpr Duration kYieldedShare = 1ms;  // of a turn, for all connections with long pipelines together
+// Each of apply's disk reads takes a few turns, and one write may need several in a row. With turns of 5 ms, apply
+// fell so far behind that writes were held back while cores were idle.
+constexpr Duration kTurnMax = 500us;
+constexpr Duration kYieldedShare = 500us;  // of a turn, for all connections with long pipelines together
 
 }  // namespace
 

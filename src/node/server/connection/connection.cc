@@ -100,7 +100,8 @@ size_t Connection::take_replies() {
   home().applied_batch = {};
   for (Exchange::Reply& reply : placement.exchange.take_replies()) {
     const Point point{.is_past = true, .snapshot = std::move(reply.snapshot)};
-    reply.is_announcement ? before_apply(reply.number, point) : on_applied(reply.number, reply.text, reply.outcome(), point);
+    reply.is_announcement ? before_apply(reply.number, point)
+                          : on_applied(reply.number, reply.text, reply.outcome(), point);
     if (reply.text.size() > Budget::kLeastBytes) bytes += reply.text.size();
   }
   return bytes;

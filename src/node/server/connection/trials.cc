@@ -11,7 +11,8 @@ using Verdict = TriedRead::Verdict;
 
 // If a connection has waited this long for the log, the log may have stopped.
 constexpr Duration kLogSilence = 250ms;
-constexpr size_t kWindowShare = 16;  // of the client buffers
+constexpr uint64_t kUnitsOfNewTrials = 512;  // at one go. More follow when the connection is next woken
+constexpr size_t kWindowShare = 16;          // of the client buffers
 // These bound the work that apply may be given, in one place and in all.
 constexpr uint64_t kUnitsBetweenWritesMax = Pipeline::kUnitsAtOneGo / 2;
 constexpr uint64_t kTriedUnitsMax = 256 * 1024;
@@ -97,7 +98,7 @@ void Pipeline::look_ahead() {
                .protocol = session_.protocol},
               clients_.routes.of(*step.command).tally, trial);
     units += trial->verdict == Verdict::kLong ? kUnitsAtOneGo / 2 : trial->units + step.args.size();
-    return may_go_on();
+    return units < kUnitsOfNewTrials && may_go_on();
   });
 }
 
