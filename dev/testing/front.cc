@@ -92,6 +92,7 @@ Front::Node::Read Front::Node::read(const machine::Request& request, resp::Reply
 }
 
 machine::SnapshotPtr Front::Node::snapshot() {
+  if (next_snapshot) return std::exchange(next_snapshot, nullptr);
   const Alone alone;
   front_.state_.catalog = front_.data.catalog.copy_for_reads();
   front_.state_.time = front_.data.now;
@@ -99,8 +100,8 @@ machine::SnapshotPtr Front::Node::snapshot() {
 }
 
 bool Front::Node::confirm(const machine::Sight& sight, bool timely) {
-  return sight.is_complete && sight.version >= front_.state_.version && front_.data.now <= sight.valid_until &&
-         (timely || due.empty());
+  return confirms && sight.is_complete && sight.version >= front_.state_.version &&
+         front_.data.now <= sight.valid_until && (timely || due.empty());
 }
 
 Front::Node::Read Front::Node::read_aside(const machine::Request& request, Instant now, resp::Reply& reply,

@@ -34,6 +34,7 @@ class Front {
       return confirm(sight, timely);
     }
     machine::SnapshotPtr snapshot() override;
+    void publish() override { published = applied(); }
     Read read_aside(const machine::Request& request, Instant now, resp::Reply& reply, size_t thread,
                     machine::ColdReads* cold_reads, Waiter& waiter, machine::Outcome& outcome) override;
     bool serves_aside(Instant /*now*/, size_t /*thread*/) override { return condition == feed::NodeState::kServing; }
@@ -73,7 +74,9 @@ class Front {
     size_t crowded_from = SIZE_MAX;           // requests in the log
     uint64_t unreachable_after = UINT64_MAX;  // the log is, once so many have been submitted
     bool hears_notes = true;
-    bool reads_are_long = false;  // the cold ones: they are pinned and under way
+    bool confirms = true;                // trials, if nothing has been written since
+    machine::SnapshotPtr next_snapshot;  // to be given in place of a new one
+    bool reads_are_long = false;         // the cold ones: they are pinned and under way
     std::set<Bytes, std::less<>> cold;
     std::set<Bytes, std::less<>> due;          // keys whose deadline only the log can tell
     std::deque<std::pair<Read, Bytes>> parts;  // while there are any, each read ends as the next says, and writes that
@@ -83,6 +86,7 @@ class Front {
     std::vector<Bytes> fetched;  // the cold keys that reads have met
     uint64_t submitted = 0;
     uint64_t barriers = 0;
+    Position published = 0;
 
    private:
     friend class Front;

@@ -16,16 +16,17 @@ Multiplexers::Multiplexers(Cluster& cluster, Verdict& verdict)
     : cluster_(cluster),
       verdict_(verdict),
       rng_(cluster.world().rng()()),
-      streams_(cluster.nodes().size()),
+      streams_(2 * cluster.nodes().size()),
+      counts_acknowledged_(cluster.nodes().size()),
       alarm_(cluster.clients().loop.alarm([this] { act(); })) {}
 
 // They send in bursts, each of which lasts for a few rounds of the log.
 void Multiplexers::act() {
   alarm_->after(Duration(1 + rng_.below(rng_.chance(0.1) ? 1'000'000 : 2000)));
-  const size_t node = rng_.below(streams_.size());
-  std::optional<Stream>& stream = streams_[node];
+  const size_t place = rng_.below(streams_.size());
+  std::optional<Stream>& stream = streams_[place];
   if (!stream || !stream->connection.sound() || stream->connection.waited() > kPatience)
-    stream.emplace(cluster_, verdict_, node, ++streams_begun_);
+    stream.emplace(cluster_, verdict_, place / 2, ++streams_begun_);
   constexpr std::array kMoves{&Multiplexers::write_own, &Multiplexers::read_own,   &Multiplexers::read_own,
                               &Multiplexers::count,     &Multiplexers::read_count, &Multiplexers::watch_lifetime};
   for (uint64_t left = 1 + rng_.below(10); left > 0; --left) (this->*kMoves.at(rng_.below(kMoves.size())))(*stream);
@@ -64,14 +65,17 @@ void Multiplexers::count(Stream& stream) {
     verdict_.require(answer.value.number > stream.count_seen, "a write gave {} behind a request that saw {}",
                      answer.value.number, stream.count_seen);
     stream.count_seen = answer.value.number;
-    count_acknowledged_ = std::max(count_acknowledged_, stream.count_seen);
+    int64_t& acknowledged = counts_acknowledged_[stream.connection.node()];
+    acknowledged = std::max(acknowledged, stream.count_seen);
   });
 }
 
 void Multiplexers::read_count(Stream& stream) {
   const bool strict = rng_.chance(0.5);
   const Words words = strict ? Words{"STRICT", "GET", Bytes(kCounter)} : Words{"GET", Bytes(kCounter)};
-  stream.connection.send(words, [this, &stream, least = strict ? count_acknowledged_ : 0](const Answer& answer) {
+  const int64_t least =
+      strict ? std::ranges::max(counts_acknowledged_) : counts_acknowledged_[stream.connection.node()];
+  stream.connection.send(words, [this, &stream, least](const Answer& answer) {
     if (answer.kind != Answer::Kind::kReply) return;
     verdict_.require(number_in(answer) >= std::max(least, stream.count_seen),
                      "a read gave {} after {} was acknowledged and {} was seen", number_in(answer), least,

@@ -37,9 +37,9 @@ class Multiplexers {
   Cluster& cluster_;
   Verdict& verdict_;
   Rng rng_;
-  std::deque<std::optional<Stream>> streams_;  // one for each node
+  std::deque<std::optional<Stream>> streams_;  // two for each node
   uint64_t streams_begun_ = 0;
-  int64_t count_acknowledged_ = 0;
+  std::vector<int64_t> counts_acknowledged_;  // by each node
   std::unique_ptr<io::Alarm> alarm_;
 };
 

@@ -287,7 +287,7 @@ class Pipeline {
   uint64_t barrier_until_ = 0;  // an offset in the inbox
   uint64_t current_until_ = 0;  // likewise: it was sent before a request that has been applied, which is as good
   uint64_t timely_until_ = 0;
-  uint64_t refused_behind_read_ = 0;  // the place of the last passed read that holds back a refusal
+  uint64_t refused_behind_read_ = 0;          // the place of the last passed read that holds back a refusal
   Relaxed<uint64_t> last_with_reads_behind_;  // the number of an InFlight
   ReplyRoom reply_room_;
   Preview preview_{inbox_, first_.bytes};

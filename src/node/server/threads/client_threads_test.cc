@@ -63,6 +63,44 @@ TEST_F(Threads, AStrictReadWaitsForItsBarrier) {
   EXPECT_EQ(node_.figure("connections_returned"), 0);
 }
 
+TEST_F(Threads, AWriteIsPublishedBeforeItsReplyLeavesAThreadOrTheLoop) {
+  for (const View commands : {"INCR n", "CLIENT TRACKING ON; INCR n"}) {
+    client_(commands);
+    EXPECT_EQ(node_.published, node_.applied()) << commands;
+  }
+}
+
+TEST_F(Threads, ReadsBetweenWritesAreAnsweredThereFromSnapshots) {
+  Client& other = on_a_thread();
+  for (int pair = 0; pair < 200; ++pair) {
+    client_.send("INCR a; GET a");
+    other.send("INCR b; STRICT GET b");
+    front_.world.run_for(front_.world.between(0us, 300us));
+  }
+  for (int number = 1; number <= 200; ++number) {
+    for (Client* client : {&client_, &other}) ASSERT_EQ(client->receive(2), fmt::format(R"({0}; "{0}")", number));
+  }
+  EXPECT_GT(node_.figure("repeated_reads"), 300);
+  EXPECT_EQ(node_.reads_aside, node_.reads);
+  EXPECT_EQ(node_.figure("connections_returned"), 0);
+}
+
+// Its thread has not yet heard of the write ahead of it, whose snapshot lacks what has been acknowledged since.
+TEST_F(Threads, AReadIsNotRunAgainOnASnapshotThatIsOlderThanItsTrial) {
+  front_.stall_log();
+  client_.send("SET k old");
+  front_.world.run_for(5ms);
+  const machine::SnapshotPtr after_write = (front_.data("SET k old"), node_.snapshot());
+  const keyspace::Version version = front_.data.version;
+  front_.data("SET k new");
+  client_.send("GET k; DEL x");
+  front_.world.run_for(5ms);
+  node_.confirms = false;
+  node_.next_snapshot = after_write;
+  node_.answer(0, "+OK\r\n", {.version = version});
+  EXPECT_EQ(client_.receive(2, 20ms), "OK");
+}
+
 TEST_F(Threads, WritesKeepTheirOrderWhileTheirConnectionMovesAndIsFetched) {
   front_.world.chaos().force("a connection goes to any thread", 0.3);
   const Bytes unblock = "CLIENT UNBLOCK " + client_("CLIENT ID");
