@@ -12,6 +12,7 @@
 #include <set>
 
 #include "node/machine/behaviour.h"
+#include "node/machine/snapshot.h"
 #include "node/resp/reply_parser.h"
 #include "node/server/server.h"
 #include "testing/session.h"
@@ -29,6 +30,11 @@ class Front {
     feed::NodeState state() override { return condition; }
     Read read(const machine::Request& request, resp::Reply& reply, Waiter& waiter, machine::Outcome& outcome) override;
     bool confirm(const machine::Sight& sight, bool timely) override;
+    bool confirm_aside(const machine::Sight& sight, bool timely, Instant /*now*/, size_t /*thread*/) override {
+      return confirm(sight, timely);
+    }
+    machine::SnapshotPtr snapshot() override;
+    void publish() override { published = applied(); }
     Read read_aside(const machine::Request& request, Instant now, resp::Reply& reply, size_t thread,
                     machine::ColdReads* cold_reads, Waiter& waiter, machine::Outcome& outcome) override;
     bool serves_aside(Instant /*now*/, size_t /*thread*/) override { return condition == feed::NodeState::kServing; }
@@ -68,7 +74,9 @@ class Front {
     size_t crowded_from = SIZE_MAX;           // requests in the log
     uint64_t unreachable_after = UINT64_MAX;  // the log is, once so many have been submitted
     bool hears_notes = true;
-    bool reads_are_long = false;  // the cold ones: they are pinned and under way
+    bool confirms = true;                // trials, if nothing has been written since
+    machine::SnapshotPtr next_snapshot;  // to be given in place of a new one
+    bool reads_are_long = false;         // the cold ones: they are pinned and under way
     std::set<Bytes, std::less<>> cold;
     std::set<Bytes, std::less<>> due;          // keys whose deadline only the log can tell
     std::deque<std::pair<Read, Bytes>> parts;  // while there are any, each read ends as the next says, and writes that
@@ -78,6 +86,7 @@ class Front {
     std::vector<Bytes> fetched;  // the cold keys that reads have met
     uint64_t submitted = 0;
     uint64_t barriers = 0;
+    Position published = 0;
 
    private:
     friend class Front;
@@ -144,7 +153,7 @@ class Front {
     resp::Protocol protocol;
   };
 
-  Bytes run(const machine::Request& request, resp::Protocol protocol);
+  Bytes run(const machine::Request& request, resp::Protocol protocol, machine::Snapshot* snapshot = nullptr);
   void stir();
   void apply_all();
 
@@ -154,6 +163,8 @@ class Front {
   std::unique_ptr<io::Alarm> alarm_;
   std::deque<Submitted> log_;
   Position position_ = 1;
+  machine::Checkpoint state_;  // only for snapshots. Its version is that of the last request in the log
+  machine::SnapshotLender lender_{data.cache(), state_, [] {}};
   bool stalled_ = false;
   std::deque<Node> nodes_;
   std::deque<Client> clients_;

@@ -11,7 +11,8 @@ using Verdict = TriedRead::Verdict;
 
 // If a connection has waited this long for the log, the log may have stopped.
 constexpr Duration kLogSilence = 250ms;
-constexpr size_t kWindowShare = 16;  // of the client buffers
+constexpr uint64_t kUnitsOfNewTrials = 512;  // at one go. More follow when the connection is next woken
+constexpr size_t kWindowShare = 16;          // of the client buffers
 // These bound the work that apply may be given, in one place and in all.
 constexpr uint64_t kUnitsBetweenWritesMax = Pipeline::kUnitsAtOneGo / 2;
 constexpr uint64_t kTriedUnitsMax = 256 * 1024;
@@ -28,10 +29,12 @@ bool Pipeline::window_takes(size_t bytes) const {
   return unanswered_.held_back_bytes() + unanswered_.reserved_bytes() + bytes <= window_bytes();
 }
 
+void Pipeline::warm(std::span<const uint64_t> hashes) {
+  clients_.backend.expect_keys(session_.database, hashes, home_->number);
+}
+
 void Pipeline::warm_next_keys() {
-  if (inbox_.rest().size() == first_.bytes) return;
-  preview_.visit_next_keys(
-      [&](auto hashes) { clients_.backend.expect_keys(session_.database, hashes, home_->number); });
+  if (inbox_.rest().size() > first_.bytes) preview_.visit_next_keys([this](auto hashes) { warm(hashes); });
 }
 
 // The reply lasts until the next call on this thread.
@@ -82,7 +85,8 @@ void Pipeline::look_ahead() {
     return preview_.drop_trials();
   if (wait_ == Wait::kTurn) return;
   uint64_t units = 0;
-  preview_.try_reads([&](const machine::Step& step, std::unique_ptr<TriedRead>& trial) {
+  const auto warm_keys = [this](auto hashes) { warm(hashes); };
+  preview_.try_reads(warm_keys, [&](const machine::Step& step, std::unique_ptr<TriedRead>& trial) {
     const auto may_go_on = [&] { return units < kUnitsAtOneGo && preview_.held_bytes() < window_bytes() / 2; };
     if (!may_go_on()) {
       trial.reset();
@@ -94,7 +98,7 @@ void Pipeline::look_ahead() {
                .protocol = session_.protocol},
               clients_.routes.of(*step.command).tally, trial);
     units += trial->verdict == Verdict::kLong ? kUnitsAtOneGo / 2 : trial->units + step.args.size();
-    return may_go_on();
+    return units < kUnitsOfNewTrials && may_go_on();
   });
 }
 
@@ -129,8 +133,9 @@ Flow Pipeline::read_behind_writes(const machine::Request& request, const Intent&
     warm_next_keys();
     run_trial(request, *session_.tally, first_.trial);
   }
+  // The loop can run more kinds of reads, and longer ones.
+  if (first_.trial->verdict == Verdict::kLong && preview_.write_follows() && !require_loop()) return Flow::kLater;
   const bool is_timely = end_of_first() <= unanswered_.in_log().back()->received;
-  if (preview_.write_follows() && !require_loop()) return Flow::kLater;
   if (let_pass(request, is_timely, intent.strict)) return Flow::kDone;
   if (intent.strict && !is_timely) strict_barrier_passed();  // asked for now, so that the two waits overlap
   return wait(Wait::kReplies);
@@ -164,6 +169,8 @@ bool Pipeline::let_pass(const machine::Request& request, bool is_timely, bool is
   read.awaits_point = is_strict && !is_timely;
   read.is_unbounded = !growth;
   read.traced = request.traced;
+  if (const uint64_t number = unanswered_.in_log().back()->number; !has_reads_behind(number))
+    last_with_reads_behind_ = number;
   unanswered_.add(std::move(first_.trial));
   ++home_->counters.passed_reads;
   return true;
