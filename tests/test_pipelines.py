@@ -64,7 +64,8 @@ def test_large_writes_are_served_beside_loaders_that_crowd_the_way_to_the_log(ma
         loads = [pool.submit(stream, cluster.client(), [write] * 1000) for _ in range(3)]
         while not all(load.done() for load in loads):
             assert client("SET", "save", b"v" * 100_000) == "OK"
-    assert all(load.result()[0] == [1] * 1000 for load in loads)
+    errors = {reply.prefix: str(reply) for load in loads for reply in load.result()[0] if reply != 1}
+    assert not errors
 
 
 def test_reads_and_writes_by_turns_do_not_take_a_round_of_the_log_each(pair):
