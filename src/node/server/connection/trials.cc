@@ -29,7 +29,7 @@ bool Pipeline::window_takes(size_t bytes) const {
 }
 
 void Pipeline::warm_next_keys() {
-  if (inbox_.rest().size() == first_.bytes || (!home_->is_loop() && clients_.loop.cores() == 2)) return;
+  if (inbox_.rest().size() == first_.bytes) return;
   preview_.visit_next_keys(
       [&](auto hashes) { clients_.backend.expect_keys(session_.database, hashes, home_->number); });
 }

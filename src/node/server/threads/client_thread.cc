@@ -36,10 +36,6 @@ void ClientThread::on_message(FromLoop& message) {
                      const auto found = connections_.find(notice.connection);
                      if (found != connections_.end()) reply_bytes -= found->second->take_replies();
                    },
-                   [&](const RelayedReadPtr& read) {
-                     read->is_back = true;
-                     if (read->wake != nullptr) read->wake(read->owner);
-                   },
                    [&](const Barrier& barrier) { pass_barrier(barrier.number); }},
              message);
 }
@@ -60,30 +56,7 @@ void ClientThread::give_back(Connection& connection) {
 Home::Read ClientThread::read(const machine::Request& request, resp::Reply& reply, Waiter& waiter,
                               machine::Outcome& outcome) {
   if (!request.watches.empty() || !std::ranges::all_of(request.steps, reads_only_named_keys)) return Read::kLong;
-  if (clients_.loop.cores() == 2) return relay(request, reply, waiter, outcome);
   return clients_.backend.read_aside(request, loop.now(), reply, number, cold_reads_.get(), waiter, outcome);
-}
-
-Home::Read ClientThread::relay(const machine::Request& request, resp::Reply& reply, Waiter& waiter,
-                               machine::Outcome& outcome) {
-  if (request.trial) return Read::kLong;
-  if (const std::unique_ptr<machine::ReadHold> hold = std::move(waiter.hold)) {
-    const RelayedRead& read = *static_cast<RelayHold&>(*hold).read;
-    if (!read.is_done) return Read::kLong;
-    reply.raw(read.reply, read.reply);
-    outcome = {.version = read.version, .time = read.time};
-    return Read::kDone;
-  }
-  auto hold = std::make_unique<RelayHold>();
-  RelayedRead& read = *hold->read;
-  machine::encode_request(request, read.operation);
-  read.protocol = request.protocol;
-  read.timely = request.timely;
-  read.wake = waiter.wake;
-  read.owner = waiter.owner;
-  to_loop.add(hold->read);
-  waiter.hold = std::move(hold);
-  return Read::kCold;
 }
 
 std::optional<machine::Refusal> ClientThread::read_refusal() {

@@ -9,7 +9,6 @@
 
 #include "node/server/home.h"
 #include "node/server/threads/mailbox.h"
-#include "node/server/threads/relayed_read.h"
 
 namespace lockstep::server {
 
@@ -30,8 +29,8 @@ class ClientThread final : public Home {
     absl::node_hash_map<Tally*, Tally> tallies;  // by the node's tally that each belongs to
     std::vector<uint64_t> sampled_keys;
   };
-  using FromLoop = std::variant<Arrival, Notice, Barrier, RelayedReadPtr>;
-  using ToLoop = std::variant<Notice, Barrier, std::unique_ptr<Counts>, RelayedReadPtr>;
+  using FromLoop = std::variant<Arrival, Notice, Barrier>;
+  using ToLoop = std::variant<Notice, Barrier, std::unique_ptr<Counts>>;
 
   // It is made and destroyed while the thread is held.
   ClientThread(Clients& clients, io::Loop& own_loop, size_t own_number, Callback<void(ToLoop&)> on_loop);
@@ -71,7 +70,6 @@ class ClientThread final : public Home {
   void on_work() override { sweep_often(); }
 
   void on_message(FromLoop& message);
-  Read relay(const machine::Request& request, resp::Reply& reply, Waiter& waiter, machine::Outcome& outcome);
   void sweep();
 
   Clients& clients_;

@@ -141,32 +141,8 @@ void ClientThreads::on_message(Runner& runner, ClientThread::ToLoop& message) {
                    [&](const ClientThread::Barrier& barrier) {
                      runner.barriers.emplace_back(clients_.request_barrier(), barrier.number);
                    },
-                   [&](const RelayedReadPtr& read) { run_read(runner, read); },
                    [&](const std::unique_ptr<ClientThread::Counts>& counts) { add_counts(*counts); }},
              message);
-}
-
-void ClientThreads::run_read(Runner& runner, const RelayedReadPtr& read) {
-  using Read = machine::Backend::Read;
-  CHECK(operation_.decode(Decoder(read->operation).string()));
-  machine::Request request = operation_.request;
-  request.protocol = read->protocol;
-  request.timely = read->timely;
-  request.brief = true;
-  read->waiter.owner = read.get();
-  read->waiter.wake = [](void* same) { std::exchange(static_cast<RelayedRead*>(same)->on_warm, nullptr)(); };
-  resp::Reply reply(read->reply, read->protocol);
-  machine::Outcome outcome;
-  const Read result = clients_.read_refusal() ? Read::kLong : clients_.read(request, reply, read->waiter, outcome);
-  if (result == Read::kCold) {
-    read->on_warm = [this, &runner, read] { clients_.loop.post([this, &runner, read] { run_read(runner, read); }); };
-    return;
-  }
-  read->waiter.hold.reset();
-  read->is_done = result == Read::kDone;
-  read->version = outcome.version;
-  read->time = outcome.time;
-  runner.home->from_loop.add(read);
 }
 
 void ClientThreads::add_counts(const ClientThread::Counts& counts) {

@@ -78,7 +78,6 @@ class ClientThreads {
   void add_counts(const ClientThread::Counts& counts);
   Exchange::ForLoop take_exchange(Connection& connection);
   void empty_exchange(Connection& connection);
-  void run_read(Runner& runner, const RelayedReadPtr& read);
   void review_soon();
   void review();
 
