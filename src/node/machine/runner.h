@@ -1,21 +1,9 @@
 // Runs one operation as one transaction. Local reads, dry runs and apply all come through here.
 #pragma once
 
-#include "node/machine/operation.h"
-#include "node/machine/watch_table.h"
-#include "node/script/engine.h"
+#include "node/machine/request_runner.h"
 
 namespace lockstep::machine {
-
-// What a request that has run is held to in a replay, besides having room (precedent.h).
-struct Rerun {
-  std::span<const uint32_t> refused_steps;
-  std::span<const Dud> duds;
-  bool is_exact = false;       // those are all, so if they do not say otherwise, its watches had held
-  std::vector<View> scripts;   // the sources in it that are called by hash later: stored first, whatever it then does
-  bool keeps_scripts = false;  // these two: see keyspace::Context
-  bool is_skipped = false;
-};
 
 class Runner {
  public:
@@ -25,12 +13,8 @@ class Runner {
     kScout,    // a short dry run ahead of that, only to find what is cold
     kPrepare,  // a whole dry run, before the operation is in the log
   };
-  // Takes the reply so far out of its buffer, or returns false to give up.
-  using Spill = Callback<bool()>;
-  struct Watches {
-    const WatchTable* table = nullptr;  // null: a guard is not heeded
-    feed::Incarnation origin = 0;       // of the request
-  };
+  using Spill = RequestRunner::Spill;
+  using Watches = StepRunner::Watches;
   struct Run {
     Purpose purpose = Purpose::kRead;
     UnixMs now = 0;
@@ -109,45 +93,17 @@ class Runner {
   void open_keys(const Request& request);
   void store_scripts(std::span<const View> sources);
   void limit_footprint(const Request& request, bool allows_links);
-  void run_request(const Request& request, keyspace::Context& context, resp::Reply& reply, Outcome& outcome);
-  void run_once(const Request& request, const Once& once, keyspace::Context& context, resp::Reply& reply,
-                Outcome& outcome);
-  void undo(const Request& request, cache::Txn::Savepoint to, keyspace::Context& context, Outcome& outcome);
-  void run_bounded(const Request& request, keyspace::Context& context, resp::Reply& reply, Outcome& outcome);
-  std::optional<Bytes> lack_of_room(cache::SpaceSize before, keyspace::Context& context) const;  // the error
-  void on_reply_growth(size_t bytes);
-  bool run_weighed(const Request& request, uint32_t number, commands::Scope& scope, resp::Reply& reply);
-  void note_dud(const Request& request, uint32_t step, Dud::Kind kind, const resp::Reply& reply,
-                resp::Reply::Mark start);
-  bool watches_hold(const Request& request, keyspace::Context& context) const;
-  WatchTable::Verdict judge(const Request& request, keyspace::Context& context);
-  void run_steps(const Request& request, keyspace::Context& context, resp::Reply& reply, Outcome& outcome);
 
   cache::Cache& cache_;
   cache::Txn txn_;
   keyspace::Catalog* catalog_ = nullptr;
+  RequestRunner requests_{txn_};
   cache::FootprintLimit footprint_limit_;
-  script::Engine scripts_;
-  resp::Reply::Growing reply_grows_ = [this](size_t bytes) { on_reply_growth(bytes); };
-  struct Streaming {
-    Spill* spill = nullptr;
-    resp::Reply* reply = nullptr;
-    const keyspace::Context* context = nullptr;
-  } streaming_;  // of the running request
   uint64_t fingerprint_ = 0;
-  bool ran_through_ = false;
   bool may_give_up_ = false;
   std::optional<Instant> first_look_;  // at the clock, which a short run never takes
   keyspace::KeyCounts counts_;
   keyspace::Stretch stretch_;
-  std::vector<uint32_t> step_ends_;
-  std::vector<uint32_t> refused_steps_;
-  const Rerun* rerun_ = nullptr;
-  Watches watches_;
-  WatchTable::Grounds grounds_;  // of the verdict on the running request
-  bool lists_duds_ = false;
-  std::vector<Dud> duds_;
-  std::optional<commands::ScriptTrace> trace_;  // of the latest run, if it was traced
 };
 
 }  // namespace lockstep::machine

@@ -1,0 +1,148 @@
+#include "node/machine/step_runner.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "node/commands/tally.h"
+
+namespace lockstep::machine {
+
+void StepRunner::note_undone(const Request& request, const resp::Reply& reply, resp::Reply::Mark start) {
+  duds_.clear();
+  note_dud(request, Dud::kWhole, Dud::Kind::kFailed, reply, start);
+}
+
+void StepRunner::note_dud(const Request& request, uint32_t step, Dud::Kind kind, const resp::Reply& reply,
+                          resp::Reply::Mark start) {
+  if (!lists_duds_) return;
+  const auto [resp2, resp3] = request.once ? reply.since(start) : std::pair<View, View>();
+  duds_.push_back({step, kind, Bytes(resp2), Bytes(resp3)});
+}
+
+// A write that was idle runs again, for what it does by the way, such as keeping its script or making its consumer.
+bool StepRunner::run_weighed(const Request& request, uint32_t number, commands::Scope& scope, resp::Reply& reply) {
+  const Step& step = request.steps[number];
+  const std::span<const Dud> duds = rerun_ != nullptr ? rerun_->duds : std::span<const Dud>();
+  const auto found = std::ranges::lower_bound(duds, number, {}, &Dud::step);
+  const Dud* dud = found != duds.end() && found->step == number ? &*found : nullptr;
+  if (dud != nullptr && dud->kind == Dud::Kind::kFailed) {
+    reply.raw(dud->resp2, dud->resp3);
+    return false;
+  }
+  commands::Tally tally = dud != nullptr ? commands::Tally(dud->pops) : commands::Tally();
+  scope.context.tally = &tally;
+  const absl::Cleanup ends = [&] { scope.context.tally = nullptr; };
+  const cache::Txn::Savepoint before = txn_.mark();
+  const resp::Reply::Mark start = reply.mark();
+  bool ran = commands::run(*step.command, step.args, scope, reply);
+  // A script may have seen the elements by other commands.
+  if (tally.has_emptied() && !commands::is_pop(*step.command) && (!ran || tally.has_failed())) {
+    txn_.rollback(before);
+    reply.rewind(start);
+    tally = commands::Tally();
+    ran = commands::run(*step.command, step.args, scope, reply);
+  }
+  if (dud != nullptr && dud->kind == Dud::Kind::kIdle) {
+    if (tally.has_effect()) txn_.rollback(before);
+    reply.rewind(start);
+    reply.raw(dud->resp2, dud->resp3);
+  }
+  txn_.release(before);
+  if (!step.command->has(commands::kWrite)) return ran;
+  if (!ran || !tally.has_effect()) {
+    note_dud(request, number, ran ? Dud::Kind::kIdle : Dud::Kind::kFailed, reply, start);
+    if (lists_duds_ && commands::is_pop(*step.command)) duds_.back().pops = tally.vain_pops();
+  } else if (lists_duds_) {
+    Dud partial{.step = number, .kind = Dud::Kind::kPartial, .pops = tally.vain_pops(), .unmet = tally.unmet()};
+    if (!partial.pops.empty() || !partial.unmet.empty()) duds_.push_back(std::move(partial));
+  }
+  return ran;
+}
+
+bool StepRunner::watches_hold(const Request& request, keyspace::Context& context) const {
+  if (rerun_ != nullptr) {
+    const uint32_t last = rerun_->refused_steps.empty() ? 0 : rerun_->refused_steps.back();
+    if (rerun_->is_exact || last >= Outcome::kWatchesHeld) return last != Outcome::kWatchFailed;
+  }
+  const auto has_changed = [&](const auto& watch) { return changed_since(context, watch); };
+  return std::ranges::none_of(request.watches, has_changed) || txn_.cold();
+}
+
+// A replay that knows what became of the request at first goes by that.
+WatchTable::Verdict StepRunner::judge(const Request& request, keyspace::Context& context) {
+  if (watches_.table == nullptr || (rerun_ != nullptr && rerun_->is_exact) || !request.guard)
+    return WatchTable::Verdict::kRuns;
+  const auto has_changed = [&](const keyspace::Watch& watch) { return changed_since(context, watch); };
+  const WatchTable::Verdict verdict = watches_.table->judge(request, watches_.origin, has_changed, grounds_);
+  return txn_.cold() ? WatchTable::Verdict::kRuns : verdict;
+}
+
+void StepRunner::run(const Request& request, keyspace::Context& context, resp::Reply& reply, Outcome& outcome) {
+  const absl::Cleanup ends = [&] {
+    scripts_.end_operation();
+    context.must_lack = false;
+  };
+  commands::Scope scope{.context = context,
+                        .scripts = scripts_,
+                        .privilege = request.privilege,
+                        .rules = request.rules,
+                        .database = request.database,
+                        .trace = trace_ ? &*trace_ : nullptr,
+                        .is_compound = request.transaction || request.counts_receivers,
+                        .has_waited = request.has_waited};
+  outcome.database = request.database;
+  refused_steps_.clear();
+  // A scout may come to a database before apply has added it.
+  const auto is_absent = [&](int database) { return database >= context.catalog.database_count(); };
+  if (is_absent(request.database) || std::ranges::any_of(request.watches, is_absent, &keyspace::Watch::database))
+    return reply.error("ERR DB index is out of range");
+  const bool has_duds = rerun_ != nullptr && !rerun_->duds.empty();
+  if (has_duds && rerun_->duds[0].step == Dud::kWhole) return reply.raw(rerun_->duds[0].resp2, rerun_->duds[0].resp3);
+  const auto run_step = [&](uint32_t number) {
+    const Step& step = request.steps[number];
+    context.must_lack = rerun_ != nullptr && std::ranges::binary_search(rerun_->refused_steps, number);
+    ran_through_ &= has_duds || lists_duds_ ? run_weighed(request, number, scope, reply)
+                                            : commands::run(*step.command, step.args, scope, reply);
+    if (!std::exchange(context.lacked, false)) return;
+    refused_steps_.push_back(number);
+    outcome.refused_steps = refused_steps_;
+  };
+  if (!request.transaction) {
+    if (!request.steps.empty()) run_step(0);
+    outcome.database = scope.database;
+    outcome.blocked = std::move(scope.blocked);
+    return;
+  }
+
+  const auto note_verdict = [&](uint32_t verdict) {
+    if (context.catalog.behaviour < 3 || !context.writable || !writes(request)) return;
+    refused_steps_.push_back(verdict);
+    outcome.refused_steps = refused_steps_;
+  };
+  const WatchTable::Verdict verdict = judge(request, context);
+  if (verdict == WatchTable::Verdict::kContested) {
+    outcome.bounced = true;
+    outcome.contested_by = grounds_.holders;
+    return;
+  }
+  if (verdict != WatchTable::Verdict::kRuns || !watches_hold(request, context)) {
+    outcome.discarded = true;
+    if (verdict == WatchTable::Verdict::kDiscarded) outcome.discarded_by = grounds_.watch;
+    note_verdict(Outcome::kWatchFailed);
+    const resp::Reply::Mark start = reply.mark();
+    verdict == WatchTable::Verdict::kRuns ? reply.null_array() : reply.error(WatchTable::error_for(verdict));
+    return note_dud(request, Dud::kWhole, Dud::Kind::kFailed, reply, start);
+  }
+  const auto written = [&] { return reply.mark().resp2 + reply.mark().resp3; };
+  const size_t start = written();
+  step_ends_.clear();
+  reply.array(request.steps.size());
+  for (uint32_t number = 0; number < request.steps.size(); ++number) {
+    run_step(number);
+    step_ends_.push_back(static_cast<uint32_t>(written() - start));
+  }
+  if (context.met_removals) note_verdict(Outcome::kWatchesHeld);
+  outcome.step_ends = step_ends_;
+  outcome.database = scope.database;
+}
+
+}  // namespace lockstep::machine

@@ -1,0 +1,16 @@
+// How much one operation may do and change, and the errors that it gets past that.
+#pragma once
+
+#include "node/data/keyspace/context.h"
+
+namespace lockstep::machine {
+
+// The limit is the same on every node, and every node has room for an operation that keeps to it.
+cache::WorkLimit work_limit_of(const keyspace::Context& context);
+Bytes over_limit_error(const keyspace::Context& context);
+
+// Returns the error of an operation that has added or changed more than the cluster has room for, given the size of the
+// data before it. It goes by what the operation has done, so no command can add to the data unnoticed.
+std::optional<Bytes> lack_of_room(cache::SpaceSize before, keyspace::Context& context);
+
+}  // namespace lockstep::machine
