@@ -176,6 +176,13 @@ bool LogClock::awaits_casting_vote(Instant asked, UnixMs latest, const std::vect
 
 bool LogClock::disputed() const { return disputed_since_ && now_.steady - *disputed_since_ > kDisputePatience; }
 
+LogClock::Arrival LogClock::witnessed(UnixMs sent_by) const {
+  for (const auto& [address, other] : heard_) {
+    if (now_.steady - other.heard <= kWordLife && !may_stamp({other.heard, other.no_later_than})) return {now_.steady};
+  }
+  return {now_.steady, std::max(sent_by, no_later_than())};
+}
+
 bool LogClock::narrow(Arrival& arrival, const std::vector<Address>& replicas) const {
   const std::optional<UnixMs> latest = latest_at(arrival.at, replicas);
   if (latest) arrival.latest = std::min(arrival.latest, *latest);

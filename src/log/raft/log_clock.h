@@ -66,8 +66,9 @@ class LogClock {
   // The clocks that can be heard are so far apart that no write would be stamped in time.
   bool disputed() const;
 
-  // Of a write that comes now, and that another machine says was sent by then. One of the two machines is right.
-  Arrival witnessed(UnixMs sent_by) const { return {now_.steady, std::max(sent_by, no_later_than())}; }
+  // Of a write that comes now, and that another machine says was sent by then. One of the two machines is right,
+  // unless both stood still, as guests of one host may. So a replica that has told a later time overrules them.
+  Arrival witnessed(UnixMs sent_by) const;
   // Lowers the time of an arrival to what a majority has said since. False until one has.
   bool narrow(Arrival& arrival, const std::vector<Address>& replicas) const;
   bool may_stamp(const Arrival& arrival) const { return arrival.latest <= floor_ + (kTimeLagMax / 1ms); }

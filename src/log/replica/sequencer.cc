@@ -34,8 +34,7 @@ void Sequencer::submit(raft::Slice runs, feed::Source source) {
   gathered_bytes_ += runs.bytes.size();
   open_bytes_ += runs.bytes.size();
   wake_();  // which reads the clocks
-  open_.push_back({std::move(runs), source.child, {}});
-  if (source.sent_by) open_.back().arrival = core_.clock().witnessed(*source.sent_by);
+  open_.push_back({std::move(runs), source, {}});
 }
 
 uint64_t Sequencer::ask(bool urgent) {
@@ -76,11 +75,13 @@ void Sequencer::seal() {
   crowded_ = open_.size() > 1;
   const size_t held_before = held_.size();
   for (Gathered& gathered : open_) {
-    if (core_.clock().may_stamp(gathered.arrival) && !held_from_.contains(gathered.child)) {
+    // Not before now, when the followers' messages that waited beside these have been read too.
+    if (gathered.source.sent_by) gathered.arrival = core_.clock().witnessed(*gathered.source.sent_by);
+    if (core_.clock().may_stamp(gathered.arrival) && !held_from_.contains(gathered.source.child)) {
       ready_.push_back(std::move(gathered.runs));
     } else {
       gathered.arrival.at = leader()->next_round_start();
-      ++held_from_[gathered.child];
+      ++held_from_[gathered.source.child];
       held_.push_back(std::move(gathered));
     }
   }
@@ -105,7 +106,7 @@ void Sequencer::release_held() {
     if (!clock.may_stamp(oldest.arrival)) clock.narrow(oldest.arrival, core_.state().replicas());
     if (!clock.may_stamp(oldest.arrival)) return;
     ready_.push_back(std::move(oldest.runs));
-    if (--held_from_[oldest.child] == 0) held_from_.erase(oldest.child);
+    if (--held_from_[oldest.source.child] == 0) held_from_.erase(oldest.source.child);
     if (narrowed_ > 0) --narrowed_;
   }
 }

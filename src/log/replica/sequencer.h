@@ -35,7 +35,7 @@ class Sequencer final : public feed::Upward {
  private:
   struct Gathered {
     raft::Slice runs;
-    uint64_t child;
+    feed::Source source;
     raft::LogClock::Arrival arrival;
   };
 

@@ -19,12 +19,13 @@ class Time : public lockstep::testing::LogStory {
     ASSERT_TRUE(cluster().settles_within(2s));
   }
   // Those machines stand still with their clocks, and the first node writes as they wake.
-  void expect_stamp_on_time_after_standstill(const std::vector<sim::Machine*>& frozen, Duration length) {
+  void expect_stamp_on_time_after_standstill(const std::vector<sim::Machine*>& frozen, Duration length,
+                                             bool followers_delayed = true) {
     world().run_for(1500ms);  // for the node to have its shortcut, and the time from it
     const size_t first = leader();
-    // No follower is heard until well after they wake.
-    for (const size_t other : {first + 1, first + 2})
-      world().network().stall(replica(other).name(), replica(first).name(), length + 20ms);
+    for (const size_t other : {first + 1, first + 2}) {
+      if (followers_delayed) world().network().stall(replica(other).name(), replica(first).name(), length + 20ms);
+    }
     for (sim::Machine* machine : frozen) machine->pause();
     world().run_for(length);
     for (sim::Machine* machine : frozen) {
@@ -76,6 +77,16 @@ TEST_P(Time, ANodeElsewhereWitnessesTheLeadersStandstillWhateverItsWallClockSays
     replica(leader() + 2).kill();  // or another would lead
     ASSERT_TRUE(cluster().settles_within(2s));
     expect_stamp_on_time_after_standstill({&replica(leader())}, 200ms);
+  }
+}
+
+TEST_P(Time, OneFollowerOverrulesAWitnessThatStoodStillWithTheLeader) {
+  for (const Duration length : {300ms, 450ms, 900ms}) {
+    begin();
+    replica(leader() + 2).kill();  // or two followers would move log time by themselves
+    ASSERT_TRUE(cluster().settles_within(2s));
+    expect_stamp_on_time_after_standstill({&replica(leader()), &cluster().node_machine(0)}, length,
+                                          /*followers_delayed=*/false);
   }
 }
 
