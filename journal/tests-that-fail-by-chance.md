@@ -59,3 +59,16 @@ The connection had been [taken for a bulk load](short-pipeline-taken-for-a-bulk-
 **Two failures at a load of 120,** while the whole suite shared its cores and disk with a search of seeds and the heaviest cases of storage. Neither is traced, and neither test was changed.
 `test_filling_and_rewriting_everything[16-2000]` got `INDOUBT`; its replica had taken 0.6 s to form. The history test at capacity had seven replies after about 2.1 s, before any fault, on a connection where they
 stood behind a read of 2.2 s; a node lost its lease in the same second. Both look like stalls of the disk. Afterwards the first passed 15 of 15 runs and the second 3 of 3, as with 69bac7e, in the same times.
+
+## A sentinel's listener never heard that its node was back
+
+`test_sentinels_name_another_node...[pause]` timed out once in CI: after the paused node resumed, no `+switch-master` came.
+
+We first looked for a lost note or a missed wake-up after the pause. There was none: 740 pauses of real processes on three crowded cores passed, and so did about 5,000 in the simulator. All of those had a fast disk.
+With the log's syncs slowed to 150 ms, 4 runs of 28 failed, and in each all three sentinels named the heir, long after the return. So the client had never belonged to the paused node.
+
+A node said `state:serving` as soon as it could read, and only then logged the note by which the others learn of it. A barrier needs no sync and overtakes that note. So the test picked a client of the first node while another was still unknown, and
+the first switch that it heard was that one's arrival. Users could meet the same gap: a lone node's sentinel answered nil just after `lockstep up` had printed `ready`.
+
+`INFO`, `/ready` and the metrics now say that a node serves only once its note has been applied, and its own sentinel and map wait for that too. The system test is unchanged.
+`Locator.ANodeSaysThatItServesOnlyOnceItCanBeNamed` holds the note back, and fails without the change.

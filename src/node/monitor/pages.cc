@@ -91,7 +91,7 @@ void add_contents(Metrics& metrics, const machine::Backend& node, std::span<cons
 
 Page node_metrics(machine::Backend& node, const server::Server& server) {
   Metrics metrics("lockstep_node");
-  const feed::NodeState now = node.state();
+  const feed::NodeState now = server.state();
   for (const feed::NodeState state : kStates) {
     metrics.gauge("state", state == now, fmt::format("{{state=\"{}\"}}", feed::name_of(state)));
   }
@@ -146,7 +146,7 @@ HttpServer::Pages node_pages(machine::Backend& node, const server::Server& serve
   pages["/metrics"] = [&] { return node_metrics(node, server); };
   pages["/ready"] = [&]() -> Page {
     if (stopping) return {kUnavailable, "stopping\n"};
-    const feed::NodeState state = node.state();
+    const feed::NodeState state = server.state();
     if (state == feed::NodeState::kServing) return {.text = "ready\n"};
     return {kUnavailable, fmt::format("{}\n", feed::name_of(state))};
   };

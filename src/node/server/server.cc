@@ -14,6 +14,8 @@ Status Server::start() { return clients_->start(); }
 
 void Server::drain(Task done) { clients_->drain(std::move(done)); }
 
+feed::NodeState Server::state() const { return clients_->liveness.own_state(); }
+
 std::vector<machine::Figure> Server::figures() const { return figures_of(*clients_); }
 
 std::vector<std::pair<const commands::Command*, Tally>> Server::tallies() const {

@@ -24,6 +24,8 @@ class Server {
   // idle. Calls `done` when none is left, or after a few seconds.
   void drain(Task done);
 
+  feed::NodeState state() const;  // as in INFO
+
   // For metrics: its own numbers in INFO, and those of each command that has been called.
   std::vector<machine::Figure> figures() const;
   std::vector<std::pair<const commands::Command*, Tally>> tallies() const;

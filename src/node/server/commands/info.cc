@@ -84,7 +84,7 @@ class Report {
     } else if (section == "sentinel") {
       text_ += sentinel_info(call_);
     } else if (section == "lockstep") {
-      line("state", name_of(backend.state()));
+      line("state", name_of(call_.clients.liveness.own_state()));
       line("applied_position", backend.shown());
       line("cluster_id", fmt::format("{:016x}", backend.cluster()));
       line("incarnation", backend.incarnation());

@@ -27,6 +27,11 @@ Liveness::Liveness(io::Loop& loop, machine::Backend& backend, Announcer& announc
       own_ports_(own_ports),
       alarm_(loop.alarm([this] { send_notes(); })) {}
 
+feed::NodeState Liveness::own_state() const {
+  const feed::NodeState state = backend_.state();
+  return state == feed::NodeState::kServing && is_joining() ? feed::NodeState::kCatchingUp : state;
+}
+
 Liveness::State Liveness::state_of(const feed::Member& member) const {
   if (const auto peer = peers_.find(member.incarnation); peer != peers_.end())
     return peer->second.is_up ? State::kUp : State::kDown;
@@ -51,6 +56,9 @@ void Liveness::check(feed::Incarnation node) {
   if (peer == peers_.end() || node == backend_.incarnation() || is_asking(node)) return;
   if (peer->second.is_up && loop_.now() - peer->second.heard_at >= kCheckPeriod) ask(node, 0);
 }
+
+// A log that takes no writes may keep the note waiting for long, while this node serves reads.
+bool Liveness::is_joining() const { return own_ports_.can_be_named() && !has_been_up_ && backend_.hindrance().empty(); }
 
 void Liveness::leave() {
   has_left_ = true;
@@ -86,6 +94,7 @@ void Liveness::on_probe(feed::Incarnation origin, const Probe& probe) {
 }
 
 void Liveness::on_up(feed::Incarnation origin, const Up& up) {
+  if (origin == backend_.incarnation()) has_been_up_ = true;
   Peer& peer = peers_[origin];
   if (!peer.is_up) changes_ += 1;
   peer = {.is_up = true, .ports = up.ports, .answered = up.probe, .heard_at = loop_.now()};

@@ -21,6 +21,10 @@ class Liveness {
 
   Liveness(io::Loop& loop, machine::Backend& backend, Announcer& announcer, const PortAddresses& own_ports);
 
+  // What this node says of itself in INFO and /ready. Whoever waits for it to serve may at once send clients, or stop
+  // another node. So it says that only when every sentinel and map can name it.
+  feed::NodeState own_state() const;
+
   State state_of(const feed::Member& member) const;
   bool is_up(feed::Incarnation node) const { return peers_.contains(node) && peers_.at(node).is_up; }
   const PortAddresses& ports_of(feed::Incarnation node) const { return peers_.at(node).ports; }  // if it is up
@@ -32,6 +36,7 @@ class Liveness {
   bool is_asking(feed::Incarnation node) const { return asked_.contains(node); }
   void check(feed::Incarnation node);  // asks a node that is up, unless it has been heard a moment ago
 
+  bool is_joining() const;  // the others have yet to learn that this node serves
   void leave();             // declares this node down, for good
   bool is_leaving() const;  // the others have yet to learn that, and may still
 
@@ -75,6 +80,7 @@ class Liveness {
   feed::Incarnation joined_as_ = 0;
   Position latest_probe_ = 0;  // of this node
   bool owes_answer_ = false;
+  bool has_been_up_ = false;
   Instant own_note_awaited_until_;  // while a Probe or a Down is on its way through the log
   bool has_left_ = false;
   Instant leaving_until_;

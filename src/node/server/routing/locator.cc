@@ -22,7 +22,7 @@ bool Locator::Inquiry::is_waiting() const {
 }
 
 bool Locator::Inquiry::is_informed() {
-  if (locator_.barrier_passed_ < barrier_) return false;
+  if (locator_.barrier_passed_ < barrier_ || locator_.liveness_.is_joining()) return false;
   if (!began_at_) began_at_ = locator_.backend_.shown();
   if (is_waiting()) return false;
   awaited_ = locator_.ask_unknown().value_or(0);

@@ -133,6 +133,20 @@ TEST(Locator, ANodeThatStopsIsReplacedAtOnceAndWaitsToSaySo) {
   EXPECT_TRUE(stopped);
 }
 
+TEST(Locator, ANodeSaysThatItServesOnlyOnceItCanBeNamed) {
+  Front front(0);
+  front.requests_per_commit = 0;  // barriers pass, as they do while the log's disks are slow
+  front.add_node();
+  Client& probe = front.connect(0);
+  Client& early = front.connect(0, Port::kSentinel);
+  early.send("SENTINEL GET-MASTER-ADDR-BY-NAME lockstep");
+  EXPECT_EQ(early.receive(1, 500ms), "");
+  EXPECT_THAT(probe("INFO lockstep"), HasSubstr("state:catching_up"));
+  front.requests_per_commit = SIZE_MAX;
+  EXPECT_EQ(early.receive(), R"(["servers", "7000"])");
+  EXPECT_THAT(probe("INFO lockstep"), HasSubstr("state:serving"));
+}
+
 TEST(Locator, AStallOfTheLogMovesNobody) {
   Front front(3);
   const Bytes from = resident_of(front, 2);
