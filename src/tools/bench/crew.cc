@@ -1,5 +1,6 @@
 #include "tools/bench/crew.h"
 
+#include <algorithm>
 #include <thread>
 
 #include "common/base/logging.h"
@@ -11,6 +12,12 @@ constexpr Duration kPollPeriod = 50ms;
 constexpr std::chrono::seconds kWaitMax = 15min;  // one part may load or verify for much longer than another
 
 }  // namespace
+
+// Every part reads every other's messages, so each asks another server first.
+Crew::Crew(Target target, CrewOptions options) : target_(std::move(target)), options_(std::move(options)) {
+  std::vector<Bytes>& servers = target_.endpoints;
+  std::ranges::rotate(servers, servers.begin() + static_cast<ptrdiff_t>(options_.part % servers.size()));
+}
 
 Bytes Crew::key(uint32_t part) const { return fmt::format("bench:crew:{}:{}:{}", options_.name, meeting_, part); }
 

@@ -17,7 +17,7 @@ struct CrewOptions {
 
 class Crew {
  public:
-  Crew(const Target& target, CrewOptions options) : target_(target), options_(std::move(options)) {}
+  Crew(Target target, CrewOptions options);
 
   bool leads() const { return options_.part == 0; }
   bool alone() const { return options_.parts == 1; }
@@ -60,7 +60,7 @@ class Crew {
   Bytes key(uint32_t part) const;
   Result<std::vector<Bytes>> exchange(const Bytes& mine);
 
-  const Target& target_;
+  Target target_;
   CrewOptions options_;
   uint64_t meeting_ = 0;
 };
