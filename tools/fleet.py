@@ -39,6 +39,8 @@ from rig.systems import START_LIMIT_S, RigError, await_reply, valkey_command
 MEETING_S = 2.5  # from a step's start until the generators begin
 REMOTE_THREADS = 2  # for each node's multiplexing clients
 VERIFY_ONE_IN = 50
+SPIN_FROM_RATE = 10_000  # a generator with less to do leaves its core to the network
+PROBING_NODES = 12  # more would load the replicas' machines
 
 
 def parse_step() -> argparse.Namespace:
@@ -160,7 +162,7 @@ class Machine:
         report = self.out / f"{options.name}-run{place}.json"
         flags = ["--seconds", str(options.seconds), "--warm-up", str(options.warm_up), "--json", str(report)]
         flags += ["--verify-sample", str(VERIFY_ONE_IN), "--no-digests"]
-        flags += ["--multiplexed"] if options.multiplexed else ["--spin"]
+        flags += ["--multiplexed"] if options.multiplexed else ["--spin"] * (options.rate >= SPIN_FROM_RATE)
         if self.lone:
             flags += ["--rate", str(options.rate)]
             time.sleep(MEETING_S / 2)
@@ -188,7 +190,7 @@ class Machine:
             time.sleep(MEETING_S + options.warm_up)
             _, pid = self.running() or self.fail_as_dead()
             if self.is_node:
-                replicas = range(0 if self.lone else options.replicas)
+                replicas = range(0 if self.lone or self.place >= PROBING_NODES else options.replicas)
                 links = [stack.enter_context(socket.create_connection(self.echo_address(each))) for each in replicas]
                 attempts = [probes.round_trips(link) for link in links]
             else:
@@ -209,7 +211,8 @@ class Machine:
         usage = meter.usage("")
         if self.is_node:
             return lines.cost(usage, options.rate) + (f"; round trips {times}" if times else "")
-        return f"{self.role()} {usage.cores:.2f} cores, {usage.written_mb_s:.0f} MB/s to disk; fsync {times}"
+        cost = f"{usage.cores:.2f} cores, {usage.written_mb_s:.0f} MB/s to disk, {usage.stolen:.1%} stolen"
+        return f"{self.role()} {cost}; fsync {times}"
 
     def fail_as_dead(self) -> NoReturn:
         raise RigError(f"the member is not running: {last_lines(self.pids.with_suffix('.log'), 6)}")

@@ -26,6 +26,7 @@ class Usage:
     written_mb_s: float
     peak_rss_mb: float
     oom_kills: int
+    stolen: float  # the share of this whole machine's time that its host took
 
     def __str__(self) -> str:
         threads = ", ".join(f"{name} {cores:.2f}" for name, cores in self.threads.items() if cores >= 0.01)
@@ -72,10 +73,12 @@ class Meter:
         self.peak_rss_mb = max(self.peak_rss_mb, int(_fields(process / "status")["VmHWM"].split()[0]) / 1024)
         io = _fields(process / "io")
         kernel_ticks = int((process / "stat").read_text().rsplit(")", 1)[1].split()[12])
+        stolen_ticks = int(Path("/proc/stat").read_text().split()[8])
         counters: dict[tuple[int, str], float] = {
             (pid, "read"): int(io["read_bytes"]),
             (pid, "written"): int(io["write_bytes"]),
             (pid, "kernel"): kernel_ticks * 1e9 / os.sysconf("SC_CLK_TCK"),
+            (0, "stolen"): stolen_ticks * 1e9 / os.sysconf("SC_CLK_TCK"),
         }
         for task in (process / "task").iterdir():
             name = "main" if task.name == process.name else (task / "comm").read_text().strip().rstrip("0123456789-:_")
@@ -95,6 +98,7 @@ class Meter:
             written_mb_s=rates.get("written", 0) / MIB,
             peak_rss_mb=self.peak_rss_mb,
             oom_kills=oom_kills,
+            stolen=rates.get("stolen", 0) / 1e9 / os.sysconf("SC_NPROCESSORS_ONLN"),
         )
 
 
