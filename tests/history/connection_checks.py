@@ -2,7 +2,7 @@
 
 from typing import Iterator
 
-from .events import CLOSED, CONFLICT, OK, REFUSALS, RESENDABLE, Call
+from .events import CLOSED, CONFLICT, OK, REFUSALS, RESENDABLE
 from .model import History, Violation
 
 PIPELINE_SPAN_S = 2
@@ -27,13 +27,6 @@ def no_write_follows_an_invitation(history: History) -> Iterator[Violation]:
             yield Violation("pipelines", "a write was taken behind a reply that invites a resend", (invitation, call))
 
 
-def _has_stopped_serving(history: History, call: Call) -> bool:
-    return any(
-        span.covers(call.node) and span.start < call.received and call.sent < span.end
-        for span in history.spans.get("unserved", [])
-    )
-
-
 def nodes_answer_before_closing(history: History) -> Iterator[Violation]:
     """But a node may close a connection that it has invited to resend. Libraries resend on that too, so it may not
     while a write that ran could be of the same pipeline. And one that stops serving closes its blocking pops."""
@@ -42,5 +35,5 @@ def nodes_answer_before_closing(history: History) -> Iterator[Violation]:
             ran = [each for each in calls if each.writes and each.outcome == OK and each.values]
             if call.barred and not (ran and call.received < ran[-1].sent + PIPELINE_SPAN_S):
                 continue
-            if history.closed_by_living_node(call) and not (call.dismissed and _has_stopped_serving(history, call)):
+            if history.closed_by_living_node(call) and not (call.dismissed and history.has_stopped_serving(call)):
                 yield Violation("no closing", "a living node closed in place of answering", (*ran[-1:], call))

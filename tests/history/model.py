@@ -77,6 +77,12 @@ class History:
             for alive in self.spans.get("alive", [])
         )
 
+    def has_stopped_serving(self, call: Call) -> bool:
+        return any(
+            span.covers(call.node) and span.start < call.received and call.sent < span.end
+            for span in self.spans.get("unserved", [])
+        )
+
     def version(self, key: str, token: str) -> Optional[int]:
         """The ledger's length once the token was appended, or None if it never was."""
         return self._versions.get((key, token)) if token else 0

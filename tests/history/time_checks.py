@@ -47,20 +47,20 @@ def replies_come_in_time(history: History) -> Iterator[Violation]:
 
 
 def _may_share_doubt(history: History, read: Call, ahead: list[Call], behind: list[Call]) -> bool:
-    """A refusal of the read would speak for a write behind it too. So if that write is in the log, the read shares the
-    doubt of either neighbour. A connection that has waited for a silent log for a while does not let it come to that.
-    """
+    """Only if a write behind it has run or may have, and there was a fault: either neighbour is in doubt, or the node
+    stopped serving. A connection that has waited for a silent log for a while does not let it come to that."""
     unanswered = [call for call in ahead if call.writes and call.in_doubt and call.received > read.sent]
     stops = _in_order(history, "stalled", "paused", "silent")
     lasting = [call for call in unanswered if _running_seconds(read.node, read.sent, call.received, stops) > SILENCE_S]
     for still in history.spans.get("still", []) if lasting else []:
         if still.covers(read.node) and still.start < read.sent and read.received < still.end:
-            if _running_seconds(read.node, max(still.start, lasting[0].sent), read.sent, stops) > SILENCE_S:
+            headway = max((call.received for call in ahead if call.code not in SETBACKS), default=0)
+            if _running_seconds(read.node, max(still.start, lasting[0].sent, headway), read.sent, stops) > SILENCE_S:
                 return False
     write = next((call for call in behind if call.writes), None)
     if write is None or write.sent >= read.received or write.code in REFUSALS:
         return False
-    return write.in_doubt or bool(unanswered)
+    return write.in_doubt or bool(unanswered) or history.has_stopped_serving(read)
 
 
 def _may_be_full(history: History, call: Call) -> bool:
@@ -70,6 +70,11 @@ def _may_be_full(history: History, call: Call) -> bool:
 
 def _is_under_watch(earlier: list[Call]) -> bool:
     return any(call.form == "watching" and call.outcome == OK for call in earlier[-2:])
+
+
+def _writes_around(calls: list[Call], index: int) -> list[Call]:
+    ahead, behind = ([call for call in side if call.writes] for side in (calls[:index], calls[index + 1 :]))
+    return ahead[-1:] + behind[:1]
 
 
 def replies_are_proper(history: History) -> Iterator[Violation]:
@@ -89,7 +94,7 @@ def replies_are_proper(history: History) -> Iterator[Violation]:
             else:
                 proper = call.code in (OK, CONFLICT, CLOSED, TIMEOUT, ABANDONED, *REFUSALS)
             if not proper:
-                yield Violation("true replies", "a reply that this command cannot have", (call,))
+                yield Violation("true replies", "a reply that this command cannot have", (call, *_writes_around(calls, index)))
 
 
 def cut_off_nodes_fall_silent(history: History) -> Iterator[Violation]:

@@ -12,16 +12,13 @@ constexpr View kNoTurn =
     "this command is waiting for its turn, for its data to be read, or for room for its reply; send it again";
 constexpr View kWriteInDoubt =
     "INDOUBT the write was sent to the log and its fate is unknown: it takes effect once or not at all";
+constexpr View kReadInDoubt =
+    "INDOUBT this read had no effect, and could not be answered before the writes behind it; see their replies";
 
 // A script that has run may reply with an error of its own that looks like a refusal.
 bool is_headway(View reply, const machine::Outcome* outcome) {
   return server::is_headway(reply) ||
          (outcome != nullptr && outcome->failed && !outcome->turned_down && !outcome->refused_as_full);
-}
-
-bool is_stranded(const Started* request) {
-  return request != nullptr && !request->is_logged && !request->is_settled &&
-         static_cast<const TriedRead*>(request)->is_stranded;
 }
 
 }  // namespace
@@ -50,7 +47,7 @@ void Pipeline::end_overdue(Instant now) {
     if (wait_ == Wait::kDrain || (hold != nullptr && hold->is_huge())) note_headway(now);
   }
   while (!unanswered_.empty()) {
-    const bool is_read = has_due_read() && !is_stranded(&unanswered_.first());
+    const bool is_read = has_due_read();
     const Started& first = is_read ? unanswered_.first() : *unanswered_.in_log().front();
     if (now < start_of(first) + first.patience) return;
     is_read ? give_up_first_read() : give_up_logged_before(unanswered_.in_log().front()->number + 1);
@@ -59,7 +56,7 @@ void Pipeline::end_overdue(Instant now) {
 }
 
 void Pipeline::complete(InFlight& request, View reply, const machine::Outcome& outcome, const Point& point) {
-  if (is_stranded(unanswered_.before(request))) give_up(start_of_reads_before(request), &request);
+  if (request.writes) unanswered_.note_irrevocable(request);
   current_until_ = request.received;
   Bytes receivers;
   if (request.tells_time) {
@@ -95,9 +92,10 @@ void Pipeline::refuse_from(InFlight& request, Refusal cause, View text) {
     if (at->writes) refusals_.on_write_without_effect();
     watched = watched || at->watched;
   }
-  Started* next = is_stranded(unanswered_.before(request)) ? &start_of_reads_before(request) : &request;
+  Started* next = &unanswered_.first_refused_with(request);
   while (next != nullptr) {
     Started& refused = *std::exchange(next, unanswered_.after(*next));
+    refused.is_in_doubt = false;
     fail(refused, refusal_reply(cause, text, watched));
   }
 }
@@ -107,11 +105,8 @@ void Pipeline::give_up_logged_before(uint64_t number) {
   while (!unanswered_.in_log().empty() && unanswered_.in_log().front()->number < number) {
     InFlight& lost = *unanswered_.in_log().front();
     Started* next = unanswered_.has_write_behind(lost) ? unanswered_.after(lost) : nullptr;
+    while (next != nullptr && !next->is_logged) next = unanswered_.after(*next);
     give_up(start_of_reads_before(lost), next);
-    for (; next != nullptr && !next->is_logged; next = unanswered_.after(*next)) {
-      auto& read = static_cast<TriedRead&>(*next);
-      read.is_stranded = read.awaits_point = true;
-    }
   }
 }
 
@@ -129,12 +124,13 @@ void Pipeline::give_up(Started& start, const Started* end) {
     if (request.is_settled) continue;
     if (request.is_logged && static_cast<InFlight&>(request).writes) {
       refusals_.cover(cause, inbox_.received());  // it cannot be placed before or after this write any more
+      unanswered_.note_irrevocable(static_cast<InFlight&>(request));
       doubted_ = true;
       ++home_->counters.in_doubt;
       clients_.watch_keeper.on_doubt(connection_);
       fail(request, error_reply(kWriteInDoubt));
     } else if (unanswered_.has_write_behind(request)) {
-      ++home_->counters.reads_in_doubt;
+      request.is_in_doubt = !request.is_logged;
       fail(request, error_reply(kReadInDoubt));
     } else {
       fail(request, refusal_reply(cause, {}));
@@ -157,8 +153,7 @@ void Pipeline::fail(Started& request, View error) {
 void Pipeline::settle(Started& request, View reply, const machine::Outcome* outcome) {
   unanswered_.settle(request);
   request.is_headway = is_headway(reply, outcome);
-  if (reply.starts_with('-')) home_->count_error(reply.substr(1), request.tally);
-  if (&request == &unanswered_.first()) return send_first(reply, outcome);
+  if (&request == &unanswered_.first() && !unanswered_.awaits_fate(request)) return send_first(reply, outcome);
   if (!request.is_logged) static_cast<TriedRead&>(request).waiter = {};
   if (reply.data() != request.reply.data()) request.reply = reply;
   unanswered_.recount(request);
@@ -167,6 +162,8 @@ void Pipeline::settle(Started& request, View reply, const machine::Outcome* outc
 
 void Pipeline::send_first(View reply, const machine::Outcome* outcome) {
   const std::unique_ptr<Started> request = unanswered_.take_first();
+  if (reply.starts_with('-')) home_->count_error(reply.substr(1), request->tally);
+  if (request->is_in_doubt) ++home_->counters.reads_in_doubt;
   const bool is_silent = request->asked || (request->is_logged && static_cast<InFlight&>(*request).tells_time);
   if (!is_silent && request->is_headway) made_headway_ = true;
   if (request->asked) keep_answer(Bytes(reply), outcome != nullptr ? *outcome : machine::Outcome());
@@ -177,7 +174,7 @@ void Pipeline::send_first(View reply, const machine::Outcome* outcome) {
 // A reply that has waited may be older than an invalidation that has left meanwhile.
 void Pipeline::send_settled() {
   bool may_be_stale = false;
-  while (!unanswered_.empty() && unanswered_.first().is_settled) {
+  while (!unanswered_.empty() && unanswered_.first().is_settled && !unanswered_.awaits_fate(unanswered_.first())) {
     may_be_stale = may_be_stale || unanswered_.first().is_cached;
     send_first(unanswered_.first().reply, nullptr);
   }

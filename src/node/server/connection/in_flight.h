@@ -15,6 +15,7 @@ struct Started {
 
   const bool is_logged;
   bool is_settled = false;     // its `reply` is final, and waits only for those before it
+  bool is_in_doubt = false;    // it is a read that was given up with a write behind it: see Unanswered::awaits_fate
   bool is_headway = false;     // that reply: see ReplyClock
   bool asked = false;          // its command makes a reply of its own from this one
   bool muted = false;          // by CLIENT REPLY

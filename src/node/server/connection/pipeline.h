@@ -24,8 +24,6 @@ class Home;
 
 constexpr View kNoMemory = "the node's client buffers are full";
 constexpr View kSlowDisk = "the node's disk is slow to answer";
-constexpr View kReadInDoubt =
-    "INDOUBT this read had no effect, and could not be answered before the writes behind it; see their replies";
 
 enum class Flow : uint8_t { kDone, kLater };
 
@@ -163,7 +161,7 @@ class Pipeline {
   // Of those between writes, before anything else. Returns whether more requests may be started. `is_cornered`: no more
   // replies may wait for the client.
   bool run_due_reads(bool is_cornered);
-  bool has_due_read() const { return !unanswered_.empty() && !unanswered_.first().is_logged; }
+  bool has_due_read() const { return !unanswered_.empty() && !unanswered_.first().is_logged && !unanswered_.first().is_settled; }
   void look_ahead();                      // once it has to wait
   bool window_takes(size_t bytes) const;  // more of what is held behind requests in the log
   bool run_next();                        // returns whether the one behind it may follow

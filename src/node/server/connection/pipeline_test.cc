@@ -96,6 +96,36 @@ TEST_F(Pipelines, AReadBehindAWriteInDoubtIsRefusedIfTheWriteBehindItIs) {
   }
 }
 
+TEST_F(Pipelines, AReadThatIsGivenUpIsRefusedIfTheWriteBehindItIs) {
+  for (const bool bounces : {true, false}) {
+    front_.stall_log();
+    client_.send("INCR n; GET a; PING; DEL x");
+    front_.world.run_for(10ms);
+    node_.confirms = false;
+    node_.parts = {{machine::Backend::Read::kOvertaken, ""}};
+    node_.answer(0, ":1\r\n");
+    EXPECT_EQ(codes(2, 1s), "1");
+    node_.answer(1, ":0\r\n", {.bounced = bounces});
+    EXPECT_EQ(codes(3), bounces ? "NOTRUN PONG NOTRUN" : "INDOUBT PONG 0");
+    front_.stall_log(false);
+    front_.world.run_for(1s);
+  }
+}
+
+TEST_F(Pipelines, AReadBetweenWritesOutlastsABriefLossOfTheLease) {
+  client_("DEL n");
+  front_.stall_log();
+  client_.send("INCR n; GET n; INCR n");
+  front_.world.run_for(10ms);
+  node_.cold = {"n"};
+  node_.condition = NodeState::kCatchingUp;
+  front_.stall_log(false);
+  EXPECT_EQ(codes(3, 500ms), "1");
+  node_.condition = NodeState::kServing;
+  node_.warm("n");
+  EXPECT_EQ(codes(2), R"("1" 2)");
+}
+
 TEST_F(Pipelines, AWriteThatBouncesForGoodIsRefusedWithAllBehindIt) {
   client_("DEL n");
   front_.stall_log();

@@ -47,13 +47,20 @@ void Unanswered::add(std::unique_ptr<TriedRead> read) {
   set_tried_units(tried_units_ + added.units);
 }
 
+Started& Unanswered::first_refused_with(Started& request) const {
+  for (Started* next = &first(); next != &request; next = after(*next)) {
+    if (awaits_fate(*next)) return *next;
+  }
+  return request;
+}
+
 void Unanswered::set_tried_units(uint64_t units) {
   const uint64_t steps = units / kUnitsCountedTogether - std::exchange(tried_units_, units) / kUnitsCountedTogether;
   if (steps != 0) totals_.tried_units += steps * kUnitsCountedTogether;
 }
 
 void Unanswered::settle(Started& request) {
-  request.is_settled = true;
+  if (std::exchange(request.is_settled, true)) return;
   if (!request.is_logged) {
     const auto& read = static_cast<TriedRead&>(request);
     reserved_bytes_ -= read.reserved_bytes();

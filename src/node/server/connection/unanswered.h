@@ -20,6 +20,11 @@ class Unanswered {
   Started* after(const Started& request) const { return at(request.place + 1); }
   Started* before(const Started& request) const { return at(request.place - 1); }
   bool has_write_behind(const Started& request) const { return last_write_place_ > request.place; }
+  // A read may be in doubt only if a write behind it has run, or may have. Should that write be refused instead, the
+  // read is refused with it. So its reply stays here until that is known.
+  bool awaits_fate(const Started& request) const { return request.is_in_doubt && irrevocable_place_ < request.place; }
+  Started& first_refused_with(Started& request) const;
+  void note_irrevocable(const InFlight& write) { irrevocable_place_ = write.place; }  // it has run, or is in doubt
 
   InFlight& add(std::unique_ptr<InFlight> request);
   void add(std::unique_ptr<TriedRead> read);
@@ -62,6 +67,7 @@ class Unanswered {
   PendingWrites pending_writes_;
   uint64_t places_ = 0;
   uint64_t last_write_place_ = 0;
+  uint64_t irrevocable_place_ = 0;
   uint32_t unbounded_reads_ = 0;
   uint64_t units_behind_last_logged_ = 0;
   uint64_t tried_units_ = 0;
