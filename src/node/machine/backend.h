@@ -133,8 +133,10 @@ class Backend {
   virtual View hindrance() const { return {}; }  // the cause of a kTryAgain, if that is not load
   // Whether clients' writes should wait for a moment, for another node's sake. The log takes all else as ever.
   virtual bool gives_way(size_t /*write_bytes*/) { return false; }
-  // Whether so much is on its way to the log that each connection should send only a little more.
-  virtual bool crowded() { return false; }
+  // How many more bytes may go to the log before it is *crowded*, and each connection should send only a little more.
+  // A request takes kBytesPerRequest of that at least.
+  static constexpr size_t kBytesPerRequest = 512;
+  virtual size_t log_room() { return SIZE_MAX; }
   // Gives the request a place in the log, after all submitted before; it never fails, so ask `refusal` first. Every
   // node runs it, even if it only reads.
   virtual void submit(const Request& request, uint64_t ticket) = 0;

@@ -144,11 +144,13 @@ View Node::hindrance() const {
   return {};
 }
 
-bool Node::crowded() {
+size_t Node::log_room() {
   machine::Machine& machine = copy_->machine();
   const size_t share = kClusterOperationsMax / std::max<size_t>(machine.state().roster.seats().size(), 1);
-  return outgoing_bytes() > kOutboxBytesMax || outbox_->operations() + machine.admission().waiting_operations() >
-                                                   std::clamp(share, kOutboxOperationsMin, kOutboxOperationsMax);
+  const size_t operations_max = std::clamp(share, kOutboxOperationsMin, kOutboxOperationsMax);
+  const size_t operations = outbox_->operations() + machine.admission().waiting_operations();
+  return std::min(kOutboxBytesMax - std::min(kOutboxBytesMax, outgoing_bytes()),
+                  (operations_max - std::min(operations_max, operations)) * kBytesPerRequest);
 }
 
 void Node::submit(const machine::Request& request, uint64_t ticket) {

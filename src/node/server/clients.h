@@ -89,7 +89,7 @@ class Clients final : public Home, private machine::Submitter, private machine::
   int64_t databases() const override { return backend.settings().databases; }
   std::optional<machine::Refusal> write_refusal() override;
   bool gives_way(size_t write_bytes) override { return backend.gives_way(write_bytes); }
-  bool log_is_crowded() override { return backend.crowded(); }
+  bool log_is_crowded() override { return backend.log_room() == 0; }
   View hindrance() const override { return backend.hindrance(); }
   size_t spool_room() const override { return memory.spool().sure_room(); }
   void submit(Connection& connection, const machine::Request& request, uint64_t request_number) override;

@@ -73,13 +73,13 @@ TEST_F(Pipelines, AReadBetweenWritesSharesTheDoubtOfTheWriteBehindIt) {
 }
 
 TEST_F(Pipelines, ARefusalBehindAPassedReadDoesNotWaitForALaterWrite) {
-  if (testing::Front::threads_are_asked_for()) GTEST_SKIP() << "a client thread learns of the fault a turn late";
   client_("DEL n");
   front_.stall_log();
   node_.unreachable_after = node_.submitted + 1;
-  client_.send("INCR n; GET n" + kMoreWrites);
+  node_.crowded_from = 1;  // so the large write waits, until a client thread has heard of the fault too
+  client_.send("INCR n; GET n; SET x " + Bytes(5 * kKiB, 'v') + "; DEL x; DEL x; DEL x");
   front_.world.run_for(1s);
-  node_.unreachable_after = UINT64_MAX;
+  node_.unreachable_after = node_.crowded_from = 1000;
   EXPECT_EQ(codes(client_.send("INCR n") + 6, 990ms), "INDOUBT NOTRUN NOTRUN NOTRUN NOTRUN NOTRUN NOTRUN");
 }
 
@@ -283,10 +283,8 @@ TEST_F(Pipelines, OneThatCrowdsTheWayToTheLogLetsAnotherClientsLargeWritePass) {
   node_.crowded_from = 100;
   for (int count = 0; count < 3000; ++count) client_.send("INCR n");
   front_.world.run_for(10ms);
-  // A client thread learns of the crowd a turn late, and by then it has handed over a whole batch.
-  const int ahead = testing::Front::threads_are_asked_for() ? 1100 : 100;
   auto& other = front_.connect();
-  EXPECT_EQ(other.receive(other.send("SET save " + Bytes(10 * kKiB, 'v')), (ahead + 10) * 1ms), "OK");
+  EXPECT_EQ(other.receive(other.send("SET save " + Bytes(10 * kKiB, 'v')), 110ms), "OK");
   EXPECT_THAT(codes(3000), ::testing::EndsWith(" 3000"));
 }
 

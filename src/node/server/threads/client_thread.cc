@@ -81,7 +81,7 @@ std::optional<machine::Refusal> ClientThread::write_refusal() {
 }
 
 bool ClientThread::log_is_crowded() {
-  return clients_.threads.conditions().log_is_crowded || request_bytes > kCrowdedBytes;
+  return request_bytes >= std::min<size_t>(clients_.threads.conditions().log_room, kCrowdedBytes);
 }
 size_t ClientThread::spool_room() const { return clients_.threads.conditions().spool_room; }
 bool ClientThread::is_strict_by_default() const { return clients_.threads.conditions().is_strict_by_default; }
@@ -91,7 +91,7 @@ uint64_t ClientThread::note_write() { return clients_.sweeps(); }
 
 void ClientThread::submit(Connection& connection, const machine::Request& request, uint64_t request_number) {
   machine::encode_request(request, operation_);
-  request_bytes += operation_.size() + kBytesPerRequest;
+  request_bytes += operation_.size() + machine::Backend::kBytesPerRequest;
   if (connection.placement.exchange.add_request(request, request_number, operation_))
     to_loop.add(Notice{connection.session().id});
   operation_.size() > kUnsentBytes ? Bytes().swap(operation_) : operation_.clear();

@@ -38,7 +38,6 @@ class ClientThread final : public Home {
   Mailbox<FromLoop> from_loop;
   Mailbox<ToLoop> to_loop;
   // In the exchanges of its connections. Short replies are not counted.
-  static constexpr size_t kBytesPerRequest = 512;  // besides its own
   alignas(64) Relaxed<size_t> request_bytes;
   Relaxed<size_t> reply_bytes;
 

@@ -46,7 +46,7 @@ void ClientThreads::publish_conditions() {
   if (runners_.empty()) return;
   const bool takes_writes = !clients_.write_refusal() && !clients_.gives_way(kRequestLimits.bytes);
   conditions_.takes_writes = takes_writes;
-  conditions_.log_is_crowded = !takes_writes || clients_.log_is_crowded();
+  conditions_.log_room = takes_writes ? clients_.backend.log_room() / runners_.size() : 0;
   conditions_.is_strict_by_default = clients_.is_strict_by_default();
   conditions_.behaviour = clients_.behaviour();
   conditions_.databases = clients_.databases();
@@ -166,8 +166,9 @@ Exchange::ForLoop ClientThreads::take_exchange(Connection& connection) {
   Placement& placement = connection.placement;
   placement.has_leftovers = false;
   Exchange::ForLoop taken = placement.exchange.take_for_loop();
-  (placement.thread != nullptr ? placement.thread : placement.last_thread)->request_bytes -=
-      taken.operations.size() + taken.submissions.size() * ClientThread::kBytesPerRequest;
+  const size_t bytes = taken.operations.size() + taken.submissions.size() * machine::Backend::kBytesPerRequest;
+  conditions_.log_room = conditions_.log_room - std::min<size_t>(conditions_.log_room, bytes);
+  (placement.thread != nullptr ? placement.thread : placement.last_thread)->request_bytes -= bytes;
   return taken;
 }
 

@@ -16,10 +16,10 @@ class ClientThreads {
   // What the loop last knew. A thread goes by these only while all is well, and the loop decides everything else.
   struct alignas(64) Conditions {
     Relaxed<bool> takes_writes;
-    Relaxed<bool> log_is_crowded;
     Relaxed<bool> is_strict_by_default;
     Relaxed<uint32_t> behaviour;
     Relaxed<int64_t> databases;
+    Relaxed<size_t> log_room;  // for each thread, with what the loop has yet to take from it
     Relaxed<size_t> spool_room;
   };
 
