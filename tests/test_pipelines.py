@@ -285,3 +285,30 @@ def test_a_client_that_never_reads_does_not_hang_one_that_reads_late(make_cluste
     send_without_reading(late, large * 80 + small * 300_000)
     for _ in range(80 + 300_000):
         late.read()
+
+
+GROW = "redis.call('SET', KEYS[1], string.rep(string.rep('v', 1024), ARGV[1]))"
+
+
+@pytest.mark.parametrize("reads_late", [False, True])
+@pytest.mark.parametrize("kib", [200, 4096])
+@pytest.mark.parametrize("how", ["trim", "script", "copy", "rename"])
+def test_no_read_is_in_doubt_when_its_own_writes_turn_from_small_to_huge(make_cluster, how, kib, reads_late):
+    client = make_cluster(logs=1, nodes=1, node_flags=["--memory", "128mb"]).client()
+    sizes = [1] * 600 + [kib] * min(250, 200_000 // kib)
+    commands = []
+    for index, size in enumerate(sizes):
+        value = b"v" * 1024 * size
+        preparation, change, read = {
+            "trim": (("RPUSH", "k", *[value] * (1 if index else 2)), ("LTRIM", "k", 1, -1), ("LINDEX", "k", 0)),
+            "script": (("PING",), ("EVAL", GROW, 1, "k", size), ("GET", "k")),
+            "copy": (("SET", size, value, "NX"), ("COPY", size, "k", "REPLACE"), ("GET", "k")),
+            "rename": (("SET", index, value), ("RENAME", index, "k"), ("GET", "k")),
+        }[how]
+        client(*preparation)
+        commands += [change, read]
+    client.socket.sendall(b"".join(encode(*command) for command in [*commands, ("SET", "w", 1)]))
+    time.sleep(2.5 * reads_late)
+    replies = [(client.read(), client.read())[1] for _ in sizes]
+    assert [reply if isinstance(reply, Error) else len(reply) // 1024 for reply in replies] == sizes
+    assert client.read() == "OK"

@@ -110,6 +110,9 @@ std::span<const Command* const> subcommands(View container);
 
 void for_each_key(const Command& command, Args args, Visitor<void(size_t index)> visit);
 
+// An allowance of 2 to this power of units is too small for a write that gives a key a large value.
+constexpr uint8_t kModestScale = 9;
+
 constexpr View kFullError =
     "OOM the cluster is out of disk, or of memory to index it: delete data, or raise --disk or --memory on every node";
 

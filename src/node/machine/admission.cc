@@ -8,7 +8,7 @@
 namespace lockstep::machine {
 namespace {
 
-constexpr uint8_t kModestScale = 9;  // all that an unknown request asks for while others wait
+constexpr uint8_t kModestScale = commands::kModestScale;  // all that an unknown request asks for while others wait
 constexpr uint8_t kScaleStep = 3;
 // A request tolerates one more window of other work for each time that it came too late, so no node always loses.
 constexpr uint64_t kWindowsMax = 3;
@@ -65,7 +65,7 @@ void Admission::submit(Request request, uint64_t ticket, Outbox& outbox) {
     return wait(queue, queue.waiting.size(), std::move(waiting));
   }
   request.terms = {.connection = request.connection,
-                   .scale = waiting_operations_ > 0 ? kModestScale : Terms::kOrdinaryScale,
+                   .scale = waiting_operations_ > 0 || request.is_modest ? kModestScale : Terms::kOrdinaryScale,
                    .until = state_.allowances.mark(pace_.window_units(now)),
                    .reply_room = request.reply_room,
                    .links_seen = links_seen(submission)};

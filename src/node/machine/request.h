@@ -59,6 +59,7 @@ struct Request {
   uint32_t connection = 0;     // requests with the same number, other than 0, keep their order
   Instant expires;             // it may be refused from then on, if it has had no effect
   uint64_t reply_room = 0;     // for its terms
+  bool is_modest = false;      // it asks for commands::kModestScale, and so bounces if it writes much
   bool follows_reads = false;  // of its connection, which are unanswered, and so need `Observer::before_apply`
   bool brief = false;          // a read that is given up unless it is short
   bool trial = false;          // a read whose hits and misses count only if it is confirmed

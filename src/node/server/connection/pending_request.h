@@ -57,7 +57,6 @@ struct PendingRequest {
 
   // If it is a read.
   std::unique_ptr<TriedRead> trial;
-  bool is_unbounded = false;  // see PendingWrites
   bool parts_failed = false;  // so its reply is made in one piece
   bool mid_reply = false;     // a part of its reply has been written
   uint8_t times_overtaken = 0;
@@ -68,7 +67,7 @@ struct PendingRequest {
 inline void PendingRequest::clear() {
   bytes = 0;
   first_try = true;
-  set_back = is_unbounded = parts_failed = mid_reply = false;
+  set_back = parts_failed = mid_reply = false;
   times_overtaken = 0;
   needed_bytes = 0;
   waiter.footing = machine::Backend::Footing::kSnapshot;

@@ -8,7 +8,7 @@ namespace {
 using Growth = PendingWrites::Growth;
 
 constexpr size_t kKeysMax = 16;  // a write with more counts for all
-constexpr uint32_t kUnboundedReadsMax = 256;
+constexpr uint32_t kModestWrites = 64;  // after a read that would have gained by one
 
 Growth growth_by(const commands::Command& command) {
   constexpr auto kBounded = std::to_array<View>(
@@ -18,6 +18,21 @@ Growth growth_by(const commands::Command& command) {
   if (command.has(commands::kRemoves)) return Growth::kUncovers;
   const bool only_marks = command.has(commands::kFast) && !command.has(commands::kHidden) && command.name != "move";
   return only_marks ? Growth::kByArguments : Growth::kAny;
+}
+
+// Fast commands look up single elements, and these others give a whole value.
+bool reads_range(const machine::Step& step) {
+  constexpr auto kWhole = std::to_array<View>({"mget", "hgetall", "hkeys", "hvals", "smembers", "getrange", "dump"});
+  const commands::Command& command = *step.command;
+  if (command.has(commands::kFast) || std::ranges::find(kWhole, command.name) != kWhole.end()) return false;
+  const bool takes_indexes = command.name == "lrange" || command.name == "zrange" || command.name == "zrevrange";
+  return !takes_indexes || step.args[2] != "0" || step.args[3] != "-1";
+}
+
+bool is_always_short(const machine::Request& read, View reply) {
+  constexpr auto kNumberOrNull = std::to_array<View>({"zscore", "zrank", "zrevrank"});
+  if (read.steps.size() != 1 || !read.steps[0].command->has(commands::kFast)) return false;
+  return reply.starts_with(':') || std::ranges::find(kNumberOrNull, read.steps[0].command->name) != kNumberOrNull.end();
 }
 
 }  // namespace
@@ -37,6 +52,10 @@ PendingWrites::Effect PendingWrites::effect_of(const machine::Request& write) {
   }
   effect.is_on_all_keys = effect.is_on_all_keys || effect.keys.size() > kKeysMax;
   if (effect.is_on_all_keys) effect.keys.clear();
+  if (effect.growth == Growth::kAny && modest_writes_left_ > 0) {
+    --modest_writes_left_;
+    effect.growth = Growth::kModest;
+  }
   return effect;
 }
 
@@ -45,44 +64,41 @@ void PendingWrites::add(Effect& effect) {
   count(effect, 1);
 }
 
+void PendingWrites::Sum::count(const Effect& effect, int sign) {
+  bytes += sign * int64_t{effect.bytes};
+  writes[static_cast<size_t>(effect.growth)] += sign;
+}
+
+void PendingWrites::Sum::add(const Sum& other) {
+  bytes += other.bytes;
+  for (size_t growth = 0; growth < writes.size(); ++growth) writes[growth] += other.writes[growth];
+}
+
 void PendingWrites::count(const Effect& effect, int sign) {
-  const auto count_in = [&](Sum& sum) {
-    sum.bytes += sign * int64_t{effect.bytes};
-    sum.writes += sign;
-    sum.uncovering += effect.growth == Growth::kUncovers ? sign : 0;
-    sum.unbounded += effect.growth == Growth::kAny ? sign : 0;
-  };
-  bytes_ += sign * effect.bytes;
-  if (effect.is_on_all_keys) count_in(on_all_keys_);
+  total_.count(effect, sign);
+  if (effect.is_on_all_keys) on_all_keys_.count(effect, sign);
   for (const uint64_t key : effect.keys) {
     const auto entry = by_key_.try_emplace(key).first;
-    count_in(entry->second);
-    if (entry->second.writes == 0) by_key_.erase(entry);
+    entry->second.count(effect, sign);
+    if (entry->second.bytes == 0) by_key_.erase(entry);
   }
   if (by_key_.empty()) by_key_ = {};
 }
 
-// A fast command looks up single elements, so no removal adds to its reply. If that is a number, nothing does.
-std::optional<size_t> PendingWrites::growth_of(const machine::Request& read, const machine::Sight& sight,
-                                               View reply) const {
-  const bool is_fast =
-      std::ranges::all_of(read.steps, [](const machine::Step& step) { return step.command->has(commands::kFast); });
-  if (is_fast && reply.starts_with(':')) return 0;
-  if (!is_fast && !sight.is_complete) return std::nullopt;
-  const auto is_bounded = [&](const Sum& sum) { return sum.unbounded == 0 && (is_fast || sum.uncovering == 0); };
-  if (!is_bounded(on_all_keys_)) return std::nullopt;
-  size_t bytes = on_all_keys_.bytes;
+// A read that names no keys may see any.
+PendingWrites::Bound PendingWrites::bound_of(const machine::Request& read, const machine::Sight& sight, View reply) {
+  Sum sum = sight.keys.empty() ? total_ : on_all_keys_;
   for (const uint64_t key : sight.keys) {
-    const auto entry = by_key_.find(key);
-    if (entry == by_key_.end()) continue;
-    if (!is_bounded(entry->second)) return std::nullopt;
-    bytes += entry->second.bytes;
+    if (const auto entry = by_key_.find(key); entry != by_key_.end()) sum.add(entry->second);
   }
-  return std::min<size_t>(bytes, bytes_);
-}
-
-void PendingWrites::on_unbounded_read(bool was_small) {
-  unbounded_reads_max_ = was_small ? std::min(unbounded_reads_max_ + 1, kUnboundedReadsMax) : 0;
+  if (sum.bytes == 0 || is_always_short(read, reply)) return {};
+  const size_t bytes = std::min(sum.bytes, total_.bytes);
+  if (!sum.has(Growth::kUncovers) && !sum.has(Growth::kModest) && !sum.has(Growth::kAny))
+    return {Growth::kByArguments, bytes};
+  if (std::ranges::any_of(read.steps, reads_range)) return {Growth::kAny};
+  if (!sum.has(Growth::kModest) && !sum.has(Growth::kAny)) return {Growth::kByArguments, bytes};
+  modest_writes_left_ = kModestWrites;
+  return {sum.has(Growth::kAny) ? Growth::kAny : Growth::kModest, bytes};
 }
 
 }  // namespace lockstep::server

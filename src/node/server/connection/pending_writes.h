@@ -1,8 +1,11 @@
 // What one connection's writes in the log may add to a read behind them, whose trial has not seen them. It does no I/O.
 //
-// Most writes add no more than their arguments. Others may add anything: RENAME, a script, or a pop that uncovers a
-// huge element. A read of their keys is *unbounded*, and so is one that does not name its keys. The first such read
-// waits for the writes ahead of it. For each that proves small, one more at a time need not.
+// Most writes add no more than their arguments. A removal may bring a huge element into a range. A script, or a command
+// such as RENAME, may add anything. No write passes a read that is *unbounded* in one of those ways.
+//
+// So that scripts and reads of their keys need not take a round of the log each, a connection that has had such a read
+// sends them as *modest* (machine::Request). One that proves large then bounces, and takes all later writes out of the
+// log with it.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -16,6 +19,7 @@ class PendingWrites {
   enum class Growth : uint8_t {
     kByArguments,
     kUncovers,  // it removes, which may bring other elements into a range
+    kModest,    // it may uncover too, but else adds no more than a modest allowance covers
     kAny,
   };
   struct Effect {
@@ -25,33 +29,38 @@ class PendingWrites {
     bool is_on_all_keys = false;
     bool is_added = false;
   };
-  static Effect effect_of(const machine::Request& write);
+  Effect effect_of(const machine::Request& write);  // which is about to be submitted
 
   void add(Effect& effect);
   void remove(const Effect& effect) {  // whether it was added or not
     if (effect.is_added) count(effect, -1);
   }
 
-  // By how many bytes the read's reply may outgrow that of its trial. Nothing if it is unbounded.
-  std::optional<size_t> growth_of(const machine::Request& read, const machine::Sight& sight, View reply) const;
+  // How a read's reply may outgrow that of its trial.
+  struct Bound {
+    Growth growth = Growth::kByArguments;  // never kUncovers
+    size_t argument_bytes = 0;
+  };
+  Bound bound_of(const machine::Request& read, const machine::Sight& sight, View reply);
 
-  size_t unbounded_reads_max() const { return unbounded_reads_max_; }
-  void on_unbounded_read(bool was_small);
+  void on_bounce() { modest_writes_left_ = 0; }
 
  private:
   struct Sum {
+    void count(const Effect& effect, int sign);
+    void add(const Sum& other);
+    bool has(Growth growth) const { return writes[static_cast<size_t>(growth)] > 0; }
+
     int64_t bytes = 0;
-    int32_t writes = 0;
-    int32_t uncovering = 0;
-    int32_t unbounded = 0;
+    std::array<int32_t, 4> writes{};  // by growth
   };
 
   void count(const Effect& effect, int sign);
 
   absl::flat_hash_map<uint64_t, Sum> by_key_;
   Sum on_all_keys_;
-  uint32_t bytes_ = 0;
-  uint32_t unbounded_reads_max_ = 0;
+  Sum total_;
+  uint32_t modest_writes_left_ = 0;
 };
 
 }  // namespace lockstep::server

@@ -124,13 +124,20 @@ std::optional<size_t> Pipeline::room_for_reply(size_t needed) {
 std::optional<uint64_t> Pipeline::promise_room(uint64_t number, size_t needed) {
   InFlight* request = unanswered_.find(number);
   if (request == nullptr) return 0;
+  // The writes ahead of such a read are sent again with larger allowances, so it has become unbounded.
+  if (unanswered_.has_read_behind_modest_before(*request)) return std::nullopt;
+  return promise_room(*request, needed);
+}
+
+std::optional<uint64_t> Pipeline::promise_room(InFlight& request, size_t needed) {
   reply_room_.on_reply(needed, clients_.coarse_now());
   const std::optional<size_t> bytes = room_for_reply(needed);
-  unanswered_.promise(*request, bytes.value_or(0));
+  unanswered_.promise(request, bytes.value_or(0));
   return bytes;
 }
 
 void Pipeline::release_room(uint64_t number) {
+  unanswered_.pending_writes().on_bounce();
   if (InFlight* request = unanswered_.find(number)) unanswered_.promise(*request, 0);
 }
 
@@ -151,14 +158,15 @@ Flow Pipeline::submit(const machine::Request& request, const Intent& intent) {
   logged->writes = intent.writes;
   logged->watched = request.transaction && session_.is_watching();
   logged->tells_time = intent.tells_time;
-  logged->effect = PendingWrites::effect_of(request);
+  logged->effect = unanswered_.pending_writes().effect_of(request);
   logged->brief = Brief(request, clients_.diagnostics.notes_fast_commands());
   const bool follows_reads = !unanswered_.empty() && !unanswered_.last().is_logged;
   InFlight& submitted = unanswered_.add(std::move(logged));
   if (intent.writes) refusals_.on_write_logged(home_->note_write());
   wrote_ = wrote_ || intent.writes;
   machine::Request own = request;
-  own.reply_room = promise_room(submitted.number, 0).value_or(Budget::kLeastBytes);
+  own.reply_room = promise_room(submitted, 0).value_or(Budget::kLeastBytes);
+  own.is_modest = submitted.effect.growth == PendingWrites::Growth::kModest;
   own.follows_reads = follows_reads;
   own.connection = 1 + session_.id % kConnectionNumbers;
   own.expires = submitted.arrival + kWriteWaitMax;

@@ -242,6 +242,7 @@ class Pipeline {
   Flow learn_time(const machine::Request& request);
   std::optional<Flow> hold_back(const Intent& intent);
   std::optional<size_t> room_for_reply(size_t needed);
+  std::optional<uint64_t> promise_room(InFlight& request, size_t needed);
   Flow submit(const machine::Request& request, const Intent& intent);
   void submit_tracked(machine::Request request, InFlight& submitted);
   Bytes refusal_reply(machine::Refusal cause, View text, bool watched = false);

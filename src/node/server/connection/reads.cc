@@ -79,8 +79,6 @@ std::optional<Flow> Pipeline::run_read(const machine::Request& request) {
 // Its reply is the end of `bytes`.
 void Pipeline::end_read(const machine::Request& request, const machine::Outcome& outcome, Bytes& bytes, size_t start,
                         bool was_long) {
-  if (first_.is_unbounded)
-    unanswered_.pending_writes().on_unbounded_read(!was_long && bytes.size() - start <= Budget::kSmallBytes);
   if (!replies_.has_draft() && bytes[start] == '-') home_->count_error(View(bytes).substr(start + 1), session_.tally);
   if (first_.asking) {
     keep_answer(std::move(bytes), outcome);

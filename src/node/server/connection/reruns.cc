@@ -66,7 +66,6 @@ void Pipeline::before_apply(uint64_t number, const Point& point) {
   machine::SnapshotPtr snapshot = point.snapshot;
   uint64_t units = 0;
   for (Started* next = &start_of_reads_before(request); TriedRead* read = as_open_read(next);) {
-    if (read->is_stranded) return;
     next = unanswered_.after(*read);
     read->is_timely = true;
     read->awaits_point = false;
@@ -114,8 +113,6 @@ bool Pipeline::settle_at(const Point& point, TriedRead& read, uint64_t& units) {
 void Pipeline::answer(TriedRead& read, View reply, const commands::ScriptTrace* trace, bool is_late) {
   const bool is_cached = read.is_cached && session_.tracking;
   const TrackedKeys none;  // nothing in it writes
-  if (read.is_unbounded)
-    unanswered_.pending_writes().on_unbounded_read(!is_late && reply.size() <= Budget::kSmallBytes);
   std::vector<Bytes> keys;
   if (is_cached) keys = Tracker::keys_of(request_of(read, *home_));
   const std::unique_ptr<machine::ReadHold> owner_of_trace = std::move(read.waiter.hold);

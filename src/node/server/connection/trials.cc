@@ -16,6 +16,8 @@ constexpr size_t kWindowShare = 16;          // of the client buffers
 // These bound the work that apply may be given, in one place and in all.
 constexpr uint64_t kUnitsBetweenWritesMax = Pipeline::kUnitsAtOneGo / 2;
 constexpr uint64_t kTriedUnitsMax = 256 * 1024;
+// Each may need a snapshot, with what a modest write has written. Together that is far less than the cache keeps.
+constexpr size_t kReadsBehindModestMax = 64;
 
 }  // namespace
 
@@ -150,11 +152,11 @@ bool Pipeline::let_pass(const machine::Request& request, bool is_timely, bool is
       clients_.in_flight.tried_units + read.units > kTriedUnitsMax) {
     return false;
   }
-  const PendingWrites& writes = unanswered_.pending_writes();
-  const std::optional<size_t> growth = writes.growth_of(request, read.sight, read.reply);
-  first_.is_unbounded = !growth;
-  if (!growth && unanswered_.unbounded_reads() >= writes.unbounded_reads_max()) return false;
-  read.growth_bytes = growth.value_or(Budget::kLeastBytes);
+  const PendingWrites::Bound bound = unanswered_.bound_of(request, read);
+  if (bound.growth == PendingWrites::Growth::kAny) return false;
+  read.follows_modest = bound.growth == PendingWrites::Growth::kModest;
+  if (read.follows_modest && unanswered_.reads_behind_modest() >= kReadsBehindModestMax) return false;
+  read.growth_bytes = bound.argument_bytes + (read.follows_modest ? Budget::kLeastBytes : 0);
   if (!window_takes(read.reserved_bytes() + write_bytes() + read.reply.size())) return false;
 
   thread_local Bytes encoded;
@@ -167,7 +169,6 @@ bool Pipeline::let_pass(const machine::Request& request, bool is_timely, bool is
   read.patience = kWriteReplyMax;
   read.is_timely = is_timely;
   read.awaits_point = is_strict && !is_timely;
-  read.is_unbounded = !growth;
   read.traced = request.traced;
   if (const uint64_t number = unanswered_.in_log().back()->number; !has_reads_behind(number))
     last_with_reads_behind_ = number;

@@ -29,7 +29,7 @@ struct TriedRead final : Started {
   // Once the requests behind it may pass it.
   bool is_timely = false;     // it was sent before the request ahead of it went to the log, or before a later one ran
   bool awaits_point = false;  // it is not timely, and has to be
-  bool is_unbounded = false;  // see PendingWrites
+  bool follows_modest = false;  // a write of that kind to its keys: see PendingWrites
   bool traced = false;
   bool parts_failed = false;
   uint32_t growth_bytes = 0;

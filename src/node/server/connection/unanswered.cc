@@ -42,7 +42,7 @@ void Unanswered::add(std::unique_ptr<TriedRead> read) {
   TriedRead& added = *read;
   append(std::move(read));
   reserved_bytes_ += added.reserved_bytes();
-  unbounded_reads_ += added.is_unbounded ? 1 : 0;
+  reads_behind_modest_ += added.follows_modest ? 1 : 0;
   units_behind_last_logged_ += added.units;
   set_tried_units(tried_units_ + added.units);
 }
@@ -64,7 +64,7 @@ void Unanswered::settle(Started& request) {
   if (!request.is_logged) {
     const auto& read = static_cast<TriedRead&>(request);
     reserved_bytes_ -= read.reserved_bytes();
-    unbounded_reads_ -= read.is_unbounded ? 1 : 0;
+    reads_behind_modest_ -= read.follows_modest ? 1 : 0;
     set_tried_units(tried_units_ - read.units);
     return;
   }
@@ -86,14 +86,21 @@ std::unique_ptr<Started> Unanswered::take_first() {
   return request;
 }
 
+bool Unanswered::has_read_behind_modest_before(const Started& request) const {
+  for (const Started* next = &first(); next != &request && reads_behind_modest_ > 0; next = after(*next)) {
+    if (!next->is_logged && !next->is_settled && static_cast<const TriedRead*>(next)->follows_modest) return true;
+  }
+  return false;
+}
+
 // Writes are entered only when a read asks, so a connection that only writes pays nothing for it.
-PendingWrites& Unanswered::pending_writes() {
+PendingWrites::Bound Unanswered::bound_of(const machine::Request& request, const TriedRead& read) {
   for (Started* next = at(places_); next != nullptr && next->is_logged && !next->is_settled; next = before(*next)) {
     PendingWrites::Effect& effect = static_cast<InFlight&>(*next).effect;
     if (effect.is_added) break;
     pending_writes_.add(effect);
   }
-  return pending_writes_;
+  return pending_writes_.bound_of(request, read.sight, read.reply);
 }
 
 void Unanswered::promise(InFlight& request, size_t bytes) {

@@ -37,8 +37,10 @@ class Unanswered {
     const uint64_t from_end = logged_count_ - number;
     return from_end < in_log().size() ? in_log()[in_log().size() - 1 - from_end] : nullptr;
   }
-  size_t unbounded_reads() const { return unbounded_reads_; }
-  PendingWrites& pending_writes();
+  size_t reads_behind_modest() const { return reads_behind_modest_; }
+  bool has_read_behind_modest_before(const Started& request) const;
+  PendingWrites& pending_writes() { return pending_writes_; }
+  PendingWrites::Bound bound_of(const machine::Request& request, const TriedRead& read);  // which is to be added next
 
   uint64_t units_behind_last_logged() const { return units_behind_last_logged_; }
 
@@ -68,7 +70,7 @@ class Unanswered {
   uint64_t places_ = 0;
   uint64_t last_write_place_ = 0;
   uint64_t irrevocable_place_ = 0;
-  uint32_t unbounded_reads_ = 0;
+  uint32_t reads_behind_modest_ = 0;
   uint64_t units_behind_last_logged_ = 0;
   uint64_t tried_units_ = 0;
   size_t held_back_bytes_ = 0;

@@ -221,6 +221,7 @@ void ClientThreads::empty_exchanges(std::span<const uint64_t> connections) {
       request.protocol = submission.protocol;
       request.connection = submission.connection;
       request.expires = submission.expires;
+      request.is_modest = submission.is_modest;
       request.reply_room = submission.reply_room;
       clients_.submit(
           *batch.connection, request,

@@ -25,7 +25,7 @@ bool Exchange::add_request(const machine::Request& request, uint64_t number, Vie
   io::interleave();
   const std::lock_guard lock(mutex_);
   for_loop_.submissions.push_back(
-      {number, request.expires, request.reply_room, request.connection, request.protocol, request.follows_reads});
+      {number, request.expires, request.reply_room, request.connection, request.protocol, request.follows_reads, request.is_modest});
   for_loop_.operations += operation;
   return for_loop_.submissions.size() == 1;
 }

@@ -19,6 +19,7 @@ class Exchange {
     uint32_t connection = 0;
     resp::Protocol protocol = resp::Protocol::kResp2;
     bool follows_reads = false;
+    bool is_modest = false;
   };
   struct ForLoop {
     std::vector<Submission> submissions;
