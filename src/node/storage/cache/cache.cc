@@ -18,6 +18,8 @@ constexpr size_t kLargeBytes = 64 * kKiB;  // smaller records take the memory of
 constexpr size_t kBytesPerLoad = 256;      // besides its placeholder: the cache's, the store's and a hold's notes of it
 constexpr Duration kHeldBackMax = 3s;
 constexpr Duration kHeldBackPollPeriod = 1ms;
+constexpr size_t kErasedUnreadKept = 1024;
+constexpr size_t kRescuedAtOnce = 64;
 
 uint64_t next_store_writes() {
   static std::atomic<uint64_t> last = 0;
@@ -253,6 +255,8 @@ void Cache::erase(const store::Key& key) {
     unread->loading = unread->unread = 1;
     versions_.keep(state.table, unread);
     removals_until_ = versions_.next_number();
+    erased_unread_.push_back({key.space, Bytes(key.name), removals_until_});
+    if (erased_unread_.size() > kErasedUnreadKept) erased_unread_.pop_front();
   }
   if (old != nullptr) {
     state.cached_records -= old->present;
@@ -376,8 +380,22 @@ bool Cache::is_held_back(const ChangeBatch& batch) {
   const auto oldest = std::ranges::find_if(snapshots, [](const auto* each) { return each->holds_back_removals(); });
   if (oldest == snapshots.end() || (*oldest)->number() >= batch.removals_until) return false;
   if (!held_back_since_) held_back_since_ = loop_.now();
-  return batch.removals_until > stored_removals_until_ && !write_is_late() &&
-         loop_.now() < *held_back_since_ + kHeldBackMax;
+  if (batch.removals_until <= stored_removals_until_) return false;
+  const bool can_wait = !write_is_late() && loop_.now() < *held_back_since_ + kHeldBackMax;
+  return can_wait || rescue_erased((*oldest)->number(), batch.removals_until);
+}
+
+// Loads what the snapshots in this range see and the store is about to forget, while the old versions have room to
+// spare. Returns whether some of that is still on its way.
+bool Cache::rescue_erased(SnapshotNumber oldest, SnapshotNumber until) {
+  if (versions_.memory_bytes() > version_bytes_max() / 2) return false;
+  size_t loading = 0;
+  for (const ErasedUnread& erased : erased_unread_) {
+    if (erased.until <= oldest || erased.until > until) continue;
+    const Item* absence = find(store::Key::of(erased.space, erased.name));
+    if (absence != nullptr && load_erased(*absence) && ++loading == kRescuedAtOnce) break;
+  }
+  return loading > 0;
 }
 
 void Cache::write_first_batch() {

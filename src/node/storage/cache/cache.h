@@ -193,6 +193,7 @@ class Cache final : private store::Store::Reader {
   bool frozen(const Item* item) const { return frozen_in(item) != nullptr; }
   void end_load(const Load& load);
   bool is_held_back(const ChangeBatch& batch);
+  bool rescue_erased(SnapshotNumber oldest, SnapshotNumber until);
   void write_first_batch();
   void discard_some();
   void on_read(const store::Key& key, std::optional<View> value) override;
@@ -265,6 +266,12 @@ class Cache final : private store::Store::Reader {
   // The first snapshots that need nothing of what has been dropped or erased unread, and of what the store is told so.
   SnapshotNumber removals_until_ = 0;
   SnapshotNumber stored_removals_until_ = 0;
+  struct ErasedUnread {
+    Space space;
+    Bytes name;
+    SnapshotNumber until;
+  };
+  std::deque<ErasedUnread> erased_unread_;  // the latest that a snapshot saw
   std::optional<Instant> held_back_since_;  // the first batch
   std::unique_ptr<io::Alarm> held_back_poll_;
   std::unique_ptr<io::Alarm> shrinker_;

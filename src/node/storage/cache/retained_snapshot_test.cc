@@ -177,6 +177,7 @@ TEST_P(RemovedUnread, HoldsTheStoreBackOnlyForSeconds) {
   snapshot_->hold_back_removals();
   checkpoint_for(4s);
   EXPECT_EQ(rig_.store.record_count(), 0);
+  if (!GetParam()) EXPECT_EQ(read(), "cu") << "single records are loaded before the store forgets them";
 }
 
 TEST_P(RemovedUnread, RevokesASnapshotThatWantsItOnceTheStoreIsTold) {
