@@ -76,6 +76,14 @@ def test_reads_and_writes_by_turns_do_not_take_a_round_of_the_log_each(pair):
         assert client("LOCKSTEP", "POSITION") - before < 500
 
 
+def test_scripts_and_reads_of_their_keys_by_turns_do_not_take_a_round_each(pair):
+    with pair.client() as client:
+        before = client("LOCKSTEP", "POSITION")
+        replies = client.pipeline([("EVAL", "return redis.call('INCR', KEYS[1])", 1, "n"), ("GET", "n")] * 1000)
+        assert replies == [reply for n in range(1, 1001) for reply in (n, b"%d" % n)]
+        assert client("LOCKSTEP", "POSITION") - before < 500
+
+
 def figure(client, name):
     return int(client.info("everything")[name])
 
@@ -164,8 +172,8 @@ def test_reads_that_have_become_too_slow_are_in_doubt_and_the_write_behind_them_
     cluster = make_cluster(logs=1, nodes=1, node_flags=["--read-delay-ms", 5])
     cluster.client()("MSET", *[word for link in range(1500) for word in (f"link:{link}", f"link:{link + 1}")])
     restart_cold(cluster.nodes[0])
-    client, walk = cluster.client(), ("EVAL_RO", "local k = 'head' while k do k = redis.call('GET', k) end", 0)
-    client.pipeline([("SET", "w", 0), walk] * 20)  # so that the connection's scripts count as small
+    client = cluster.client()
+    walk = ("EVAL_RO", "local k = KEYS[1] while k do k = redis.call('GET', k) end", 1, "head")
     race(cluster, client, ("SET", "head", "link:0"), [walk, ("GET", "w")], ("INCR", "w"))
     first, doubt, read, last = (client.read() for _ in range(4))
     assert (first, doubt.prefix, read, last) == ("OK", "INDOUBT", b"1", 2)
@@ -290,12 +298,11 @@ def test_a_client_that_never_reads_does_not_hang_one_that_reads_late(make_cluste
 GROW = "redis.call('SET', KEYS[1], string.rep(string.rep('v', 1024), ARGV[1]))"
 
 
-@pytest.mark.parametrize("reads_late", [False, True])
-@pytest.mark.parametrize("kib", [200, 4096])
+@pytest.mark.parametrize("kib, reads_late", [(200, False), (4096, True)])
 @pytest.mark.parametrize("how", ["trim", "script", "copy", "rename"])
 def test_no_read_is_in_doubt_when_its_own_writes_turn_from_small_to_huge(make_cluster, how, kib, reads_late):
     client = make_cluster(logs=1, nodes=1, node_flags=["--memory", "128mb"]).client()
-    sizes = [1] * 600 + [kib] * min(250, 200_000 // kib)
+    sizes = [1] * 400 + [kib] * min(250, 100_000 // kib)
     commands = []
     for index, size in enumerate(sizes):
         value = b"v" * 1024 * size

@@ -39,7 +39,9 @@ class Front {
                     machine::ColdReads* cold_reads, Waiter& waiter, machine::Outcome& outcome) override;
     bool serves_aside(Instant /*now*/, size_t /*thread*/) override { return condition == feed::NodeState::kServing; }
     std::optional<machine::Refusal> refusal() override;
-    size_t log_room() override { return (crowded_from - std::min(crowded_from, front_.log_.size())) * kBytesPerRequest; }
+    size_t log_room() override {
+      return (crowded_from - std::min(crowded_from, front_.log_.size())) * kBytesPerRequest;
+    }
     void submit(const machine::Request& request, uint64_t ticket) override;
     uint64_t request_barrier() override;
     Position applied() const override { return front_.position_; }
@@ -71,7 +73,7 @@ class Front {
     Duration sweeps_behind{};
     uint32_t behaviour_in_force = machine::kBehaviourVersion;
     bool overloaded = false;
-    size_t crowded_from = UINT32_MAX;          // requests in the log
+    size_t crowded_from = UINT32_MAX;         // requests in the log
     uint64_t unreachable_after = UINT64_MAX;  // the log is, once so many have been submitted
     bool hears_notes = true;
     bool confirms = true;                // trials, if nothing has been written since

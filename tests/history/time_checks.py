@@ -94,7 +94,9 @@ def replies_are_proper(history: History) -> Iterator[Violation]:
             else:
                 proper = call.code in (OK, CONFLICT, CLOSED, TIMEOUT, ABANDONED, *REFUSALS)
             if not proper:
-                yield Violation("true replies", "a reply that this command cannot have", (call, *_writes_around(calls, index)))
+                yield Violation(
+                    "true replies", "a reply that this command cannot have", (call, *_writes_around(calls, index))
+                )
 
 
 def cut_off_nodes_fall_silent(history: History) -> Iterator[Violation]:

@@ -1,5 +1,6 @@
 #include "node/server/connection/pending_writes.h"
 
+#include "node/machine/named_keys.h"
 #include "node/resp/request_parser.h"
 
 namespace lockstep::server {
@@ -7,7 +8,7 @@ namespace {
 
 using Growth = PendingWrites::Growth;
 
-constexpr size_t kKeysMax = 16;  // a write with more counts for all
+constexpr size_t kKeysMax = 16;         // a write with more counts for all
 constexpr uint32_t kModestWrites = 64;  // after a read that would have gained by one
 
 Growth growth_by(const commands::Command& command) {
@@ -92,6 +93,7 @@ PendingWrites::Bound PendingWrites::bound_of(const machine::Request& read, const
     if (const auto entry = by_key_.find(key); entry != by_key_.end()) sum.add(entry->second);
   }
   if (sum.bytes == 0 || is_always_short(read, reply)) return {};
+  if (machine::hides_keys(read)) return {Growth::kAny};  // any change may send a script another way
   const size_t bytes = std::min(sum.bytes, total_.bytes);
   if (!sum.has(Growth::kUncovers) && !sum.has(Growth::kModest) && !sum.has(Growth::kAny))
     return {Growth::kByArguments, bytes};

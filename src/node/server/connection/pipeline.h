@@ -161,7 +161,9 @@ class Pipeline {
   // Of those between writes, before anything else. Returns whether more requests may be started. `is_cornered`: no more
   // replies may wait for the client.
   bool run_due_reads(bool is_cornered);
-  bool has_due_read() const { return !unanswered_.empty() && !unanswered_.first().is_logged && !unanswered_.first().is_settled; }
+  bool has_due_read() const {
+    return !unanswered_.empty() && !unanswered_.first().is_logged && !unanswered_.first().is_settled;
+  }
   void look_ahead();                      // once it has to wait
   bool window_takes(size_t bytes) const;  // more of what is held behind requests in the log
   bool run_next();                        // returns whether the one behind it may follow

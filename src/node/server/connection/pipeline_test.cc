@@ -73,10 +73,10 @@ TEST_F(Pipelines, AReadBetweenWritesSharesTheDoubtOfTheWriteBehindIt) {
 }
 
 TEST_F(Pipelines, ARefusalBehindAPassedReadDoesNotWaitForALaterWrite) {
+  node_.crowded_from = 1;  // so the large write waits, until a client thread has heard of the fault too
   client_("DEL n");
   front_.stall_log();
   node_.unreachable_after = node_.submitted + 1;
-  node_.crowded_from = 1;  // so the large write waits, until a client thread has heard of the fault too
   client_.send("INCR n; GET n; SET x " + Bytes(5 * kKiB, 'v') + "; DEL x; DEL x; DEL x");
   front_.world.run_for(1s);
   node_.unreachable_after = node_.crowded_from = 1000;
@@ -199,9 +199,9 @@ TEST_F(Pipelines, StrictReadsThatArriveTogetherShareABarrier) {
 
 TEST_F(Pipelines, AWriteThatIsNotAppliedInTimeIsInDoubtAndWhatFollowsIsNotRun) {
   front_.stall_log();
-  EXPECT_EQ(codes("INCR n; INCR n; KEYS *; INCR n; GET n", 1990ms), "INDOUBT INDOUBT NOTRUN NOTRUN NOTRUN");
+  EXPECT_EQ(codes("INCR n; LPOP list; LINDEX list 0; INCR n; GET n", 1990ms), "INDOUBT INDOUBT NOTRUN NOTRUN NOTRUN");
   front_.stall_log(false);
-  EXPECT_EQ(codes("WAITAOF 1 1 0; GET n"), R"([1, 1] "2")");
+  EXPECT_EQ(codes("WAITAOF 1 1 0; GET n"), R"([1, 1] "1")");
 }
 
 TEST_F(Pipelines, NoReadHoldsUpTheWritesBehindIt) {

@@ -60,7 +60,8 @@ void Pipeline::settle_reads_from(Started* start, Point point, keyspace::Version 
 }
 
 void Pipeline::before_apply(uint64_t number, const Point& point) {
-  if (unanswered_.in_log().empty() || unanswered_.first().is_logged || unanswered_.in_log().front()->number != number) return;
+  if (unanswered_.in_log().empty() || unanswered_.first().is_logged || unanswered_.in_log().front()->number != number)
+    return;
   InFlight& request = *unanswered_.in_log().front();
   const bool is_passed = point.is_past || request.writes || &request != &unanswered_.last();
   machine::SnapshotPtr snapshot = point.snapshot;
@@ -151,8 +152,7 @@ Flow Pipeline::rerun(TriedRead& read, bool is_cornered) {
   const bool is_out_of_service = home_->is_loop() && clients_.backend.state() != feed::NodeState::kServing;
   // It cannot be refused any more, and a node that was only paused has its lease back in a moment.
   if (is_out_of_service && unanswered_.has_write_behind(read)) return wait(Wait::kProgress);
-  if (is_cornered || is_out_of_service ||
-      (replies_.has_draft() && !replies_.find_room_for_draft())) {
+  if (is_cornered || is_out_of_service || (replies_.has_draft() && !replies_.find_room_for_draft())) {
     give_up_first_read();
     return Flow::kDone;
   }

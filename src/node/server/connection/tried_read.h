@@ -27,8 +27,8 @@ struct TriedRead final : Started {
   machine::Backend::Waiter waiter;
 
   // Once the requests behind it may pass it.
-  bool is_timely = false;     // it was sent before the request ahead of it went to the log, or before a later one ran
-  bool awaits_point = false;  // it is not timely, and has to be
+  bool is_timely = false;       // it was sent before the request ahead of it went to the log, or before a later one ran
+  bool awaits_point = false;    // it is not timely, and has to be
   bool follows_modest = false;  // a write of that kind to its keys: see PendingWrites
   bool traced = false;
   bool parts_failed = false;

@@ -24,8 +24,8 @@ machine::Outcome Exchange::Reply::outcome() const {
 bool Exchange::add_request(const machine::Request& request, uint64_t number, View operation) {
   io::interleave();
   const std::lock_guard lock(mutex_);
-  for_loop_.submissions.push_back(
-      {number, request.expires, request.reply_room, request.connection, request.protocol, request.follows_reads, request.is_modest});
+  for_loop_.submissions.push_back({number, request.expires, request.reply_room, request.connection, request.protocol,
+                                   request.follows_reads, request.is_modest});
   for_loop_.operations += operation;
   return for_loop_.submissions.size() == 1;
 }
