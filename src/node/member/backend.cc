@@ -36,10 +36,9 @@ void Node::detach() {
 feed::NodeState Node::state() {
   now_ = env_.loop.now();
   clock_readings_[0] = {Instant::min()};
-  const bool is_sound = !damaged_ && !disputed();
   const feed::NodeState by_lease = lease_.state(now_);
-  if (!is_sound || by_lease != feed::NodeState::kServing) ++times_out_of_service_;
-  if (is_sound) return by_lease;
+  if (!is_sound() || by_lease != feed::NodeState::kServing) ++counters_.times_out_of_service;
+  if (is_sound()) return by_lease;
   // It says so only once a restart would not make it forget.
   return saved_health_ == Identity::Health::kSound ? feed::NodeState::kCatchingUp : feed::NodeState::kDiverged;
 }
@@ -126,7 +125,7 @@ std::optional<machine::Refusal> Node::refusal() {
   if (current != feed::NodeState::kServing) return machine::Refusal::kLoading;
   const feed::LogClient::Intake intake = log_->intake();
   if (intake == feed::LogClient::Intake::kUnreachable) {
-    ++times_out_of_service_;
+    ++counters_.times_out_of_service;
     return machine::Refusal::kClusterDown;
   }
   const bool is_behind = now_ >= lease_.until();  // it serves only since others vouch for it
@@ -223,17 +222,18 @@ machine::DatabaseSize Node::database_size(int database) const {
 
 std::vector<machine::Figure> Node::figures() const {
   std::vector<machine::Figure> figures{
-      {"memory", "used_memory", memory_in_use_},
-      {"memory", "used_memory_peak", std::max(memory_peak_, memory_in_use_)},
-      {"lockstep", "leases_lost", leases_lost_, true},
-      {"lockstep", "out_of_service_checks", times_out_of_service_, true},
+      {"memory", "used_memory", memory_.used_bytes()},
+      {"memory", "used_memory_peak", memory_.peak_bytes()},
+      {"lockstep", "leases_lost", counters_.leases_lost, true},
+      {"lockstep", "out_of_service_checks", counters_.times_out_of_service, true},
       {"lockstep", "too_slow", probation_.is_on()},
       {"lockstep", "times_too_slow", probation_.count(), true},
-      {"lockstep", "repairs", repairs_, true},
-      {"lockstep", "write_brakings", brakings_, true},
-      {"lockstep", "comeback_pleas", pleas_, true},
-      {"lockstep", "snapshots_installed", snapshots_installed_, true},
-      {"lockstep", "snapshot_bytes_received", snapshot_bytes_ + (seeker_ ? seeker_->bytes_received() : 0), true},
+      {"lockstep", "repairs", counters_.repairs, true},
+      {"lockstep", "write_brakings", counters_.brakings, true},
+      {"lockstep", "comeback_pleas", counters_.pleas, true},
+      {"lockstep", "snapshots_installed", counters_.snapshots_installed, true},
+      {"lockstep", "snapshot_bytes_received", counters_.snapshot_bytes + (seeker_ ? seeker_->bytes_received() : 0),
+       true},
       {"lockstep", "operations_in_flight", outbox_ ? outbox_->operations() : 0},
       {"lockstep", "disk_limit_bytes", options_.self.disk_bytes},
       {"lockstep", "disk_lacks_io_uring", env_.disk.lacks().io_uring},

@@ -8,8 +8,7 @@
 namespace lockstep::node {
 
 void Node::prepare_choice() {
-  if (!chosen_) return;
-  trusts_log_through_ = incarnation_;
+  if (!recovery_.is_chosen()) return;
   if (copy_) copy_->machine().store().forget_before({incarnation_});
   choice_logged_at_.reset();
 }
@@ -23,29 +22,23 @@ void Node::on_choice(bool own) {
 
 // Only a copy that could catch up is announced. One that has to be replaced is chosen no longer.
 void Node::settle_choice() {
-  if (!chosen_) return;
+  if (!recovery_.is_chosen()) return;
   if (!choice_logged_at_ && outbox_if_current() != nullptr) {
     log_warning("the file `node` is missing, so this copy counts as chosen: nodes that start from now on will take it");
     choice_logged_at_ = UINT64_MAX;
     outbox_->add_signal(machine::Kind::kStrain, Copy::kChosen);
   }
-  if (choice_logged_at_ && copy_->machine().checkpointed() >= *choice_logged_at_) remember(identity_.health);
+  if (choice_logged_at_ && copy_->machine().checkpointed() >= *choice_logged_at_) recovery_.save();
 }
 
 void Node::on_parting(Position position) {
-  if (position <= trusts_log_through_ || position > incarnation_ || disputed() || !options_.skips.wanted.empty())
-    return;
+  if (!recovery_.is_news_of_divergence(position) || !options_.skips.wanted.empty()) return;
   copy_->machine().end_checkpoints();
-  if (std::exchange(awaits_chosen_copy_, true)) return;
+  if (recovery_.awaits_chosen_copy()) return;
+  recovery_.on_divergence();
   log_warning(
       "the log shows that the nodes' copies have differed, so this node waits to copy a peer. It goes by the log only "
       "once no other member can have a copy: start them, or remove those that are lost");
-}
-
-bool Node::gives_up_replay() {
-  if (!awaits_chosen_copy_ || !usable() || incarnation_ == 0) return false;
-  if (replacing_ == Replacing::kNo && !stepper_->pending()) soon(&Node::replace_copy);
-  return true;
 }
 
 }  // namespace lockstep::node

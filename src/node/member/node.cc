@@ -1,4 +1,4 @@
-// A node's life: joining, following the log, and keeping within its memory. backend.cc has what the server calls.
+// A node's life: starting, joining, following the log and stopping. backend.cc has what the server calls.
 #include "node/member/node.h"
 
 #include "common/base/logging.h"
@@ -15,13 +15,7 @@ namespace {
 constexpr Duration kTick = 100ms;
 constexpr Duration kClosedIn = 250ms;
 constexpr size_t kUnappliedSignalsMax = 1024;
-constexpr size_t kCacheShareMin = 16;
-constexpr int kFitRoundsMax = 3;
 constexpr int kStoreFilesMax = 2048;
-constexpr size_t kBytesBetweenFits = 2 * kMiB;
-// More tend to follow a large entry, and can then be in the backlog, the ring and a link at once.
-constexpr size_t kCopiesOfLargeEntry = 3;
-constexpr size_t kTicksOfLargeEntry = 64;
 
 }  // namespace
 
@@ -34,8 +28,7 @@ Node::Node(io::Env& env, wire::Endpoint& endpoint, Options options, Callback<voi
       loans_(std::make_shared<store::Loans>()),
       lease_(env.loop.now(), [&loop = env.loop] { return loop.wall_ms(); }),
       ticker_(env.loop.alarm([this] { tick(); })),
-      rejoiner_(env.loop.alarm([this] { rejoin(); })),
-      stepper_(env.loop.alarm([this] { (this->*next_step_)(); })) {
+      rejoiner_(env.loop.alarm([this] { rejoin(); })) {
   options_.self.behaviour_version = machine::kBehaviourVersion;
 }
 
@@ -62,20 +55,19 @@ Status Node::start() {
     identity = Identity{.health = Identity::Health::kDoubted};  // it has a bad sector
   }
   RETURN_IF_ERROR(identity.status());
-  identity_ = *identity;
-  saved_health_ = identity_.health;
+  cluster_ = identity->cluster;
+  saved_health_ = identity->health;
+  recovery_.on_started(identity->health);
   origin_ = std::make_shared<feed::Origin>(env_.disk, options_.directory,
                                            [this](Task write) { caretaker_.run_at_once(std::move(write), nullptr); });
-  damaged_ = identity_.health != Identity::Health::kSound && !disputed();
-  must_salvage_ = identity_.health == Identity::Health::kUnreadable;
   if (disputed()) explain_dispute();
   catchup::Tail::clear(env_.disk, options_.directory + "/tail");
-  if (!damaged_) {
+  if (!recovery_.is_damaged()) {
     const auto gate = std::make_shared<Gate>(env_);
     RETURN_IF_ERROR(adopt_copy(gate, store::open(gate->env(), store_options())));
   }
-  chosen_ = identity_.cluster == 0 && applied() > 0;
-  if (copy_ && identity_.cluster == 0) identity_.cluster = copy_->machine().state().cluster;
+  if (cluster_ == 0 && applied() > 0) recovery_.on_chosen();
+  if (copy_ && cluster_ == 0) cluster_ = copy_->machine().state().cluster;
   endpoint_.serve(wire::Service::kSnapshot, [this](std::unique_ptr<wire::Link> link) {
     if (outbox_if_current() == nullptr || disputed()) return;
     catchup::Donor& donor = copy_->donor();
@@ -138,7 +130,7 @@ Status Node::adopt_copy(std::shared_ptr<Gate> gate, Caretaker::Opened store) {
   }
   copy_ = Copy::open(std::move(gate), *std::move(store), options_, *this, long_reads_);
   if (expelled_at_) copy_->note_unseating(*expelled_at_);  // a copy from a peer never sees the rebuild's entry
-  if (const Status prepared = prepare_to_skip(copy_->machine()); !prepared.ok()) {
+  if (const Status prepared = skipper_.prepare(copy_->machine()); !prepared.ok()) {
     close_copy();
     return prepared;
   }
@@ -157,7 +149,7 @@ void Node::close_copy() {
   lease_.revoke(env_.loop.now());
   shared_copy_.withdraw();
   caretaker_.forget_outcomes();
-  if (damaged_ || outgrown_) long_reads_->give_up_checkpoints();
+  if (recovery_.is_damaged() || recovery_.is_outgrown()) long_reads_->give_up_checkpoints();
   if (std::shared_ptr<Copy> copy = std::move(copy_)) caretaker_.retire(copy->close(), copy);
   finish_stopping();  // its last checkpoint will never be made
 }
@@ -165,7 +157,7 @@ void Node::close_copy() {
 void Node::join() {
   feed::ClientOptions options{.replicas = options_.replicas,
                               .self = options_.self,
-                              .cluster = identity_.cluster,
+                              .cluster = cluster_,
                               .memory_bytes = options_.memory_bytes,
                               .directory_id = options_.directory_id,
                               .origin = origin_};
@@ -178,24 +170,23 @@ void Node::join() {
 
 void Node::on_joined(ClusterId cluster, feed::Incarnation incarnation) {
   log_info("joined cluster {:016x} at position {}, with a copy as of position {}", cluster, incarnation, applied());
-  if (std::exchange(identity_.cluster, cluster) != cluster) remember(identity_.health);
+  if (std::exchange(cluster_, cluster) != cluster) recovery_.save();
   endpoint_.set_cluster(cluster);
   incarnation_ = incarnation;
+  recovery_.on_joined(incarnation);
   outbox_.emplace(env_.loop, *log_, incarnation);
-  if (const Status announced = announce_skips(); !announced.ok()) return on_fatal_(announced);
+  if (const Status announced = skipper_.announce(*outbox_, incarnation); !announced.ok()) return on_fatal_(announced);
   prepare_choice();
   work_on_files(
       [&disk = env_.disk, path = fmt::format("{}/{}", options_.directory, Identity::kRestoredFileName)] {
         disk.remove(path).IgnoreError();  // most have none
         return Status();
       },
-      [this] { follow(); });
+      [this] { recovery_.on_ready_to_follow(); });
 }
 
-void Node::follow() {
-  discard_tail();
-  if (!usable()) return soon(&Node::replace_copy);
-  copy_->machine().set_cluster(identity_.cluster);
+void Node::follow_log() {
+  copy_->machine().set_cluster(cluster_);
   pace_entries();
   log_->read_from(received_ + 1);
   log_->request_barrier();
@@ -203,7 +194,8 @@ void Node::follow() {
 
 void Node::pace_entries() {
   const size_t backlog = copy_ ? copy_->machine().applier().backlog_bytes() : 0;
-  const bool awaits_copy = replacing_ == Replacing::kClearing || replacing_ == Replacing::kInstalling;
+  const bool awaits_copy =
+      recovery_.phase() == Recovery::Phase::kClearing || recovery_.phase() == Recovery::Phase::kInstalling;
   const bool pause =
       tail_ ? tail_->full() : awaits_copy || backlog > (paused_ ? backlog_bytes_max() / 2 : backlog_bytes_max());
   if (pause != paused_) log_->pause_entries(paused_ = pause);
@@ -220,10 +212,9 @@ void Node::on_expelled() {
 // The copy starts again from its checkpoint, since the entries that it has queued refer to the old outbox.
 void Node::rejoin() {
   close_copy();
-  stepper_->cancel();
-  stop_seeking();
+  recovery_.on_left();
+  stop_fetch();
   discard_tail();
-  replacing_ = Replacing::kNo;
   paused_ = false;
   incarnation_ = 0;
   if (outbox_) outbox_->abandon([this](uint64_t ticket) { lose(ticket); });
@@ -232,13 +223,16 @@ void Node::rejoin() {
   log_.reset();
   barriers_before_ = last_barrier_;
   if (on_left_) return on_left_();
-  damaged_ ? join() : open_copy([this] { join(); });
+  recovery_.is_damaged() ? join() : open_copy([this] { join(); });
 }
 
 void Node::on_entry(feed::Entry entry) {
   lease_.on_entry(entry.time);
   share_copy();
-  if (replacing_ == Replacing::kTryingLog && entry.position == 1) return rebuild_from_log();
+  if (recovery_.phase() == Recovery::Phase::kTryingLog && entry.position == 1) {
+    recovery_.on_first_entry();
+    return pace_entries();
+  }
   // On a small disk, far less than a tick's writes can fill what room there is.
   if (bytes_since_disk_fit_ += entry.bytes; bytes_since_disk_fit_ > options_.self.disk_bytes / 256) fit_disk();
   if (tail_) {
@@ -251,12 +245,28 @@ void Node::on_entry(feed::Entry entry) {
 
 void Node::apply(feed::Entry entry) {
   if (entry.position <= received_) return;  // a fetched checkpoint may be ahead of the entries
-  if (reads_ahead(entry)) return;
+  if (refused_) return;
+  const Result<bool> is_held_back = skipper_.holds_back(entry, copy_->machine(), received_);
+  if (!is_held_back.ok()) {
+    refused_ = true;
+    return on_fatal_(is_held_back.status());
+  }
+  if (*is_held_back) return;
   received_ = entry.position;
-  bytes_since_fit_ += entry.bytes;
-  large_entry_bytes_ = std::max(large_entry_bytes_, entry.bytes);
+  memory_.on_entry(entry.bytes);
   copy_->receive(std::move(entry), *outbox_);
-  if (bytes_since_fit_ > kBytesBetweenFits) fit_memory();
+  if (memory_.is_fit_due()) fit_memory();
+}
+
+void Node::go_past_skip() {
+  if (refused_ || !usable() || !outbox_) return;
+  if (skipper_.has_survived_trial(applied())) {
+    refused_ = true;
+    skipper_.end_trial(copy_->machine(), *outbox_, [this](const Status& cause) { on_fatal_(cause); });
+  } else if (skipper_.may_go_on() && applied() >= received_ && recovery_.is_idle()) {
+    skipper_.go_on(copy_->machine(), *outbox_);
+    recovery_.read_log_again();
+  }
 }
 
 void Node::on_barrier(const feed::Barrier& barrier) {
@@ -269,7 +279,7 @@ void Node::on_barrier(const feed::Barrier& barrier) {
   }
   lease_.on_barrier(counted, env_.loop.now());
   share_copy();
-  if (replacing_ == Replacing::kAwaitingBarrier) begin_replacement(barrier.commit);
+  recovery_.on_barrier(barrier.commit);
   if (usable()) copy_->machine().applier().resume();
 }
 
@@ -285,7 +295,7 @@ machine::Observer* Node::observer() {
 
 void Node::on_own(uint64_t ticket, View reply, const machine::Outcome& outcome) {
   if (submitter_ == nullptr) return;
-  if (!damaged_ && !disputed()) {
+  if (is_sound()) {
     if (!outcome.bounced) answered_ = std::max(answered_, outcome.version);
     return submitter_->on_applied(ticket, reply, outcome);
   }
@@ -307,10 +317,10 @@ void Node::settle() {
 }
 
 void Node::on_rest() {
-  if (damaged_ || incarnation_ == 0) return;
+  if (recovery_.is_damaged() || incarnation_ == 0) return;
   machine::Machine& machine = copy_->machine();
   if (machine.applier().outgrown()) return seek_later_state();
-  if (gives_up_replay()) return;
+  if (recovery_.gives_up_replay()) return;
   settle_choice();
   drain_tail();
   if (checkpoint_wanted_ != 0 && applied() >= checkpoint_wanted_) {
@@ -351,7 +361,7 @@ void Node::announce() {
   review_probation();
   const Position checkpointed = usable() ? copy_->machine().checkpointed() : 0;
   lease_.set_withheld(!log_ || !log_->may_serve_with(checkpointed) || !usable() || !copy_->is_introduced() ||
-                      disputed() || chosen_ || awaits_chosen_copy_ || probation_.is_on());
+                      disputed() || recovery_.is_chosen() || recovery_.awaits_chosen_copy() || probation_.is_on());
   share_copy();
   const feed::NodeState current = state();
   if (log_) {
@@ -359,12 +369,12 @@ void Node::announce() {
     log_->report({.state = too_slow ? feed::NodeState::kTooSlow : current,
                   .applied = applied(),
                   .checkpointed = checkpointed,
-                  .memory_used = memory_in_use_,
+                  .memory_used = memory_.used_bytes(),
                   .disk_used = disk_in_use_});
   }
   if (current == announced_state_ && applied() == announced_position_) return;
   if (current != announced_state_) log_info("{} at position {}", name_of(current), applied());
-  if (current != announced_state_ && announced_state_ == feed::NodeState::kServing) ++leases_lost_;
+  if (current != announced_state_ && announced_state_ == feed::NodeState::kServing) ++counters_.leases_lost;
   announced_state_ = current;
   announced_position_ = applied();
   if (submitter_ != nullptr) submitter_->on_progress();
@@ -372,13 +382,13 @@ void Node::announce() {
 
 void Node::tick() {
   for (const uint64_t ticket : std::exchange(lost_, {})) lose(ticket);
-  large_entry_bytes_ -= large_entry_bytes_ / kTicksOfLargeEntry;
+  memory_.on_tick();
   fit_memory();
   fit_disk();
   if (tail_) pace_entries();
   if (copy_) copy_->digests().drop_unwanted();
   go_past_skip();
-  if (!gives_up_replay()) watch_replay();
+  if (!recovery_.gives_up_replay()) watch_replay();
   if (usable()) copy_->machine().write_if_due();
   announce();
   say_too_slow();
@@ -394,49 +404,13 @@ void Node::ask_for_way() {
   if (probation_.is_on()) comeback_.end();
   const uint64_t steps = copy_ ? copy_->machine().state().version : seeker_ ? seeker_->chunks_received() : 0;
   if (!comeback_.pleads(now, steps) || !outbox_ || disputed()) return;
-  ++pleas_;
+  ++counters_.pleas;
   outbox_->add_signal(machine::Kind::kStrain, Comeback::kPlea);
 }
 
 void Node::make_room_for_clients(size_t unseen_bytes) {
-  unseen_bytes_ = unseen_bytes;
+  memory_.set_unseen(unseen_bytes);
   fit_memory();
-}
-
-// The cache gets what everything else leaves, by measurement: that covers buffers, scripts and the allocator's waste.
-void Node::fit_memory(size_t coming_bytes) {
-  memory_peak_ = std::max(memory_peak_, memory_in_use_);
-  bytes_since_fit_ = 0;
-  if (!copy_) {  // there is no cache to shrink, but the allocator can give back what the last one and a fetch have
-                 // freed
-    if (options_.memory_in_use) memory_in_use_ = options_.memory_in_use(options_.memory_bytes / 2);
-    return;
-  }
-  machine::Machine& machine = copy_->machine();
-  const store::Usage usage = machine.usage();
-  const auto counted = [&] {
-    return machine.cache().memory_bytes() + usage.memory_bytes + machine.applier().backlog_bytes();
-  };
-  if (!options_.memory_in_use) {
-    memory_in_use_ = counted();
-    return machine.set_memory(options_.memory_bytes);
-  }
-  // Left free for what can arrive between two measurements: a largest value, at several stages of its way.
-  const size_t headroom = std::min(options_.memory_bytes / 3, 28 * kMiB + options_.memory_bytes / 64);
-  coming_bytes += std::max(unseen_bytes_, kCopiesOfLargeEntry * large_entry_bytes_);
-  const size_t wanted = options_.memory_bytes - headroom - std::min(coming_bytes, options_.memory_bytes / 2);
-  const size_t least = counted() - machine.cache().memory_bytes() + options_.memory_bytes / kCacheShareMin;
-  // Evicting megabytes at once would hold up every client, so it may take a few turns unless something large is coming.
-  const size_t leeway = headroom / 4 - std::min(coming_bytes, headroom / 4);
-  // Evicting gives back only whole pages, so when much is at stake it is measured again.
-  for (int round = 0; round < kFitRoundsMax; ++round) {
-    memory_in_use_ = options_.memory_in_use(wanted);
-    const size_t beside_cache = memory_in_use_ - std::min<size_t>(memory_in_use_, machine.cache().memory_bytes());
-    const size_t recurring = std::min(reserve_.update(env_.loop.now(), beside_cache), headroom / 3);
-    const size_t taken = memory_in_use_ + recurring - std::min(recurring, coming_bytes);
-    machine.set_memory(std::max(counted() + wanted, taken + least) - taken, leeway);
-    if (memory_in_use_ < wanted + headroom / 4) break;
-  }
 }
 
 }  // namespace lockstep::node

@@ -1,25 +1,32 @@
 // A data node behind its server: it joins the log, keeps a copy current, and replaces the copy when it must.
+//
+// Node connects the parts that decide: Recovery says how to get a sound copy, Lease whether it is current enough to
+// serve, MemoryBudget how large the cache may be, and Skipper what to do about --skip.
 #pragma once
 
 #include "node/machine/cold_reads.h"
-#include "node/machine/foresight.h"
 #include "node/member/brake.h"
 #include "node/member/caretaker.h"
 #include "node/member/copy.h"
 #include "node/member/hot_keys.h"
 #include "node/member/identity.h"
 #include "node/member/last_resort.h"
+#include "node/member/memory_budget.h"
 #include "node/member/probation.h"
-#include "node/member/reserve.h"
+#include "node/member/recovery.h"
 #include "node/member/resignation.h"
 #include "node/member/seeker.h"
 #include "node/member/shared_copy.h"
+#include "node/member/skipper.h"
 #include "node/member/slow_replay.h"
 #include "node/storage/catchup/tail.h"
 
 namespace lockstep::node {
 
-class Node final : public machine::Backend, private feed::LogClient::Listener, private Copy::Owner {
+class Node final : public machine::Backend,
+                   private feed::LogClient::Listener,
+                   private Copy::Owner,
+                   private Recovery::Driver {
  public:
   // `on_fatal` is called if the node must not go on, with the reason: Cancelled, if it must not come back either.
   Node(io::Env& env, wire::Endpoint& endpoint, Options options, Callback<void(const Status&)> on_fatal);
@@ -34,7 +41,7 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   void attach(machine::Submitter& submitter, machine::Observer& observer) override;
   feed::NodeState state() override;
   // That it has been asked, and has said so. A lapse can be too short to count among its lost leases.
-  uint64_t times_out_of_service() const { return times_out_of_service_; }
+  uint64_t times_out_of_service() const { return counters_.times_out_of_service; }
   Read read(const machine::Request& request, resp::Reply& reply, Waiter& waiter, machine::Outcome& outcome) override;
   machine::SnapshotPtr snapshot() override { return copy_ ? copy_->machine().snapshot() : nullptr; }
   void publish() override {
@@ -63,7 +70,7 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   uint64_t least_memory_bytes() const override {
     return copy_ ? copy_->machine().state().catalog.capacity.memory_bytes : UINT64_MAX;
   }
-  ClusterId cluster() const override { return identity_.cluster; }
+  ClusterId cluster() const override { return cluster_; }
   std::vector<feed::Member> members() const override;
   size_t member_count() const override { return copy_ ? copy_->machine().state().roster.seats().size() : 0; }
   const keyspace::Settings& settings() const override;
@@ -83,7 +90,7 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   void on_joined(ClusterId cluster, feed::Incarnation incarnation) override;
   void on_entry(feed::Entry entry) override;
   void on_barrier(const feed::Barrier& barrier) override;
-  void on_trimmed(Position first) override;
+  void on_trimmed(Position first) override { recovery_.on_trimmed(first); }
   void on_checkpoint_wanted(Position position) override;
   void on_expelled() override;
   const feed::Roster* roster() const override { return copy_ ? &copy_->machine().state().roster : nullptr; }
@@ -103,7 +110,7 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   void on_too_much() override { refuse_as_too_small("--disk", options_.self.disk_bytes); }
   void on_growth(size_t bytes) override { fit_memory(bytes); }
   void on_large_message(size_t bytes) override {
-    large_entry_bytes_ = std::max(large_entry_bytes_, bytes);
+    memory_.on_large_message(bytes);
     fit_memory();
   }
   void on_damage(const Status& cause) override { on_drift(Identity::health_after(cause), cause); }
@@ -116,70 +123,62 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   UnixMs log_time() override { return lease_.log_time(env_.loop.now()); }
   bool awaits_entries() const override { return lease_.awaits_entries(); }
 
-  bool usable() const { return copy_ && !damaged_; }
-  bool disputed() const { return identity_.health == Identity::Health::kDisputed; }
+  // For Recovery. Most are in replacement.cc.
+  bool has_copy() const override { return copy_ != nullptr; }
+  Position next_entry() const override { return received_ + 1; }
+  void save_identity() override;
+  void follow_log() override;
+  void pause_log() override { log_->pause_entries(paused_ = true); }
+  void ask_where_log_ends() override;
+  void read_log_from_start() override;
+  void rejoin() override;
+  void start_fetch(Position log_end) override;
+  void on_fetched() override { ++counters_.snapshots_installed; }
+  void stop_fetch() override;
+  void apply_tail() override;
+  void drop_tail_if_empty() override;
+  void discard_tail() override;
+  void check_own_copy() override;
+  void close_copy() override;
+  void open_copy(Task done) override;
+  void on_installed(bool repaired) override;
+  void release_checkpoints() override { long_reads_->give_up_checkpoints(); }
+  void erase_store(Task done) override;
+  void salvage_store(std::optional<uint64_t> suspect_table, Task done) override;
+
+  bool usable() const { return copy_ && !recovery_.is_damaged(); }
+  bool disputed() const { return recovery_.is_disputed(); }
+  bool is_sound() const { return !recovery_.is_damaged() && !disputed(); }
   UnixMs wall_at(Instant now, size_t thread);
   size_t outgoing_bytes() { return outbox_->bytes() + copy_->machine().admission().waiting_bytes(); }
   store::Options store_options() const;
   Status adopt_copy(std::shared_ptr<Gate> gate, Caretaker::Opened store);
-  void open_copy(Task done);
-  void close_copy();
   void abandon_dump(View cause);
   void finish_stopping();
   void work_on_files(Callback<Status()> job, Task done);
   void join();
-  void rejoin();
-  void follow();
   void pace_entries();
   void apply(feed::Entry entry);
-
-  // In skipping.cc.
-  Status prepare_to_skip(machine::Machine& machine);
-  Status announce_skips();
-  bool reads_ahead(const feed::Entry& entry);
-  void refuse_to_skip(const Status& cause);
-  void weigh_skips();
   void go_past_skip();
-  void end_trial();
 
   // In replacement.cc.
-  void replace_copy();
   bool replays();
   void watch_replay();
   void cut_replay_short(SlowReplay::Checkpointed checkpointed);
-  void begin_replacement(Position commit);
-  void on_sought(Seeker::Result result);
-  void finish_replacement();
-  void on_installed(bool repaired);
-  void stop_seeking();
-  void resume_replay();
-  void rebuild_from_log();
-  void try_log();
-  void consider_own_copy();
-  void take_back_own_copy();
   void explain_dispute() const;
   void drain_tail();
-  void drop_tail();
-  void discard_tail();
-  void empty_store();
   Result<store::Options> prepare_to_fill();
-  bool has_wrong_checkpoint() const;
-  void salvage();
-  void remember(Identity::Health health);
-  void distrust(Identity::Health health);
-  void soon(void (Node::*step)());
 
   // In choice.cc.
   void prepare_choice();
   void settle_choice();
-  bool gives_up_replay();
 
   // In room.cc.
   uint64_t tail_bytes_max() const;
   void fit_disk();
   void seek_later_state();
   Status check_size_for(View checkpoint);
-  bool fits_beside_kept_copy(View checkpoint) const;
+  bool fits_beside_own_copy(View checkpoint) const;
   void brake(uint64_t room_bytes, uint64_t steps);
   void refuse_as_too_small(View flag, uint64_t bytes);
 
@@ -190,7 +189,7 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   void share_copy();  // with client threads. Call it at once whenever the node may have stopped serving
   void tick();
   void ask_for_way();
-  void fit_memory(size_t coming_bytes = 0);
+  void fit_memory(size_t coming_bytes = 0) { memory_.fit(machine(), coming_bytes); }
 
   io::Env& env_;
   wire::Endpoint& endpoint_;
@@ -207,15 +206,13 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
 
   size_t files_max_ = 0;
   std::shared_ptr<feed::Origin> origin_;
-  Identity identity_;
+  ClusterId cluster_ = 0;
   Identity::Health saved_health_ = Identity::Health::kSound;
   std::optional<Instant> expelled_at_;
   feed::Incarnation incarnation_ = 0;  // 0 until joined
   std::unique_ptr<feed::LogClient> log_;
   std::optional<machine::Outbox> outbox_;
-  std::optional<machine::Foresight> foresight_;  // for `copy_`
-  std::vector<Bytes> awaited_;                   // by that, as last logged
-  std::optional<machine::OperationId> on_trial_;
+  Skipper skipper_{options_};  // before `copy_`, which refers to it
   const std::shared_ptr<store::Loans> loans_;
   const std::shared_ptr<machine::LongReads> long_reads_ = std::make_shared<machine::LongReads>(env_);
   Caretaker caretaker_{env_};
@@ -231,7 +228,6 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   Instant now_;                       // as `state` last read it
   uint64_t barriers_before_ = 0;      // numbers used by earlier log clients
   uint64_t last_barrier_ = 0;         // the highest number given out or answered
-  bool damaged_ = false;              // so the copy, if it is still open, is about to be closed
   bool paused_ = false;               // entries
   Position checkpoint_wanted_ = 0;
   keyspace::Version observed_ = 0;  // the last operation that an earlier copy applied
@@ -240,16 +236,7 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   Task on_left_;
   std::vector<uint64_t> lost_;  // tickets submitted while there was no log to send them to
 
-  enum class Replacing : uint8_t { kNo, kAwaitingBarrier, kSeeking, kTryingLog, kClearing, kInstalling };
-  Replacing replacing_ = Replacing::kNo;
-  bool log_is_trimmed_ = false;
-  std::optional<Position> trimmed_while_installing_;
-  bool must_salvage_ = false;
-  std::optional<uint64_t> suspect_table_;  // the only one that need be read for that
-  std::optional<Instant> salvaged_at_;
-  bool emptied_ = false;   // the store, for lack of room
-  bool outgrown_ = false;  // by an operation in the log
-  bool refused_ = false;
+  bool refused_ = false;              // to go on: it is too small, or was told to skip what it may not
   bool offered_as_newcomer_ = false;  // by the last checkpoint that a peer offered
   std::optional<Resignation> resignation_;
   std::unique_ptr<io::Worker> tail_worker_ = env_.loop.worker("tail", io::Urgency::kPrompt);
@@ -258,13 +245,9 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   std::optional<Seeker> seeker_;
   std::optional<LastResort> last_resort_;
   SlowReplay slow_replay_{env_.loop, endpoint_, [this](auto checkpointed) { cut_replay_short(checkpointed); }};
-  bool sought_copy_ = false;                  // since it last was current
-  bool chosen_ = false;                       // by an operator, as the lack of the file `node` says
+  bool has_fetched_ = false;                  // or begun to, since it last was current
+  cache::SpaceSize own_copy_size_;            // when it cut a replay short
   std::optional<Position> choice_logged_at_;  // the highest of all while it is on its way
-  Position trusts_log_through_ = 0;           // whatever it shows of the members' copies
-  bool awaits_chosen_copy_ = false;           // its own, made from the log, does only as a last resort
-  bool copy_optional_ = false;                // the one that it seeks: its own would do
-  std::optional<cache::SpaceSize> kept_;      // the size of its own, if that must stay until the other is whole
   Brake brake_;
   Instant braked_at_;
   Comeback comeback_;
@@ -274,26 +257,23 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   feed::NodeState announced_state_ = feed::NodeState::kCatchingUp;
   Position announced_position_ = 0;
   Position received_ = 0;  // by the copy, which may not have applied it yet
-  size_t bytes_since_fit_ = 0;
+  MemoryBudget memory_{env_.loop, options_};
   size_t bytes_since_disk_fit_ = 0;
-  size_t large_entry_bytes_ = 0;  // the largest lately, fading
-  size_t memory_in_use_ = 0;
-  size_t memory_peak_ = 0;  // of its earlier values
-  size_t unseen_bytes_ = 0;
-  Reserve reserve_;
   uint64_t disk_in_use_ = 0;
-  uint64_t leases_lost_ = 0;
-  uint64_t times_out_of_service_ = 0;
-  uint64_t repairs_ = 0;
-  uint64_t brakings_ = 0;
-  uint64_t pleas_ = 0;
-  uint64_t snapshots_installed_ = 0;
-  uint64_t snapshot_bytes_ = 0;
+
+  struct Counters {  // for INFO
+    uint64_t leases_lost = 0;
+    uint64_t times_out_of_service = 0;
+    uint64_t repairs = 0;
+    uint64_t brakings = 0;
+    uint64_t pleas = 0;
+    uint64_t snapshots_installed = 0;
+    uint64_t snapshot_bytes = 0;
+  } counters_;
 
   std::unique_ptr<io::Alarm> ticker_;
   std::unique_ptr<io::Alarm> rejoiner_;
-  std::unique_ptr<io::Alarm> stepper_;
-  void (Node::*next_step_)() = nullptr;
+  Recovery recovery_{env_.loop, *this};
 };
 
 }  // namespace lockstep::node

@@ -8,7 +8,7 @@
 
 namespace lockstep::node {
 
-// See skipping.cc.
+// See skipper.h.
 struct SkipOptions {
   std::set<machine::OperationId> wanted;
   std::set<machine::OperationId> crashed;  // those of them that have crashed this node in a trial

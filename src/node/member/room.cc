@@ -54,15 +54,14 @@ void Node::brake(uint64_t room_bytes, uint64_t steps) {
   const Instant now = env_.loop.now();
   if (!brake_.holds(now, room_bytes, steps) || !outbox_ || now < braked_at_ + Throttle::kPeriod) return;
   braked_at_ = now;
-  ++brakings_;
+  ++counters_.brakings;
   outbox_->add_signal(machine::Kind::kStrain, Throttle::kBrake);
 }
 
 void Node::seek_later_state() {
   log_warning("an operation after position {} needs more memory than this node has, so it needs a peer's data",
               applied());
-  outgrown_ = true;
-  soon(&Node::replace_copy);
+  recovery_.on_outgrown();
 }
 
 Status Node::check_size_for(View checkpoint) {
@@ -80,11 +79,11 @@ Status Node::check_size_for(View checkpoint) {
                                                                    : absl::OutOfRangeError("its index is too large");
 }
 
-bool Node::fits_beside_kept_copy(View checkpoint) const {
+bool Node::fits_beside_own_copy(View checkpoint) const {
   const Result<machine::Checkpoint> state = machine::Checkpoint::decode(checkpoint);
   if (!state.ok()) return false;
   cache::SpaceSize both = total_of(state->sizes);
-  both.add(kept_.value_or(cache::SpaceSize()));
+  both.add(own_copy_size_);
   return both.stored_bytes() <= options_.self.disk_bytes / kBothCopiesShareOfDisk &&
          index_fits(both, options_.memory_bytes);
 }

@@ -1,0 +1,236 @@
+#include "node/member/recovery.h"
+
+#include "common/base/logging.h"
+
+namespace lockstep::node {
+namespace {
+
+constexpr Duration kFullCheckWithin = 24h;  // of the last damage, since a disk that fails twice may have lost more
+
+}  // namespace
+
+Recovery::Recovery(io::Loop& loop, Driver& driver)
+    : loop_(loop), driver_(driver), stepper_(loop.alarm([this] { take(next_step_); })) {}
+
+bool Recovery::has_wrong_checkpoint() const {
+  return (health_ != Health::kSound && health_ != Health::kUnreadable) || chosen_ || attempt_.awaits_chosen_copy;
+}
+
+void Recovery::on_started(Health health) {
+  health_ = health;
+  damaged_ = health != Health::kSound && !is_disputed();
+  attempt_.must_salvage = health == Health::kUnreadable;
+}
+
+void Recovery::on_joined(Position position) {
+  phase_ = Phase::kFollowing;
+  joined_at_ = position;
+  if (chosen_) trusts_log_through_ = position;
+}
+
+void Recovery::on_left() {
+  stepper_->cancel();
+  phase_ = Phase::kJoining;
+  joined_at_ = 0;
+}
+
+void Recovery::on_barrier(Position log_end) {
+  if (phase_ != Phase::kAwaitingBarrier) return;
+  phase_ = Phase::kFetching;
+  driver_.start_fetch(log_end);
+}
+
+void Recovery::on_trimmed(Position first) {
+  if (phase_ == Phase::kInstalling) {
+    trimmed_while_installing_ = first;
+    return;
+  }
+  // A fetched checkpoint may be ahead of the entries that were being kept, and the log may have trimmed on its word.
+  if (has_usable_copy() && driver_.next_entry() >= first) return schedule(Step::kFollow);
+  log_info("the log starts at position {}, so this node needs a peer's data", first);
+  log_is_trimmed_ = true;
+  consider_own_copy();
+  schedule(Step::kReplaceCopy);
+}
+
+void Recovery::on_first_entry() {
+  log_info("no peer offers the data; applying the log from its start");
+  driver_.release_checkpoints();
+  phase_ = Phase::kClearing;
+  driver_.erase_store([this] { install(); });
+}
+
+void Recovery::on_wrong_copy(Health health, std::optional<uint64_t> suspect_table) {
+  if (!attempt_.must_salvage) suspect_table_ = suspect_table;
+  distrust(health);
+  schedule(Step::kReplaceCopy);
+}
+
+void Recovery::on_outgrown() {
+  attempt_.outgrown = true;
+  schedule(Step::kReplaceCopy);
+}
+
+void Recovery::on_slow_replay(bool must_keep_own_copy) {
+  attempt_.is_optional = true;
+  if (must_keep_own_copy) attempt_.keeps_own_copy = true;
+  schedule(Step::kReplaceCopy);
+}
+
+// The node has itself taken part in the audits that came after it joined.
+bool Recovery::is_news_of_divergence(Position position) const {
+  return position > trusts_log_through_ && position <= joined_at_ && !is_disputed();
+}
+
+bool Recovery::gives_up_replay() {
+  if (!attempt_.awaits_chosen_copy || !has_usable_copy() || phase_ == Phase::kJoining) return false;
+  if (is_idle()) schedule(Step::kReplaceCopy);
+  return true;
+}
+
+bool Recovery::accepts_offer() {
+  if (attempt_.must_salvage) schedule(Step::kSalvage);
+  return !attempt_.must_salvage;
+}
+
+void Recovery::on_fetch_result(Seeker::Result result) {
+  using enum Seeker::Result;
+  if (has_step_due()) return;
+  if (result == kInstalled) return schedule(Step::kInstall);
+  if (result == kStoreDamaged) return distrust(Health::kUnreadable);
+  if (result == kNoRoom) return schedule(attempt_.keeps_own_copy ? Step::kResumeReplay : Step::kEmptyStore);
+  if (result == kTooLarge || attempt_.outgrown) return driver_.on_too_large();
+  if (attempt_.is_optional) return schedule(Step::kResumeReplay);
+  log_is_trimmed_ || attempt_.awaits_chosen_copy ? consider_own_copy() : schedule(Step::kTryLog);
+}
+
+void Recovery::consider_own_copy() {
+  if (doubts_own_copy() && health_ < Health::kOutvoted) driver_.check_own_copy();
+}
+
+void Recovery::on_no_other_copy(bool own_is_intact) {
+  if (!doubts_own_copy() || phase_ != Phase::kFetching || has_step_due()) return;
+  trusts_log_through_ = joined_at_;
+  if (!own_is_intact) {
+    if (!log_is_trimmed_) schedule(Step::kTryLog);
+    return;
+  }
+  log_warning("no member has a sound copy, and this node's files are intact, so it goes on with its own");
+  driver_.stop_fetch();
+  driver_.discard_tail();
+  install();
+}
+
+void Recovery::on_tail_applied() {
+  if (!has_step_due()) schedule(Step::kDropTail);
+}
+
+void Recovery::set_health(Health health) {
+  health_ = health;
+  chosen_ = false;
+  driver_.save_identity();
+}
+
+void Recovery::distrust(Health health) {
+  damaged_ = true;
+  if (health == Health::kUnreadable) attempt_.must_salvage = true;
+  // A repair trusts what is readable, so being unreadable must not hide a doubt.
+  const auto [lesser, greater] = std::minmax({health_, health});
+  set_health(lesser == Health::kDoubted && greater == Health::kUnreadable ? lesser : greater);
+}
+
+void Recovery::schedule(Step step) {
+  next_step_ = step;
+  stepper_->this_turn();
+}
+
+void Recovery::take(Step step) {
+  switch (step) {
+    case Step::kFollow:
+      return follow();
+    case Step::kReplaceCopy:
+      return replace_copy();
+    case Step::kSalvage:
+      return salvage();
+    case Step::kEmptyStore:
+      return empty_store();
+    case Step::kTryLog:
+      return try_log();
+    case Step::kInstall:
+      driver_.on_fetched();
+      return install();
+    case Step::kResumeReplay:
+      return resume_replay();
+    case Step::kDropTail:
+      return driver_.drop_tail_if_empty();
+  }
+}
+
+void Recovery::follow() {
+  driver_.discard_tail();
+  has_usable_copy() ? driver_.follow_log() : schedule(Step::kReplaceCopy);
+}
+
+void Recovery::replace_copy() {
+  if (phase_ == Phase::kJoining && !driver_.has_copy()) return;
+  driver_.close_copy();
+  driver_.stop_fetch();
+  driver_.discard_tail();
+  if (phase_ == Phase::kJoining) return;  // `follow` leads here again once the node has joined
+  phase_ = is_disputed() ? Phase::kHalted : Phase::kAwaitingBarrier;
+  driver_.pause_log();
+  if (phase_ == Phase::kAwaitingBarrier) driver_.ask_where_log_ends();
+}
+
+// Keeps the files that are intact, so that the fetch has little to move.
+void Recovery::salvage() {
+  driver_.stop_fetch();
+  phase_ = Phase::kClearing;
+  if (salvaged_at_ && loop_.now() < *salvaged_at_ + kFullCheckWithin) suspect_table_.reset();
+  salvaged_at_ = loop_.now();
+  driver_.salvage_store(std::exchange(suspect_table_, std::nullopt), [this] {
+    attempt_.must_salvage = false;
+    set_health(Health::kDoubted);
+    replace_copy();
+  });
+}
+
+// Part of an old state and part of the new can take more room than either.
+void Recovery::empty_store() {
+  driver_.stop_fetch();
+  driver_.release_checkpoints();
+  if (std::exchange(attempt_.has_emptied_store, true)) return driver_.on_too_much();
+  phase_ = Phase::kClearing;
+  driver_.erase_store([this] { replace_copy(); });
+}
+
+void Recovery::try_log() {
+  driver_.stop_fetch();
+  driver_.discard_tail();
+  phase_ = Phase::kTryingLog;
+  driver_.read_log_from_start();
+}
+
+void Recovery::install() {
+  driver_.stop_fetch();
+  phase_ = Phase::kInstalling;
+  trimmed_while_installing_.reset();
+  attempt_ = {};
+  const bool repaired = std::exchange(damaged_, false);
+  if (repaired || chosen_) set_health(Health::kSound);
+  driver_.open_copy([this, repaired] { finish_install(repaired); });
+}
+
+void Recovery::finish_install(bool repaired) {
+  phase_ = Phase::kFollowing;
+  if (!driver_.has_copy()) return schedule(Step::kReplaceCopy);
+  driver_.on_installed(repaired);
+  trimmed_while_installing_ ? on_trimmed(*trimmed_while_installing_) : driver_.apply_tail();
+}
+
+void Recovery::resume_replay() {
+  attempt_.is_optional = attempt_.keeps_own_copy = false;
+  driver_.rejoin();
+}
+
+}  // namespace lockstep::node

@@ -1,0 +1,185 @@
+// A node's recovery, as a state machine: how it gets a sound and current copy of the data, whatever its disk holds.
+//
+// A copy is replaced if it is wrong, if the log no longer reaches back to it, or if applying the log would take too
+// long. The node then keeps the log's newest entries (the *tail*), fetches a peer's checkpoint that is no older than
+// those, and applies them. Its own files are dropped only once something is known to be there to replace them.
+//
+//   from              when                                                    to
+//   kJoining          the log has admitted the node                           kFollowing
+//   any but kJoining  the copy must be replaced                               kAwaitingBarrier, or kHalted after a tie
+//   kAwaitingBarrier  the log has said where it ends                          kFetching
+//   kFetching         the peer's checkpoint is whole                          kInstalling
+//   kFetching         a peer offers, but damaged or old files are in the way  kClearing, and then kAwaitingBarrier
+//   kFetching         no peer offers, and the log may still have its start    kTryingLog
+//   kFetching         no member can have a copy, and the node's own is intact kInstalling
+//   kFetching         an optional fetch finds no peer, or no room             kJoining
+//   kTryingLog        the log's first entry arrives                           kClearing, and then kInstalling
+//   kInstalling       the store is open                                       kFollowing
+//   any               the log has dropped the node                            kJoining
+//
+// This class only decides. Its Driver does all the I/O.
+#pragma once
+
+#include "common/io/loop.h"
+#include "node/member/identity.h"
+#include "node/member/seeker.h"
+
+namespace lockstep::node {
+
+class Recovery {
+ public:
+  using Health = Identity::Health;
+
+  enum class Phase : uint8_t {
+    kJoining,          // it waits for the log to admit it
+    kFollowing,        // it applies the log to its copy. Only in this phase can it serve
+    kAwaitingBarrier,  // its copy is closed, and it asks where the log ends
+    kFetching,         // it keeps the tail, and copies a peer
+    kTryingLog,        // it asks for the log's first entry
+    kClearing,         // it deletes files of its store
+    kInstalling,       // it opens the new copy
+    kHalted,           // its copy can be neither used nor replaced, until an operator chooses one
+  };
+
+  class Driver {
+   public:
+    virtual ~Driver() = default;
+    virtual bool has_copy() const = 0;        // that is open
+    virtual Position next_entry() const = 0;  // that the open copy needs
+    virtual void save_identity() = 0;         // with the present `health`
+
+    virtual void follow_log() = 0;  // from the copy's position, without a tail
+    virtual void pause_log() = 0;
+    virtual void ask_where_log_ends() = 0;   // `on_barrier` follows
+    virtual void read_log_from_start() = 0;  // `on_first_entry` or `on_trimmed` follows
+    virtual void rejoin() = 0;               // it calls `on_left`, and later `on_joined`
+
+    virtual void start_fetch(Position log_end) = 0;  // and keep the tail from there
+    virtual void on_fetched() = 0;
+    virtual void stop_fetch() = 0;
+    virtual void apply_tail() = 0;
+    virtual void drop_tail_if_empty() = 0;
+    virtual void discard_tail() = 0;
+    virtual void check_own_copy() = 0;  // `on_no_other_copy` may follow
+
+    // Once `close_copy` has been called, no `done` that was given before it is.
+    virtual void close_copy() = 0;
+    virtual void open_copy(Task done) = 0;
+    virtual void on_installed(bool repaired) = 0;
+    virtual void release_checkpoints() = 0;  // that long reads still hold
+    virtual void erase_store(Task done) = 0;
+    // Deletes the damaged files. Given a suspect, it need check no other.
+    virtual void salvage_store(std::optional<uint64_t> suspect_table, Task done) = 0;
+
+    virtual void on_too_large() = 0;  // the data, for this node's memory
+    virtual void on_too_much() = 0;   // for its disk
+  };
+
+  Recovery(io::Loop& loop, Driver& driver);
+
+  Phase phase() const { return phase_; }
+  bool is_idle() const { return phase_ == Phase::kFollowing && !has_step_due(); }
+  Health health() const { return health_; }
+  bool is_damaged() const { return damaged_; }  // so the copy, if it is still open, is about to be closed
+  bool is_disputed() const { return health_ == Health::kDisputed; }
+  bool is_outgrown() const { return attempt_.outgrown; }
+  bool is_chosen() const { return chosen_; }
+  bool awaits_chosen_copy() const { return attempt_.awaits_chosen_copy; }
+  // Whether the peers' changes cannot be laid on top of this node's checkpoint, since theirs may not have come from it.
+  bool has_wrong_checkpoint() const;
+  bool must_keep_own_copy() const { return attempt_.keeps_own_copy; }  // until the fetched one is whole
+
+  // What the node's directory says, at its start.
+  void on_started(Health health);
+  void on_chosen() { chosen_ = true; }  // by an operator, after a tie
+  void save() { set_health(health_); }  // once the directory has an identity, its copy counts as chosen no longer
+
+  // What the log says.
+  void on_joined(Position position);
+  void on_ready_to_follow() { follow(); }
+  void read_log_again() { schedule(Step::kFollow); }  // since entries were held back, or lost with the tail
+  void on_left();
+  void on_barrier(Position log_end);
+  void on_trimmed(Position first);
+  void on_first_entry();  // in kTryingLog
+
+  // What the open copy finds.
+  void on_wrong_copy(Health health, std::optional<uint64_t> suspect_table);
+  void on_tie() { set_health(Health::kDisputed); }
+  void on_outgrown();  // an operation in the log needs more memory than the node has
+  void on_slow_replay(bool must_keep_own_copy);
+  // From that position on, the members' data need not be what the log gives. Ask `is_news_of_divergence` first.
+  bool is_news_of_divergence(Position position) const;
+  void on_divergence() { attempt_.awaits_chosen_copy = true; }
+  bool gives_up_replay();  // call often. True if the copy is to be replaced for that reason
+
+  // What becomes of the fetch and the tail.
+  bool accepts_offer();                                            // false if damaged files must go first
+  void on_offer_does_not_fit() { schedule(Step::kResumeReplay); }  // beside the copy that it must keep
+  void on_fetch_result(Seeker::Result result);
+  void on_no_other_copy(bool own_is_intact);
+  void on_tail_applied();
+
+ private:
+  // Most events come from inside the copy or the fetch, which the next step destroys. So that is taken later in the
+  // loop's turn, and a newer one replaces one that is due.
+  enum class Step : uint8_t {
+    kFollow,
+    kReplaceCopy,
+    kSalvage,
+    kEmptyStore,
+    kTryLog,
+    kInstall,
+    kResumeReplay,
+    kDropTail,
+  };
+
+  // What is known only until a new copy is installed.
+  struct Attempt {
+    bool must_salvage = false;
+    bool has_emptied_store = false;  // for lack of room
+    bool outgrown = false;
+    bool is_optional = false;  // the node's own copy would do
+    bool keeps_own_copy = false;
+    bool awaits_chosen_copy = false;  // its own, made from the log, does only if no member has another
+  };
+
+  bool has_step_due() const { return stepper_->pending(); }
+  bool has_usable_copy() const { return driver_.has_copy() && !damaged_; }
+  bool doubts_own_copy() const { return damaged_ || attempt_.awaits_chosen_copy; }
+  void schedule(Step step);
+  void take(Step step);
+  void set_health(Health health);
+  void distrust(Health health);
+  void consider_own_copy();
+
+  void follow();
+  void replace_copy();
+  void salvage();
+  void empty_store();
+  void try_log();
+  void install();
+  void finish_install(bool repaired);
+  void resume_replay();
+
+  io::Loop& loop_;
+  Driver& driver_;
+  Phase phase_ = Phase::kJoining;
+  Step next_step_ = Step::kFollow;
+  Attempt attempt_;
+
+  Health health_ = Health::kSound;
+  bool damaged_ = false;
+  std::optional<uint64_t> suspect_table_;
+  std::optional<Instant> salvaged_at_;
+  bool chosen_ = false;
+
+  Position joined_at_ = 0;
+  Position trusts_log_through_ = 0;  // whatever it shows of the members' copies
+  bool log_is_trimmed_ = false;
+  std::optional<Position> trimmed_while_installing_;
+
+  std::unique_ptr<io::Alarm> stepper_;
+};
+
+}  // namespace lockstep::node
