@@ -18,7 +18,7 @@ So at first every member had to vouch, and one dead node let a long write stop a
 catches the hung disk. A member that says it is further ahead ends it too. A dead node whose own write is in the queue still stops the reads, and no fix can change that: it may have acknowledged the write.
 
 That still stopped reads while half of the nodes were down, since a node that is ahead is as silent as a dead one. Having all that are ahead say so had been turned down: a thousand nodes would answer each one that lags.
-But one answer is enough, and `Chore` already picks one node without an election. So a node whose lease is running out for want of a majority now asks, once (`Inquiry`). Whoever applies the question before the asker does is
+But one answer is enough, and `SharedDuty` already picks one node without an election. So a node whose lease is running out for want of a majority now asks, once (`Inquiry`). Whoever applies the question before the asker does is
 ahead. After 550 ms without an answer the asker needs only those with an operation in the queue. That wait is by the clock, and may be: the promise never rested on the majority.
 Not taken: dropping the majority and always asking. It is simpler, but the first node to finish a long write would then end the reads of all the slower ones.
 

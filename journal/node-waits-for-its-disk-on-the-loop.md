@@ -14,7 +14,7 @@ files and read every table's index. Nothing said that a node which does not serv
 - ending a dump, a preload, or a long read on a checkpoint, each of which destroyed a worker in mid-job. These three were on a node that served.
 
 **Fix.** A copy and each fetch are built on a `Gate`, which stands between them and the loop and disk. Once it is shut nothing of theirs is called and
-no job or read starts, and when those under way have ended they are destroyed with no wait. The `Caretaker` then does the blocking work on one worker, in
+no job or read starts, and when those under way have ended they are destroyed with no wait. The `FileJobs` then does the blocking work on one worker, in
 order. Tails, dumps and frozen copies use workers that outlive them. A node says `diverged` only once that mark is on disk.
 
 **A bug that the fix made.** A lone donor, as in another zone, sends its first chunk unasked. If that came before the store was open, the receiver took it to be

@@ -41,7 +41,7 @@ cause, as heartbeats were (`Subscribers.AreCountedThoughTheirNodeHoldsBackWrites
 **And another,** found by a reviewer (a model) in the simulator. Beside six writers of 200 KB, each cycle's bytes went to one large write, and small ones waited behind those: 20 were refused in 9 s, which breaks no promise.
 Writes of up to 16 KB now count against bytes of their own, and pass the large ones that wait. They waited up to 1.2 s, and now under 0.5 (`Returning.SmallWritesDoNotWaitBehindLargeOnes`). A cycle can so take twice the bytes.
 
-**Tests.** `Returning.*` and `GivingWay.*`; `MergePolicy.MergesDozensOfSmallRunsBeforeALongMergeWouldKeepThem`; `Scan.RunsThatEachCoverAPartHaveTheWholeBufferInTurn`. `RunStore.HoldsAWriteOnlyForMergesOfFourTimesItsSize` has the shorter wait.
+**Tests.** `Returning.*` and `WriteSlowdown.*`; `MergePolicy.MergesDozensOfSmallRunsBeforeALongMergeWouldKeepThem`; `Scan.RunsThatEachCoverAPartHaveTheWholeBufferInTurn`. `RunStore.HoldsAWriteOnlyForMergesOfFourTimesItsSize` has the shorter wait.
 
 **Cost.** While a node is late, writes everywhere wait up to 340 ms, and a load that does not ease by itself gets `TRYAGAIN`. A small part of the data is merged once more. A node that is slow but serves still holds nobody back, and can
 still lose its lease.

@@ -230,7 +230,7 @@ std::vector<machine::Figure> Node::figures() const {
       {"lockstep", "times_too_slow", probation_.count(), true},
       {"lockstep", "repairs", counters_.repairs, true},
       {"lockstep", "write_brakings", counters_.brakings, true},
-      {"lockstep", "comeback_pleas", counters_.pleas, true},
+      {"lockstep", "comeback_pleas", counters_.slowdown_requests, true},
       {"lockstep", "snapshots_installed", counters_.snapshots_installed, true},
       {"lockstep", "snapshot_bytes_received", counters_.snapshot_bytes + (seeker_ ? seeker_->bytes_received() : 0),
        true},

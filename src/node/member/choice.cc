@@ -15,7 +15,7 @@ void Node::prepare_choice() {
 
 void Node::on_choice(bool own) {
   const Position position = applied() + 1;
-  own ? void(choice_logged_at_ = position) : on_parting(position);
+  own ? void(choice_logged_at_ = position) : on_divergence(position);
   copy_->machine().store().forget_before({position});
   copy_->machine().checkpoint(nullptr);  // so that a restart does not meet it
 }
@@ -31,7 +31,7 @@ void Node::settle_choice() {
   if (choice_logged_at_ && copy_->machine().checkpointed() >= *choice_logged_at_) recovery_.save();
 }
 
-void Node::on_parting(Position position) {
+void Node::on_divergence(Position position) {
   if (!recovery_.is_news_of_divergence(position) || !options_.skips.wanted.empty()) return;
   copy_->machine().end_checkpoints();
   if (recovery_.awaits_chosen_copy()) return;

@@ -57,7 +57,7 @@ class ColdWork : public ::testing::Test {
   void slow_down(size_t node) { cluster.node(node).machine.disk().timing().read = {kSlowRead, kSlowRead}; }
 
   void let_all_expire() {
-    // Until one node has taken on the chore, two may propose the same sweep, and the second meets unread keys.
+    // Until one node has taken on the duty, two may propose the same sweep, and the second meets unread keys.
     ask({"SET", "early", "1", "PX", "1"});
     world.run_for(2s);
     for (size_t node = 0; node < 3; ++node) slow_down(node);

@@ -5,7 +5,7 @@
 #include "log/raft/membership.h"
 #include "node/machine/behaviour.h"
 #include "node/machine/capacity.h"
-#include "node/member/marks.h"
+#include "node/member/checkpoint_mark.h"
 
 namespace lockstep::node {
 namespace {
@@ -118,7 +118,7 @@ void Copy::on_signal(machine::Kind kind, feed::Incarnation origin, View detail) 
     upgrade_unchecked_ = true;
     upgrade_proposed_ = upgrade_proposed_ && !own;
   } else if (kind == machine::Kind::kFinding) {
-    if (const std::optional<Position> audit = auditor_->on_finding(detail)) owner_.on_parting(*audit);
+    if (const std::optional<Position> audit = auditor_->on_finding(detail)) owner_.on_divergence(*audit);
   }
 }
 
@@ -128,10 +128,10 @@ void Copy::on_strain(feed::Incarnation origin, View detail) {
   const bool serves = owner_.outbox() != nullptr;
   if (detail == Throttle::kBrake) {
     if (serves) throttle_.on_brake(now);
-  } else if (detail == Comeback::kPlea) {
+  } else if (detail == SlowdownRequester::kRequest) {
     if (own || !serves || machine_->cache().stored_bytes() >= catchup::kLargeDataBytes) return;
-    giving_way_.on_plea(now);
-    giving_way_.advance(now, members());
+    slowdown_.on_request(now);
+    slowdown_.advance(now, members());
   } else if (detail == kChosen) {
     owner_.on_choice(own);
   } else if (detail == Sweeper::kOutrun) {
@@ -178,8 +178,8 @@ void Copy::pace() {
   if (throttle_.sample({loop_.now(), lag, applier.counters().busy, pressing}))
     propose(machine::Kind::kStrain, serialize(applier.voucher()));
   lag > kLagToVouch ? seek_vouchers() : inquiry_.end();
-  giving_way_.advance(loop_.now(), members());
-  if (lag > 0ms || giving_way_.is_asked(loop_.now()) || holds_writes(loop_.now())) pace_->after(Throttle::kPeriod);
+  slowdown_.advance(loop_.now(), members());
+  if (lag > 0ms || slowdown_.is_asked(loop_.now()) || holds_writes(loop_.now())) pace_->after(Throttle::kPeriod);
   owner_.on_room();
 }
 
@@ -214,7 +214,7 @@ void Copy::preload_if_slow() {
   preloader_.emplace(*machine_, loop_.worker("preload", io::Urgency::kPrompt));
 }
 
-// What the others accepted under their old limits can come after the first vetting, and even after the new limits.
+// What the others accepted under their old limits can come after the first size check, and even after the new limits.
 // Only a request that carries a large record can make one within this node's limit of work.
 void Copy::receive(feed::Entry entry, machine::Outbox& outbox) {
   const auto is_large = [&](const auto& proposal) {
@@ -236,23 +236,24 @@ void Copy::receive(feed::Entry entry, machine::Outbox& outbox) {
   machine_->receive(std::move(entry), &outbox);
 }
 
-bool Copy::awaits_vetting() {
-  if (fit_ != Fit::kGood) return fit_ == Fit::kBeingVetted;
+bool Copy::awaits_size_check() {
+  if (fit_ != Fit::kGood) return fit_ == Fit::kBeingChecked;
   const Position position = machine_->state().position;
   if (lowered_limits_) {
-    if (large_entry_ <= vetted_through_) return false;
+    if (large_entry_ <= sizes_checked_through_) return false;
     if (upgrade_proposed_ || position < large_entry_) return true;
-  } else if (vetting_ || introduced_) {
+  } else if (size_check_ || introduced_) {
     return false;
   }
-  vetted_through_ = position;
-  if (!lowered_limits_ && !Vetting::is_needed(*machine_, memory_bytes_)) return false;
-  fit_ = Fit::kBeingVetted;
-  vetting_.emplace(*machine_, loop_.worker("vet", io::Urgency::kPrompt), memory_bytes_, [this](const Status& status) {
-    if (!status.ok() && !absl::IsOutOfRange(status)) return on_damage(status);
-    fit_ = status.ok() ? Fit::kGood : Fit::kTooLarge;
-    machine_->applier().resume();
-  });
+  sizes_checked_through_ = position;
+  if (!lowered_limits_ && !SizeCheck::is_needed(*machine_, memory_bytes_)) return false;
+  fit_ = Fit::kBeingChecked;
+  size_check_.emplace(*machine_, loop_.worker("size-check", io::Urgency::kPrompt), memory_bytes_,
+                      [this](const Status& status) {
+                        if (!status.ok() && !absl::IsOutOfRange(status)) return on_damage(status);
+                        fit_ = status.ok() ? Fit::kGood : Fit::kTooLarge;
+                        machine_->applier().resume();
+                      });
   return true;
 }
 
@@ -270,7 +271,7 @@ bool Copy::is_newcomer() const {
 
 void Copy::introduce() {
   machine::Outbox* outbox = owner_.outbox_if_current();
-  if (outbox == nullptr || awaits_vetting() || awaits_older_members()) return;
+  if (outbox == nullptr || awaits_size_check() || awaits_older_members()) return;
   upgrade_unchecked_ = false;
   came_as_newcomer_ = is_newcomer();
   const auto say_memory = [&](uint64_t bytes) {

@@ -3,17 +3,17 @@
 
 #include "common/base/throttled_warning.h"
 #include "node/member/auditor.h"
-#include "node/member/chore.h"
-#include "node/member/comeback.h"
 #include "node/member/digests.h"
 #include "node/member/gate.h"
 #include "node/member/inquiry.h"
 #include "node/member/lease.h"
 #include "node/member/options.h"
 #include "node/member/preloader.h"
+#include "node/member/shared_duty.h"
+#include "node/member/size_check.h"
+#include "node/member/slowdown.h"
 #include "node/member/sweeper.h"
 #include "node/member/throttle.h"
-#include "node/member/vetting.h"
 #include "node/storage/catchup/donor.h"
 
 namespace lockstep::node {
@@ -34,7 +34,7 @@ class Copy final : private machine::Machine::Listener {
     virtual void on_damage(const Status& cause) = 0;
     virtual void on_drift(Identity::Health health, const Status& cause) = 0;
     // From that position on, the members' data need not be what this copy gets by applying the log.
-    virtual void on_parting(Position position) = 0;
+    virtual void on_divergence(Position position) = 0;
     virtual void on_choice(bool own) = 0;  // see kChosen
     virtual void on_too_large() = 0;       // for this node's memory
     virtual void on_too_much() = 0;        // for its disk
@@ -74,8 +74,8 @@ class Copy final : private machine::Machine::Listener {
   bool holds_writes(Instant now) const {
     return throttle_.holds(now) || machine_->cache().nearly_congested() || machine_->admission().holds_writes(now);
   }
-  bool gives_way(Instant now, size_t write_bytes) const { return giving_way_.holds(now, write_bytes); }
-  void on_submitted(size_t bytes) { giving_way_.on_write(bytes); }
+  bool gives_way(Instant now, size_t write_bytes) const { return slowdown_.holds(now, write_bytes); }
+  void on_submitted(size_t bytes) { slowdown_.on_write(bytes); }
   void receive(feed::Entry entry, machine::Outbox& outbox);
   Duration lag() const;             // behind the log
   void note_unseating(Instant at);  // all members may have lost their seats then, as by a rebuild
@@ -114,7 +114,7 @@ class Copy final : private machine::Machine::Listener {
   void seek_vouchers();
   void on_strain(feed::Incarnation origin, View detail);
   void introduce();
-  bool awaits_vetting();
+  bool awaits_size_check();
   bool awaits_older_members() const;
   void warn_of_outdated_members();
   void preload_if_slow();
@@ -136,21 +136,21 @@ class Copy final : private machine::Machine::Listener {
   std::unique_ptr<catchup::Donor> donor_;
   std::unique_ptr<Sweeper> sweeper_;
   std::optional<Preloader> preloader_;
-  std::optional<Vetting> vetting_;
+  std::optional<SizeCheck> size_check_;
   std::unique_ptr<io::Worker> dump_worker_ = loop_.worker("dump", io::Urgency::kBackground);
-  Chore audits_;
+  SharedDuty audits_;
   Inquiry inquiry_;
-  Chore answers_;  // to others' inquiries
+  SharedDuty answers_;  // to others' inquiries
   Throttle throttle_;
   Instant others_serve_until_;  // as far as their writes show
-  GivingWay giving_way_;
+  WriteSlowdown slowdown_;
   std::unique_ptr<io::Alarm> pace_;
   uint64_t paced_operations_ = 0;
   bool audit_due_ = false;
-  enum class Fit : uint8_t { kGood, kBeingVetted, kTooLarge };
+  enum class Fit : uint8_t { kGood, kBeingChecked, kTooLarge };
   Fit fit_ = Fit::kGood;      // of the data to this node's memory, as far as is known
   Position large_entry_ = 0;  // the last that may make too large a record
-  Position vetted_through_ = 0;
+  Position sizes_checked_through_ = 0;
   Instant members_return_by_;    // after a rebuild
   bool lowered_limits_ = false;  // or has proposed to
   bool introduced_ = false;

@@ -6,7 +6,7 @@
 #include "log/feed/origin.h"
 #include "log/replica/admin.h"
 #include "node/machine/behaviour.h"
-#include "node/member/marks.h"
+#include "node/member/checkpoint_mark.h"
 #include "node/storage/store/loans.h"
 
 namespace lockstep::node {
@@ -59,7 +59,7 @@ Status Node::start() {
   saved_health_ = identity->health;
   recovery_.on_started(identity->health);
   origin_ = std::make_shared<feed::Origin>(env_.disk, options_.directory,
-                                           [this](Task write) { caretaker_.run_at_once(std::move(write), nullptr); });
+                                           [this](Task write) { file_jobs_.run_at_once(std::move(write), nullptr); });
   if (disputed()) explain_dispute();
   catchup::Tail::clear(env_.disk, options_.directory + "/tail");
   if (!recovery_.is_damaged()) {
@@ -78,7 +78,7 @@ Status Node::start() {
     machine::Machine& machine = copy_->machine();
     log::tell_room(std::move(link), {machine.cache().stored_bytes(), machine.applier().capacity_bytes()});
   });
-  comeback_.begin(env_.loop.now());
+  slowdown_requester_.begin(env_.loop.now());
   join();
   tick();
   return {};
@@ -100,19 +100,19 @@ void Node::finish_stopping() {
   if (!on_stopped_) return;
   hot_keys_.detach();
   hot_keys_.await_save([this, done = std::exchange(on_stopped_, nullptr)]() mutable {
-    caretaker_.run_at_once(nullptr, std::move(done));
+    file_jobs_.run_at_once(nullptr, std::move(done));
   });
 }
 
 void Node::work_on_files(Callback<Status()> job, Task done) {
-  caretaker_.run(std::move(job), [this, done = std::move(done)](const Status& status) mutable {
+  file_jobs_.run(std::move(job), [this, done = std::move(done)](const Status& status) mutable {
     status.ok() ? done() : on_fatal_(status);
   });
 }
 
 void Node::open_copy(Task done) {
   const auto gate = std::make_shared<Gate>(env_);
-  caretaker_.open_store(gate, store_options(), [this, gate, done = std::move(done)](Caretaker::Opened store) mutable {
+  file_jobs_.open_store(gate, store_options(), [this, gate, done = std::move(done)](FileJobs::Opened store) mutable {
     const Status adopted = adopt_copy(gate, std::move(store));
     if (!adopted.ok()) return on_fatal_(adopted);
     // Also when it joins again, which may cut short the installing of a fetched copy.
@@ -122,9 +122,9 @@ void Node::open_copy(Task done) {
 }
 
 // Leaves no copy, and no error, if what is on disk has to be replaced first.
-Status Node::adopt_copy(std::shared_ptr<Gate> gate, Caretaker::Opened store) {
+Status Node::adopt_copy(std::shared_ptr<Gate> gate, FileJobs::Opened store) {
   if (const Status sound = store.ok() ? Copy::check(**store) : store.status(); !sound.ok()) {
-    if (store.ok()) caretaker_.retire(std::move(gate), *std::move(store));
+    if (store.ok()) file_jobs_.retire(std::move(gate), *std::move(store));
     if (absl::IsDataLoss(sound)) on_damage(sound);
     return absl::IsDataLoss(sound) || absl::IsAborted(sound) ? Status() : sound;
   }
@@ -148,9 +148,9 @@ void Node::close_copy() {
   if (copy_) observed_ = std::max(observed_, copy_->machine().state().version);
   lease_.revoke(env_.loop.now());
   shared_copy_.withdraw();
-  caretaker_.forget_outcomes();
+  file_jobs_.forget_outcomes();
   if (recovery_.is_damaged() || recovery_.is_outgrown()) long_reads_->give_up_checkpoints();
-  if (std::shared_ptr<Copy> copy = std::move(copy_)) caretaker_.retire(copy->close(), copy);
+  if (std::shared_ptr<Copy> copy = std::move(copy_)) file_jobs_.retire(copy->close(), copy);
   finish_stopping();  // its last checkpoint will never be made
 }
 
@@ -392,20 +392,20 @@ void Node::tick() {
   if (usable()) copy_->machine().write_if_due();
   announce();
   say_too_slow();
-  ask_for_way();
+  ask_for_slowdown();
   ticker_->after(kTick);
 }
 
-void Node::ask_for_way() {
+void Node::ask_for_slowdown() {
   const Instant now = env_.loop.now();
   const bool closed_in = copy_ && lease_.is_current(now) && copy_->lag() < kClosedIn;
-  if (closed_in || !lease_.hears_log(now)) comeback_.end();
-  if (!copy_ || !lease_.hears_log(now)) comeback_.begin(now);
-  if (probation_.is_on()) comeback_.end();
+  if (closed_in || !lease_.hears_log(now)) slowdown_requester_.end();
+  if (!copy_ || !lease_.hears_log(now)) slowdown_requester_.begin(now);
+  if (probation_.is_on()) slowdown_requester_.end();
   const uint64_t steps = copy_ ? copy_->machine().state().version : seeker_ ? seeker_->chunks_received() : 0;
-  if (!comeback_.pleads(now, steps) || !outbox_ || disputed()) return;
-  ++counters_.pleas;
-  outbox_->add_signal(machine::Kind::kStrain, Comeback::kPlea);
+  if (!slowdown_requester_.asks(now, steps) || !outbox_ || disputed()) return;
+  ++counters_.slowdown_requests;
+  outbox_->add_signal(machine::Kind::kStrain, SlowdownRequester::kRequest);
 }
 
 void Node::make_room_for_clients(size_t unseen_bytes) {

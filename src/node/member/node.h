@@ -6,12 +6,12 @@
 
 #include "node/machine/cold_reads.h"
 #include "node/member/brake.h"
-#include "node/member/caretaker.h"
 #include "node/member/copy.h"
+#include "node/member/file_jobs.h"
 #include "node/member/hot_keys.h"
 #include "node/member/identity.h"
-#include "node/member/last_resort.h"
 #include "node/member/memory_budget.h"
+#include "node/member/own_copy_check.h"
 #include "node/member/probation.h"
 #include "node/member/recovery.h"
 #include "node/member/resignation.h"
@@ -115,7 +115,7 @@ class Node final : public machine::Backend,
   }
   void on_damage(const Status& cause) override { on_drift(Identity::health_after(cause), cause); }
   void on_drift(Identity::Health health, const Status& cause) override;
-  void on_parting(Position position) override;
+  void on_divergence(Position position) override;
   void on_choice(bool own) override;
   machine::Outbox* outbox() override;
   machine::Submitter* submitter() override { return submitter_; }
@@ -152,7 +152,7 @@ class Node final : public machine::Backend,
   UnixMs wall_at(Instant now, size_t thread);
   size_t outgoing_bytes() { return outbox_->bytes() + copy_->machine().admission().waiting_bytes(); }
   store::Options store_options() const;
-  Status adopt_copy(std::shared_ptr<Gate> gate, Caretaker::Opened store);
+  Status adopt_copy(std::shared_ptr<Gate> gate, FileJobs::Opened store);
   void abandon_dump(View cause);
   void finish_stopping();
   void work_on_files(Callback<Status()> job, Task done);
@@ -188,7 +188,7 @@ class Node final : public machine::Backend,
   void announce();
   void share_copy();  // with client threads. Call it at once whenever the node may have stopped serving
   void tick();
-  void ask_for_way();
+  void ask_for_slowdown();
   void fit_memory(size_t coming_bytes = 0) { memory_.fit(machine(), coming_bytes); }
 
   io::Env& env_;
@@ -215,7 +215,7 @@ class Node final : public machine::Backend,
   Skipper skipper_{options_};  // before `copy_`, which refers to it
   const std::shared_ptr<store::Loans> loans_;
   const std::shared_ptr<machine::LongReads> long_reads_ = std::make_shared<machine::LongReads>(env_);
-  Caretaker caretaker_{env_};
+  FileJobs file_jobs_{env_};
   std::unique_ptr<Copy> copy_;
   HotKeys hot_keys_{env_, options_};  // after `copy_`, whose cache it uses
   std::weak_ptr<machine::Dump> dump_;
@@ -243,14 +243,14 @@ class Node final : public machine::Backend,
   size_t tails_leaving_ = 0;           // whose files are still there
   std::optional<catchup::Tail> tail_;  // while it exists, entries go through it
   std::optional<Seeker> seeker_;
-  std::optional<LastResort> last_resort_;
+  std::optional<OwnCopyCheck> own_copy_check_;
   SlowReplay slow_replay_{env_.loop, endpoint_, [this](auto checkpointed) { cut_replay_short(checkpointed); }};
   bool has_fetched_ = false;                  // or begun to, since it last was current
   cache::SpaceSize own_copy_size_;            // when it cut a replay short
   std::optional<Position> choice_logged_at_;  // the highest of all while it is on its way
   Brake brake_;
   Instant braked_at_;
-  Comeback comeback_;
+  SlowdownRequester slowdown_requester_;
   Probation probation_;
   Instant said_too_slow_at_;
 
@@ -266,7 +266,7 @@ class Node final : public machine::Backend,
     uint64_t times_out_of_service = 0;
     uint64_t repairs = 0;
     uint64_t brakings = 0;
-    uint64_t pleas = 0;
+    uint64_t slowdown_requests = 0;
     uint64_t snapshots_installed = 0;
     uint64_t snapshot_bytes = 0;
   } counters_;

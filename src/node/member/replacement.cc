@@ -10,7 +10,7 @@ void Node::save_identity() {
   if (!is_sound()) shared_copy_.withdraw();
   const Identity identity{.cluster = cluster_, .health = recovery_.health()};
   auto written = std::make_shared<Status>();
-  caretaker_.run_at_once([&disk = env_.disk, written, identity,
+  file_jobs_.run_at_once([&disk = env_.disk, written, identity,
                           directory = options_.directory] { *written = identity.write(disk, directory); },
                          [this, written, health = identity.health] {
                            if (!written->ok()) return on_fatal_(*written);
@@ -77,7 +77,7 @@ void Node::start_fetch(Position log_end) {
   log_->read_from(log_end + 1);
   pace_entries();
   seeker_.emplace(
-      env_, caretaker_, endpoint_, *log_, options_.self, log_end, [this] { return log_time(); },
+      env_, file_jobs_, endpoint_, *log_, options_.self, log_end, [this] { return log_time(); },
       [this] { return prepare_to_fill(); }, [this](Seeker::Result result) { recovery_.on_fetch_result(result); });
 }
 
@@ -117,11 +117,11 @@ void Node::erase_store(Task done) {
 }
 
 void Node::check_own_copy() {
-  if (!last_resort_) {
-    last_resort_.emplace(env_, endpoint_, options_, store_options().directory,
-                         [this](bool intact) { recovery_.on_no_other_copy(intact); });
+  if (!own_copy_check_) {
+    own_copy_check_.emplace(env_, endpoint_, options_, store_options().directory,
+                            [this](bool intact) { recovery_.on_no_other_copy(intact); });
   }
-  last_resort_->consider();
+  own_copy_check_->consider();
 }
 
 void Node::on_installed(bool repaired) {

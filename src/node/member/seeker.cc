@@ -1,7 +1,7 @@
 #include "node/member/seeker.h"
 
 #include "common/base/logging.h"
-#include "node/member/vetting.h"
+#include "node/member/size_check.h"
 #include "node/storage/catchup/legacy/fetch.h"
 #include "node/storage/catchup/range_fetch.h"
 
@@ -16,10 +16,10 @@ constexpr Duration kDonorPatienceOnSmallData = 3s;
 
 }  // namespace
 
-Seeker::Seeker(io::Env& env, Caretaker& caretaker, wire::Endpoint& endpoint, feed::LogClient& log, feed::Member self,
+Seeker::Seeker(io::Env& env, FileJobs& file_jobs, wire::Endpoint& endpoint, feed::LogClient& log, feed::Member self,
                Position at_least, Callback<UnixMs()> log_time, Prepare prepare, Callback<void(Result)> tell)
     : env_(env),
-      caretaker_(caretaker),
+      file_jobs_(file_jobs),
       endpoint_(endpoint),
       log_(log),
       self_(std::move(self)),
@@ -37,8 +37,8 @@ void Seeker::retire_fetch() {
   if (!fetch_) return;
   bytes_received_ = bytes_received();
   fetch_->abandon();
-  caretaker_.forget_outcomes();
-  caretaker_.retire(std::move(gate_), std::move(fetch_));
+  file_jobs_.forget_outcomes();
+  file_jobs_.retire(std::move(gate_), std::move(fetch_));
 }
 
 Result<store::Options> Seeker::on_offer() {
@@ -77,7 +77,7 @@ void Seeker::fetch_ranges(View zone) {
     const auto options = on_offer();
     RETURN_IF_ERROR(options.status());
     auto found = std::make_shared<lockstep::Result<store::Intake::Found>>();
-    caretaker_.run([=, &disk = env_.disk] { return (*found = store::Intake::find(disk, *options)).status(); },
+    file_jobs_.run([=, &disk = env_.disk] { return (*found = store::Intake::find(disk, *options)).status(); },
                    [=, this, &fetch](const Status& /*status*/) { fetch.fill(*options, std::move(*found), old_); });
     return Status();
   };
@@ -98,12 +98,12 @@ void Seeker::fetch_ranges(View zone) {
 void Seeker::fetch_as_legacy() {
   asked_ = {std::move(donors_.front())};
   donors_.pop_front();
-  const auto open = [this]() -> Caretaker::Opened {
+  const auto open = [this]() -> FileJobs::Opened {
     auto& fetch = static_cast<catchup::legacy::Fetch&>(*fetch_);
     const auto options = on_offer();
     RETURN_IF_ERROR(options.status());
     if (old_ == OldCheckpoint::kIrreplaceable) fetch.keep_old_state();
-    caretaker_.open_store(gate_, *options, [&fetch](Caretaker::Opened store) { fetch.fill(std::move(store)); });
+    file_jobs_.open_store(gate_, *options, [&fetch](FileJobs::Opened store) { fetch.fill(std::move(store)); });
     return nullptr;
   };
   fetch_ = std::make_shared<catchup::legacy::Fetch>(gate_->env().loop,

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "log/feed/log_client.h"
-#include "node/member/caretaker.h"
+#include "node/member/file_jobs.h"
 #include "node/storage/catchup/fetch.h"
 #include "node/storage/store/intake.h"
 
@@ -22,7 +22,7 @@ class Seeker {
   using Prepare = Callback<lockstep::Result<store::Options>()>;  // for the store to be filled, once there is an offer
 
   // `tell` must not destroy this.
-  Seeker(io::Env& env, Caretaker& caretaker, wire::Endpoint& endpoint, feed::LogClient& log, feed::Member self,
+  Seeker(io::Env& env, FileJobs& file_jobs, wire::Endpoint& endpoint, feed::LogClient& log, feed::Member self,
          Position at_least, Callback<UnixMs()> log_time, Prepare prepare, Callback<void(Result)> tell);
   ~Seeker() { retire_fetch(); }
 
@@ -49,7 +49,7 @@ class Seeker {
   void check_patience();
 
   io::Env& env_;
-  Caretaker& caretaker_;
+  FileJobs& file_jobs_;
   wire::Endpoint& endpoint_;
   feed::LogClient& log_;
   feed::Member self_;

@@ -22,7 +22,7 @@ Sweeper::Sweeper(const machine::DryRun::Ground& ground, Callback<UnixMs()> log_t
                  Task tell)
     : ground_(ground),
       log_time_(std::move(log_time)),
-      chore_(ground.env.loop, [this, propose = std::move(propose)]() mutable { return may_propose() && propose(); }),
+      duty_(ground.env.loop, [this, propose = std::move(propose)]() mutable { return may_propose() && propose(); }),
       tell_(std::move(tell)),
       reader_(ground.env.loop.alarm([this] { read(); })),
       teller_(ground.env.loop.alarm([this] { keep_telling(); })) {}
@@ -36,8 +36,8 @@ void Sweeper::schedule() {
 }
 
 void Sweeper::on_swept(bool by_this_node) {
-  chore_.done(by_this_node);
-  if (taken_here_ && is_taken_over()) chore_.take_over();
+  duty_.done(by_this_node);
+  if (taken_here_ && is_taken_over()) duty_.take_over();
   next_.reset();
   last_ = ground_.state.time;
   reader_->cancel();
@@ -72,8 +72,8 @@ void Sweeper::on_outrun(bool this_node) {
   if (!this_node || !is_taken_over() || had_them) return;
   taken_here_since_ = now;
   teller_->after(kTellingGap);
-  chore_.done(false);
-  chore_.take_over();
+  duty_.done(false);
+  duty_.take_over();
   next_.reset();
   if (run_) reader_->this_turn();
 }
@@ -90,7 +90,7 @@ bool Sweeper::is_taken_over() const {
 // If sweeps have lately been cold, a second sweep beside the one that is coming would meet keys that nobody has read.
 void Sweeper::sweep_now_if_due() {
   const std::optional<UnixMs> due = keyspace::next_sweep(ground_.state.catalog);
-  if (due && *due <= log_time_() && !cold_) chore_.try_now();
+  if (due && *due <= log_time_() && !cold_) duty_.try_now();
 }
 
 void Sweeper::read() {
@@ -109,7 +109,7 @@ void Sweeper::read() {
     if (hold.waiting()) return;
   }
   // The others read the same keys meanwhile, and one that is not done by then holds up its clients.
-  chore_.due_in(run_ && cold_ ? (now - tried_at_) / kSlackDivisor : 0us, ground_.state.roster.seats().size());
+  duty_.due_in(run_ && cold_ ? (now - tried_at_) / kSlackDivisor : 0us, ground_.state.roster.seats().size());
 }
 
 }  // namespace lockstep::node

@@ -8,7 +8,7 @@
 #pragma once
 
 #include "node/machine/dry_run.h"
-#include "node/member/chore.h"
+#include "node/member/shared_duty.h"
 
 namespace lockstep::node {
 
@@ -16,7 +16,7 @@ class Sweeper {
  public:
   static constexpr View kOutrun = "s";  // the detail of a strain
 
-  // `log_time` gives 0 while it is unknown. `propose` is as for a Chore, and `tell` logs `kOutrun`.
+  // `log_time` gives 0 while it is unknown. `propose` is as for a SharedDuty, and `tell` logs `kOutrun`.
   Sweeper(const machine::DryRun::Ground& ground, Callback<UnixMs()> log_time, Callback<bool()> propose, Task tell);
 
   void schedule();  // after anything has been applied
@@ -33,7 +33,7 @@ class Sweeper {
 
   machine::DryRun::Ground ground_;
   Callback<UnixMs()> log_time_;
-  Chore chore_;
+  SharedDuty duty_;
   Task tell_;
   std::unique_ptr<io::Alarm> reader_;
   std::unique_ptr<io::Alarm> teller_;

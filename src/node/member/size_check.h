@@ -11,11 +11,11 @@ bool index_fits(cache::SpaceSize total, uint64_t memory_bytes);
 bool would_overfill(const keyspace::Catalog& catalog, cache::SpaceSize total, uint64_t disk_bytes);
 
 // Of the machine's data as it is now. It reads all of that, unless no record can be too large.
-class Vetting {
+class SizeCheck {
  public:
   // `done` gets OutOfRange if it is too much, or the store's error.
-  Vetting(machine::Machine& machine, std::unique_ptr<io::Worker> worker, uint64_t memory_bytes,
-          Callback<void(const Status&)> done);
+  SizeCheck(machine::Machine& machine, std::unique_ptr<io::Worker> worker, uint64_t memory_bytes,
+            Callback<void(const Status&)> done);
 
   static bool is_needed(const machine::Machine& machine, uint64_t memory_bytes);
 

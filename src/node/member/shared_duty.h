@@ -7,13 +7,13 @@
 
 namespace lockstep::node {
 
-class Chore {
+class SharedDuty {
  public:
   // `propose` returns false if it cannot just now, and is then asked again.
-  Chore(io::Loop& loop, Callback<bool()> propose)
+  SharedDuty(io::Loop& loop, Callback<bool()> propose)
       : loop_(loop), rng_(loop.entropy()), propose_(std::move(propose)), alarm_(loop.alarm([this] { try_now(); })) {}
 
-  // Brings the chore forward, and never puts it off.
+  // Brings the duty forward, and never puts it off.
   void due_in(Duration delay, size_t members) {
     const Instant due = loop_.now() + delay;
     if (proposed_ || (alarm_->pending() && due + kGrain >= due_)) return;

@@ -7,10 +7,10 @@
 
 namespace lockstep::node {
 
-class LastResort {
+class OwnCopyCheck {
  public:
-  LastResort(io::Env& env, wire::Endpoint& endpoint, const Options& options, Bytes store_directory,
-             Callback<void(bool)> on_yes);
+  OwnCopyCheck(io::Env& env, wire::Endpoint& endpoint, const Options& options, Bytes store_directory,
+               Callback<void(bool)> on_yes);
 
   void consider();  // does nothing while it is still at it
 

@@ -1,20 +1,20 @@
-#include "node/member/caretaker.h"
+#include "node/member/file_jobs.h"
 
 #include "node/storage/store/opening.h"
 
 namespace lockstep::node {
 
-void Caretaker::retire(std::shared_ptr<Gate> gate, std::shared_ptr<void> user) {
+void FileJobs::retire(std::shared_ptr<Gate> gate, std::shared_ptr<void> user) {
   const auto place = retired_.insert(retired_.end(), {std::move(gate), std::move(user)});
   place->gate->shut([this, place] {
-    Caretaker& self = *this;  // the task goes with the gate
+    FileJobs& self = *this;  // the task goes with the gate
     place->user.reset();
     self.retired_.erase(place);
     self.start_waiting();
   });
 }
 
-void Caretaker::run(Callback<Status()> job, Callback<void(const Status&)> done) {
+void FileJobs::run(Callback<Status()> job, Callback<void(const Status&)> done) {
   waiting_.emplace_back([this, round = round_, job = std::move(job), done = std::move(done)]() mutable {
     auto status = std::make_shared<Status>();
     run_at_once([status, job = std::move(job)]() mutable { *status = job(); },
@@ -25,7 +25,7 @@ void Caretaker::run(Callback<Status()> job, Callback<void(const Status&)> done) 
   start_waiting();
 }
 
-void Caretaker::open_store(std::shared_ptr<Gate> gate, const store::Options& options, Callback<void(Opened)> done) {
+void FileJobs::open_store(std::shared_ptr<Gate> gate, const store::Options& options, Callback<void(Opened)> done) {
   struct Opening {
     std::shared_ptr<Gate> gate;
     store::Options options;
@@ -39,7 +39,7 @@ void Caretaker::open_store(std::shared_ptr<Gate> gate, const store::Options& opt
       });
 }
 
-void Caretaker::start_waiting() {
+void FileJobs::start_waiting() {
   for (; retired_.empty() && !waiting_.empty(); waiting_.pop_front()) waiting_.front()();
 }
 

@@ -1,10 +1,10 @@
 // Slows the cluster's writes for a node that returns, so that it closes in on the log within the time of a recovery.
 //
 // Under writes that keep every node busy, one that is behind applies the log hardly faster than it grows. So a node
-// that is late, and is getting on, asks the others for way. They then take writes only in a short part of each cycle,
-// which slows clients that wait for their replies; and fewer bytes from cycle to cycle, which slows the rest. Small
-// writes have those bytes to themselves, or they would wait a cycle for each large one ahead of them. Both sides limit
-// how long that lasts, so a node that is sick, or that keeps starting again, costs little.
+// that is late, and is getting on, asks the others to slow down. They then take writes only in a short part of each
+// cycle, which slows clients that wait for their replies; and fewer bytes from cycle to cycle, which slows the rest.
+// Small writes have those bytes to themselves, or they would wait a cycle for each large one ahead of them. Both sides
+// limit how long that lasts, so a node that is sick, or that keeps starting again, costs little.
 #pragma once
 
 #include <algorithm>
@@ -16,34 +16,35 @@
 namespace lockstep::node {
 
 // The side of the node that returns.
-class Comeback {
+class SlowdownRequester {
  public:
-  static constexpr View kPlea = "r";  // the detail of a strain
+  static constexpr View kRequest = "r";  // the detail of a strain
   static constexpr Duration kPeriod = 200ms;
 
-  // It has started, has to copy a peer, or is cut off. One that is merely slow has no comeback.
+  // It has started, has to copy a peer, or is cut off. One that is merely slow never asks.
   void begin(Instant now) {
-    if (!run_) run_ = {.next_plea = now + kGrace};
+    if (!run_) run_ = {.next_request = now + kGrace};
   }
   void end() { run_.reset(); }
 
-  // `steps` changes with any progress. Returns whether to ask for way now.
-  bool pleads(Instant now, uint64_t steps) {
+  // `steps` changes with any progress. Returns whether to ask now.
+  bool asks(Instant now, uint64_t steps) {
     if (std::exchange(steps_, steps) != steps) moved_at_ = now;
-    if (!run_ || now < run_->next_plea || now > moved_at_ + kStuckAfter || run_->pleas == kPleasMax) return false;
-    run_->next_plea = now + kPeriod;
-    ++run_->pleas;
+    if (!run_ || now < run_->next_request || now > moved_at_ + kStuckAfter || run_->requests == kRequestsMax)
+      return false;
+    run_->next_request = now + kPeriod;
+    ++run_->requests;
     return true;
   }
 
  private:
   static constexpr Duration kGrace = 2500ms;
   static constexpr Duration kStuckAfter = 1s;
-  static constexpr int kPleasMax = 15s / kPeriod;
+  static constexpr int kRequestsMax = 15s / kPeriod;
 
   struct Run {
-    Instant next_plea;
-    int pleas = 0;
+    Instant next_request;
+    int requests = 0;
   };
   std::optional<Run> run_;
   uint64_t steps_ = 0;
@@ -51,11 +52,11 @@ class Comeback {
 };
 
 // The side of the others.
-class GivingWay {
+class WriteSlowdown {
  public:
-  void on_plea(Instant now) {
+  void on_request(Instant now) {
     if (now > asked_until_ + kCycle) cycles_ = 0;
-    asked_until_ = now + 3 * Comeback::kPeriod;
+    asked_until_ = now + 3 * SlowdownRequester::kPeriod;
   }
   bool is_asked(Instant now) const { return now < asked_until_; }
 

@@ -1,4 +1,4 @@
-#include "node/member/vetting.h"
+#include "node/member/size_check.h"
 
 #include "node/machine/capacity.h"
 
@@ -37,15 +37,15 @@ bool would_overfill(const keyspace::Catalog& catalog, cache::SpaceSize total, ui
 
 // The members' limits bound what they have stored, so only a node that is smaller than all can be too small.
 // But before behaviour 2 no limit followed the memory.
-bool Vetting::is_needed(const machine::Machine& machine, uint64_t memory_bytes) {
+bool SizeCheck::is_needed(const machine::Machine& machine, uint64_t memory_bytes) {
   const cache::SpaceSize total = total_of(machine.cache().sizes());
   if (machine.state().catalog.behaviour < 2) return may_hold_too_large(total, memory_bytes);
   if (!machine::is_smaller_than_all(machine.state(), memory_bytes)) return false;
   return !index_fits(total, memory_bytes) || may_hold_too_large(total, memory_bytes);
 }
 
-Vetting::Vetting(machine::Machine& machine, std::unique_ptr<io::Worker> worker, uint64_t memory_bytes,
-                 Callback<void(const Status&)> done)
+SizeCheck::SizeCheck(machine::Machine& machine, std::unique_ptr<io::Worker> worker, uint64_t memory_bytes,
+                     Callback<void(const Status&)> done)
     : record_bytes_max_(keyspace::record_bytes_max(memory_bytes)), done_(std::move(done)), worker_(std::move(worker)) {
   if (machine.state().catalog.behaviour < 2 || index_fits(total_of(machine.cache().sizes()), memory_bytes)) {
     machine.checkpoint([this](const machine::Machine::SnapshotPtr& snapshot) { read(snapshot, {}); });
@@ -54,7 +54,7 @@ Vetting::Vetting(machine::Machine& machine, std::unique_ptr<io::Worker> worker, 
   }
 }
 
-void Vetting::read(const machine::Machine::SnapshotPtr& snapshot, store::Key from) {
+void SizeCheck::read(const machine::Machine::SnapshotPtr& snapshot, store::Key from) {
   struct Step {
     Status status;
     std::optional<store::Key> next;  // without its name

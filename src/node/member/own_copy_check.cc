@@ -1,4 +1,4 @@
-#include "node/member/last_resort.h"
+#include "node/member/own_copy_check.h"
 
 #include "log/replica/census.h"
 #include "node/storage/store/inspect.h"
@@ -21,16 +21,16 @@ bool is_whole(const Result<store::Inspection>& store) {
 
 }  // namespace
 
-LastResort::LastResort(io::Env& env, wire::Endpoint& endpoint, const Options& options, Bytes store_directory,
-                       Callback<void(bool)> on_yes)
+OwnCopyCheck::OwnCopyCheck(io::Env& env, wire::Endpoint& endpoint, const Options& options, Bytes store_directory,
+                           Callback<void(bool)> on_yes)
     : disk_(env.disk),
       own_address_(options.self.peer_address),
       store_directory_(std::move(store_directory)),
       on_yes_(std::move(on_yes)),
       admin_(env.loop, endpoint, options.replicas),
-      worker_(env.loop.worker("last-resort", io::Urgency::kPrompt)) {}
+      worker_(env.loop.worker("own-copy-check", io::Urgency::kPrompt)) {}
 
-void LastResort::consider() {
+void OwnCopyCheck::consider() {
   if (std::exchange(busy_, true)) return;
   admin_.survey([this](const log::Survey& survey) {
     const log::Standing* leader = log::leader_in(survey);
@@ -41,7 +41,7 @@ void LastResort::consider() {
   });
 }
 
-void LastResort::check_files() {
+void OwnCopyCheck::check_files() {
   auto whole = std::make_shared<bool>();
   worker_->run([this, whole] { *whole = is_whole(store::inspect(disk_, store_directory_)); },
                [this, whole] {

@@ -1,4 +1,4 @@
-#include "node/member/comeback.h"
+#include "node/member/slowdown.h"
 
 #include <gtest/gtest.h>
 
@@ -143,11 +143,11 @@ TEST_F(Returning, OneThatCannotCatchUpIsNotWaitedForLong) {
   EXPECT_EQ(failed, 0);
 }
 
-TEST(GivingWay, EndlessPleasCostLittleOfTheTime) {
-  GivingWay way;
+TEST(WriteSlowdown, EndlessRequestsCostLittleOfTheTime) {
+  WriteSlowdown way;
   Duration held{0};
   for (Duration time = 1h; time < 2h; time += 20ms) {
-    if (time % Comeback::kPeriod == 0us) way.on_plea(Instant(time));
+    if (time % SlowdownRequester::kPeriod == 0us) way.on_request(Instant(time));
     way.advance(Instant(time), 3);
     if (way.holds(Instant(time))) held += 20ms;
   }

@@ -10,11 +10,11 @@
 
 namespace lockstep::node {
 
-class Caretaker {
+class FileJobs {
  public:
   using Opened = Result<std::unique_ptr<store::Store>>;
 
-  explicit Caretaker(io::Env& env) : worker_(env.loop.worker("caretaker", io::Urgency::kPrompt)) {}
+  explicit FileJobs(io::Env& env) : worker_(env.loop.worker("file-jobs", io::Urgency::kPrompt)) {}
 
   // Shuts the gate, and destroys `user`, which is built on it, once that takes no wait.
   void retire(std::shared_ptr<Gate> gate, std::shared_ptr<void> user);
