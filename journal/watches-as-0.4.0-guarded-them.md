@@ -1,6 +1,6 @@
 # Guarding what 0.4.0 guarded
 
-[The new guard](watches-left-behind.md) lost two kinds of check-and-set that the old one kept. We ran 0.4.0 to see what it does, and that run stayed as the control in
+[The new guard](watches-left-behind.md) lost three kinds of check-and-set that the old one kept. We ran 0.4.0 to see what it does, and that run stayed as the control in
 `tests/test_watches_in_upgrade.py`. It discards a transaction that meets a watch of another node, also behind a further `WATCH` of another key, and does so once on each connection.
 
 ## During a rolling upgrade
@@ -33,6 +33,26 @@ For the whole minute that would be too much. A market watches the buyer and pays
 | one discard on each connection | The same, with four threads that have each left a watch |
 | a threshold, below which watches no longer count | One thread's newer watch would excuse another's older one |
 | **each watch discards one on each connection** | chosen. The guard lists the spent ids, so all nodes agree |
+
+## A transaction that uses none of its watched keys
+
+`WATCH {ann}:gold`, `GET`, a failover, and a transaction that writes only `{ann}:hats`. We had taken 0.4.0's catching this for luck. It was none: cluster clients insist on one slot for the watch and the transaction, so every such
+check-and-set in cluster mode was guarded. Its source, and the run, show how far that went.
+
+| the transaction | 0.4.0 | now |
+| --- | --- | --- |
+| writes that slot at another node, in cluster mode | discarded once on each connection, even if nothing has broken or changed | likewise, but only if the watch is left behind, is from that address, and its key has changed |
+| comes to the node that holds the watch | runs | runs |
+| writes another slot, or only reads | runs | runs |
+| is not in cluster mode | runs | runs |
+
+| option | verdict |
+| --- | --- |
+| Any transaction without a watch from that address | After one process dies, every redis-py pipeline on its machine would fail once on each connection |
+| By slot | One unrelated key in 16,384 would be hit for each watched key. No program rests on such a collision |
+| By hash tag, for the whole minute | An application that keeps all its keys under one tag could run no plain `MULTI` for a minute |
+| By hash tag, also at the holder's node | 0.4.0 never did that, and the interface's own check wants such a transaction to run |
+| **By hash tag, at other nodes, once on each connection** | chosen. Without a fault all of an address's watches are at one node, so nothing bounces |
 
 ## A reply that TLS had yet to wrap
 

@@ -114,6 +114,6 @@ The last two columns are the same code for trades without a watch, which shows t
 - A break that the holder has not seen, while it answers the other nodes: the client's network alone has failed, or a proxy keeps its side open. It looks exactly like two programs on one machine.
 - Silence is counted at entries of the log. So while nobody writes, an outage must last a few seconds more to be noticed.
 - If the reply to an `EXEC` that ran is acknowledged and then lost, by a proxy or a stalled process, the resend runs.
-- A transaction that uses none of the keys that it watched. Release 0.4.0 guarded it if it had another key in that slot, at the price of discarding strangers' transactions with no fault.
+- A transaction that uses none of the keys that it watched, unless [0.4.0 guarded it too](watches-as-0.4.0-guarded-them.md#a-transaction-that-uses-none-of-its-watched-keys).
 
 [The gaps against 0.4.0](watches-as-0.4.0-guarded-them.md) were closed later: the upgrade, a further `WATCH`, and a reply that TLS had yet to wrap.

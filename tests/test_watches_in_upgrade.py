@@ -62,6 +62,10 @@ def test_a_watch_guards_on_a_node_of_either_release(old_cluster: Cluster, holder
     assert [buy(client, "gold", "hat") for _ in range(2)] == ["EXECABORT", "ran"]
     assert buy(watcher, "gold") == "nil"
     wait_until(lambda: buy(connect(nodes[taker]), "gold") == "ran", "the watch to end", seconds=20)
+    connect(nodes[2])("CLUSTER", "SLOTS")  # 0.4.0 guards for redis-py only soon after that
+    with spoiled_watch(nodes[holder], "{ann}:gold"):
+        assert [buy(client, "{ann}:hats") for _ in range(2)] == ["EXECABORT", "ran"]
+        assert buy(connect(nodes[holder]), "{ann}:hats") == buy(connect(nodes[taker]), "{bob}:hats") == "ran"
 
 
 def test_a_watch_outlasts_the_upgrade_of_its_own_node_and_of_the_last(old_cluster: Cluster) -> None:

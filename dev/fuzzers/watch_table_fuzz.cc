@@ -44,7 +44,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
     }
     restarted = decoded(encoded(restarted)).value();
     CHECK(encoded(steady) == encoded(restarted));
-    CHECK(steady.watches_met_by(request) == restarted.watches_met_by(request));
+    CHECK(steady.watches_met_by(request, origin) == restarted.watches_met_by(request, origin));
   }
   return 0;
 }

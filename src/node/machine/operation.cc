@@ -63,15 +63,15 @@ void encode_terms(const Terms& terms, Encoder& out) {
 Guard decode_guard(Decoder& in) {
   Guard guard{in.fixed<uint64_t>(), std::nullopt, in.fixed<uint64_t>(), in.varint(),
               static_cast<uint32_t>(in.varint())};
-  if (in.varint() == 0) return guard;
-  guard.watch = in.fixed<uint64_t>();
+  if (in.varint() != 0) guard.watch = in.fixed<uint64_t>();
   guard.spent_watches = in.string();
   return guard;
 }
 
 void encode_guard(const Guard& guard, Encoder& out) {
   out.fixed(guard.commands).fixed(guard.address).varint(guard.number).varint(guard.map).varint(guard.watch ? 1 : 0);
-  if (guard.watch) out.fixed(*guard.watch).string(guard.spent_watches);
+  if (guard.watch) out.fixed(*guard.watch);
+  out.string(guard.spent_watches);
 }
 
 }  // namespace

@@ -33,7 +33,7 @@ struct Guard {
   uint64_t address = 0;           // a hash of its client's
   uint64_t number = 0;            // counts up with the transactions that arrive at its node
   uint32_t map = 0;               // on a cluster port, a hash of the zone whose map leads there. Else 0
-  View spent_watches;             // ids of 8 bytes: those that a transaction with a watch of its own is to ignore
+  View spent_watches;             // ids of 8 bytes: those that have had their one discard on its connection
 };
 
 // Holds only views: the callee copies what it keeps.

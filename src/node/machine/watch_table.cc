@@ -2,6 +2,7 @@
 
 #include "common/base/hash.h"
 #include "common/base/numbers.h"
+#include "node/commands/hash_tag.h"
 
 namespace lockstep::machine {
 namespace {
@@ -16,10 +17,17 @@ constexpr UnixMs kForgivenMs = 600;  // of silence. No client has timed out or b
 constexpr UnixMs kInquiryMs = 5000;  // longer than any transaction waits
 
 uint64_t key_hash(uint64_t address, uint64_t database, View key) { return hash64(key, address + database); }
+uint64_t tag_hash(uint64_t address, uint64_t database, View tag) { return ~key_hash(address, database, tag); }
 uint64_t commands_hash(uint64_t address, uint64_t commands) { return hash64(bytes_of(commands), ~address); }
 
+// A key that is its own hash tag needs no second entry.
+void each_hash(uint64_t address, const WatchTable::Key& key, Visitor<void(uint64_t)> visit) {
+  visit(key_hash(address, key.database, key.name));
+  if (const View tag = commands::hash_tag(key.name); tag != key.name) visit(tag_hash(address, key.database, tag));
+}
+
 void each_hash(const WatchTable::Watch& watch, Visitor<void(uint64_t)> visit) {
-  for (const WatchTable::Key& key : watch.keys) visit(key_hash(watch.address, key.database, key.name));
+  for (const WatchTable::Key& key : watch.keys) each_hash(watch.address, key, visit);
   if (watch.scope == Scope::kKeys) return;
   visit(watch.scope == Scope::kAnyKey ? watch.address : commands_hash(watch.address, watch.commands));
 }
@@ -55,21 +63,31 @@ View WatchTable::error_for(Verdict verdict) {
          "another connection. Begin again at WATCH";
 }
 
-std::set<uint64_t> WatchTable::watches_met_by(const Request& request) const {
+std::set<uint64_t> WatchTable::watches_met_by(const Request& request, feed::Incarnation origin) const {
   std::set<uint64_t> met;
   if (index_.empty()) return met;
-  const auto look_up = [&](uint64_t hash) {
-    for (auto at = index_.lower_bound({hash, 0}); at != index_.end() && at->first == hash; ++at) met.insert(at->second);
+  const auto look_up = [&](uint64_t hash, std::set<uint64_t>& found) {
+    for (auto at = index_.lower_bound({hash, 0}); at != index_.end() && at->first == hash; ++at)
+      found.insert(at->second);
   };
   const Guard& guard = *request.guard;
-  look_up(guard.address);
-  for_each_unwatched_key(request, [&](int database, View key) { look_up(key_hash(guard.address, database, key)); });
-  if (guard.watch) {
-    met.erase(*guard.watch);
-    for (Decoder spent(guard.spent_watches); spent.ok() && !spent.empty();) met.erase(spent.fixed<uint64_t>());
-  } else {
-    look_up(commands_hash(guard.address, guard.commands));
-  }
+  const auto writes = [](const Step& step) { return step.command->has(commands::kWrite); };
+  const bool goes_by_tags = guard.map != 0 && !guard.watch && std::ranges::any_of(request.steps, writes);
+  std::set<uint64_t> by_tag;
+  look_up(guard.address, met);
+  if (!guard.watch) look_up(commands_hash(guard.address, guard.commands), met);
+  for_each_unwatched_key(request, [&](int database, View key) {
+    look_up(key_hash(guard.address, database, key), met);
+    if (!goes_by_tags) return;
+    const View tag = commands::hash_tag(key);
+    look_up(key_hash(guard.address, database, tag), by_tag);
+    look_up(tag_hash(guard.address, database, tag), by_tag);
+  });
+  if (guard.watch) met.erase(*guard.watch);
+  std::set<uint64_t>& met_once = guard.watch ? met : by_tag;
+  for (Decoder spent(guard.spent_watches); spent.ok() && !spent.empty();) met_once.erase(spent.fixed<uint64_t>());
+  std::erase_if(by_tag, [&](uint64_t id) { return watches_.at(id).holder == origin; });
+  met.merge(by_tag);
   return met;
 }
 
@@ -95,7 +113,7 @@ WatchTable::Verdict WatchTable::judge(const Request& request, feed::Incarnation 
   holders.clear();
   grounds.watch = 0;
   bool is_discarded = is_blind_to(*request.guard);
-  for (const uint64_t id : watches_met_by(request)) {
+  for (const uint64_t id : watches_met_by(request, origin)) {
     const Watch& watch = watches_.at(id);
     if (is_cleared(watch, origin, *request.guard)) continue;
     const bool is_left = left_at(watch).has_value();
@@ -175,10 +193,11 @@ void WatchTable::take(feed::Incarnation origin, WatchedKeys note, keyspace::Vers
   if (watch.scope != Scope::kKeys) return;
   size_t bytes = key_bytes_of(watch);
   for (Bytes& name : note.keys) {
-    if (!index_.emplace(key_hash(watch.address, note.database, name), note.watch).second) continue;
+    if (index_.contains({key_hash(watch.address, note.database, name), note.watch})) continue;
     bytes += key_bytes(name);
     key_bytes_ += key_bytes(name);
     watch.keys.push_back({note.database, std::move(name), version, now_});
+    each_hash(watch.address, watch.keys.back(), [&](uint64_t hash) { index_.emplace(hash, note.watch); });
   }
   if (note.keys.empty() || bytes > kKeyBytesOfWatchMax || key_bytes_ > kKeyBytesMax) set_scope(place, Scope::kAnyKey);
 }

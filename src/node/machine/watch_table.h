@@ -5,6 +5,10 @@
 // from its address that use one of its keys without watching it. If they watch other keys, they may have begun again at
 // WATCH, which has to help. So it discards only one of those on each connection.
 //
+// A transaction may also write only other keys than it watched. In cluster mode all of them then have one hash tag. So
+// on a cluster port, a watch left behind at another node also guards a write without any watch that has its tag. That
+// is a weaker sign, so here too it discards only one on each connection.
+//
 // Only a watch's *holder*, the node that took it, can tell whether its connection is still whole. A transaction whose
 // verdict depends on that is *contested*: it bounces (allowances.h) until the holder has answered a question that was
 // put after the transaction arrived, or has stayed silent. server/transactions/watch_keeper.h is each node's side of
@@ -96,7 +100,8 @@ class WatchTable {
   // Of a transaction from `origin` that has a guard.
   Verdict judge(const Request& request, feed::Incarnation origin, Visitor<bool(const keyspace::Watch&)> has_changed,
                 Grounds& grounds) const;
-  std::set<uint64_t> watches_met_by(const Request& request) const;  // whether or not their keys have changed
+  // Whether or not their keys have changed.
+  std::set<uint64_t> watches_met_by(const Request& request, feed::Incarnation origin) const;
   bool is_blind_to(const Guard& guard) const {
     return !guard.watch && blind_until_.contains(guard.address % kBlindSlots);
   }

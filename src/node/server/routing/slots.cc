@@ -2,14 +2,14 @@
 
 #include <boost/crc.hpp>
 
+#include "node/commands/hash_tag.h"
+
 namespace lockstep::server {
 
 uint16_t slot_of(View key) {
-  const size_t open = key.find('{');
-  const size_t close = key.find('}', open);
-  if (close != View::npos && close > open + 1) key = key.substr(open + 1, close - open - 1);
+  const View tag = commands::hash_tag(key);
   boost::crc_optimal<16, 0x1021, 0, 0, false, false> crc;
-  crc.process_bytes(key.data(), key.size());
+  crc.process_bytes(tag.data(), tag.size());
   return crc.checksum() % kSlots;
 }
 

@@ -61,9 +61,11 @@ std::vector<AnnouncedWatches::Met> AnnouncedWatches::met_by(const machine::Reque
   std::vector<Met> met;
   for (const auto& [watcher, watch] : watches_) {
     const Watching& note = watch.note;
-    if (is_further_copy(note) || !(note.keys.empty() ? overlap(note.slots, slots) : overlap(note.keys, keys))) continue;
+    const bool is_own = note.node == backend_.incarnation();
+    const bool by_slot = note.keys.empty() || (request.watches.empty() && !is_own);
+    if (is_further_copy(note) || !(by_slot ? overlap(note.slots, slots) : overlap(note.keys, keys))) continue;
     met.push_back({watch.number});
-    if (note.node == backend_.incarnation()) met.back().own_id = note.client % kIdsMax;
+    if (is_own) met.back().own_id = note.client % kIdsMax;
   }
   return met;
 }

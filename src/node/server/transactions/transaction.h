@@ -13,7 +13,8 @@ struct TransactionHistory {
   bool has_sent_watched = false;
   bool has_sent_unwatched = false;
   // The watches that have discarded a transaction here, and will not again.
-  std::vector<uint64_t> spent;
+  std::vector<uint64_t> spent_on_watched;
+  std::vector<uint64_t> spent_on_unwatched;  // but they go on guarding their very keys
   std::vector<uint64_t> spent_announced;
 };
 

@@ -14,6 +14,7 @@ constexpr Duration kEndingPeriod = 20ms;
 constexpr Duration kPollPeriod = 50ms;
 constexpr Duration kComparePeriod = 5s;
 constexpr Duration kLingerMax = 60s;
+constexpr size_t kSendersMax = 1024;        // one that is forgotten gets one more discard
 constexpr Duration kOvertakingMax = 250ms;  // Linux sends a lost FIN again after 200 ms
 
 TransactionHistory& history_of(Connection& connection) {
@@ -24,6 +25,11 @@ TransactionHistory& history_of(Connection& connection) {
 }
 
 uint64_t address_of(Connection& connection) { return history_of(connection).address; }
+
+std::vector<uint64_t>& spent_watches(Connection& connection, const machine::Guard& guard) {
+  TransactionHistory& history = history_of(connection);
+  return guard.watch ? history.spent_on_watched : history.spent_on_unwatched;
+}
 
 bool is_broken(const Connection& connection, bool polls) {
   return connection.hung_up() || (polls && connection.is_hanging_up());
@@ -87,12 +93,11 @@ std::optional<machine::Guard> WatchKeeper::guard_for(Connection& connection) {
   machine::Guard guard{transaction.hash_of_commands(connection.session().database), std::nullopt,
                        address_of(connection), ++last_number_,
                        connection.session().port == Port::kCluster ? own_map() : 0};
-  if (own == nullptr) return guard;
-  std::vector<uint64_t>& spent = history_of(connection).spent;
+  if (own != nullptr) guard.watch = transaction.logged_watch;
+  std::vector<uint64_t>& spent = spent_watches(connection, guard);
   std::erase_if(spent, [&](uint64_t id) { return !table->watches().contains(id); });
   transaction.spent_watches.clear();
   for (const uint64_t id : spent) Encoder(transaction.spent_watches).fixed(id);
-  guard.watch = transaction.logged_watch;
   guard.spent_watches = transaction.spent_watches;
   return guard;
 }
@@ -133,7 +138,12 @@ WatchKeeper::Finding WatchKeeper::look_over_table(Connection& connection, const 
       !std::exchange(request.guard->watch ? history.has_sent_watched : history.has_sent_unwatched, true);
   bool needs_log = table.is_blind_to(*request.guard);
   bool waits = false;
-  for (const uint64_t id : table.watches_met_by(request)) {
+  const std::set<uint64_t> met = table.watches_met_by(request, clients_.backend.incarnation());
+  if (!met.empty() && !request.guard->watch) {
+    senders_[request.guard->number] = connection.session().id;
+    if (senders_.size() > kSendersMax) senders_.erase(senders_.begin());
+  }
+  for (const uint64_t id : met) {
     const WatchTable::Watch& watch = table.watches().at(id);
     const auto own = held_.find(id);
     const bool is_own = own != held_.end();
@@ -267,7 +277,13 @@ void WatchKeeper::on_contest(const machine::Guard& guard, std::span<const feed::
 
 void WatchKeeper::on_discard(const machine::Guard& guard, uint64_t watch) {
   const auto own = guard.watch ? held_.find(*guard.watch) : held_.end();
-  if (own != held_.end()) history_of(*own->second.connection).spent.push_back(watch);
+  const auto sender = senders_.extract(guard.number);
+  Connection* connection = own != held_.end() ? own->second.connection
+                           : sender           ? clients_.find(sender.mapped())
+                                              : nullptr;
+  if (connection == nullptr) return;
+  std::vector<uint64_t>& spent = spent_watches(*connection, guard);
+  if (std::ranges::count(spent, watch) == 0) spent.push_back(watch);
 }
 
 void WatchKeeper::on_progress() {

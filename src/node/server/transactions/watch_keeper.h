@@ -81,6 +81,8 @@ class WatchKeeper {
   std::map<uint64_t, Held> held_;
   std::set<std::pair<const Connection*, uint64_t>> by_connection_;
   std::vector<uint64_t> ending_;  // their transactions are over, but their clients may not know
+  // The connections of the latest transactions without a watch that have met some, by the numbers of their guards.
+  std::map<uint64_t, uint64_t> senders_;
   machine::WatchNews news_;
   uint64_t last_id_;
   uint64_t last_number_ = 0;  // of a Guard

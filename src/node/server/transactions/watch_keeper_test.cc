@@ -59,6 +59,14 @@ class WatchLeftBehind : public ::testing::Test {
     EXPECT_EQ(rival("SET gold 0"), "OK");
     return connection;
   }
+  size_t named_by(size_t asked) {
+    std::optional<size_t> node;
+    connect(asked, Port::kCluster).send({"CLUSTER", "SLOTS"}, [&](const sim::Answer& map) {
+      node = map.value.items.at(0).items.at(2).items.at(0).text.back() - '0';
+    });
+    EXPECT_TRUE(world.run_until([&] { return node.has_value(); }, 10s));
+    return node.value_or(0);
+  }
   Bytes buy(Connection& connection) { return ask(connection, purchase); }
   uint64_t bounces(size_t node) { return cluster.node(node).node()->machine()->admission().counters().bounces; }
 
@@ -248,14 +256,6 @@ TEST_F(WatchLeftBehind, ByARefusedExecWhoseConnectionIsThenReset) {
 }
 
 TEST_F(WatchLeftBehind, ByAClientThatTheMapHasMoved) {
-  const auto named_by = [&](size_t asked) {
-    std::optional<size_t> node;
-    connect(asked, Port::kCluster).send({"CLUSTER", "SLOTS"}, [&](const sim::Answer& map) {
-      node = map.value.items.at(0).items.at(2).items.at(0).text.back() - '0';
-    });
-    EXPECT_TRUE(world.run_until([&] { return node.has_value(); }, 10s));
-    return node.value_or(0);
-  };
   const size_t home = named_by(0);
   cluster.node(home).stop();
   world.run_for(3s);
@@ -269,6 +269,35 @@ TEST_F(WatchLeftBehind, ByAClientThatTheMapHasMoved) {
   ASSERT_EQ(named_by(refuge), home);
   EXPECT_EQ(buy(connect(home, Port::kCluster)), kDiscarded);
   EXPECT_FALSE(watcher.closed());
+}
+
+TEST_F(WatchLeftBehind, AtAnotherNodeDiscardsOneWriteWithItsHashTagOnEachConnectionToAClusterPort) {
+  const auto write = [](View key) { return std::vector<Bytes>{"MULTI", fmt::format("INCR {}", key), "EXEC"}; };
+  const size_t home = named_by(0);
+  for (const View key : {"{ann}:gold", "bob", "{cy}:gold"})
+    EXPECT_EQ(ask(connect(home, Port::kCluster), {fmt::format("WATCH {}", key)}), "OK");
+  EXPECT_EQ(rival("MSET {ann}:gold 0 bob 0"), "OK");
+  EXPECT_EQ(ask(connect(home, Port::kCluster), write("{ann}:hats")), kRan);
+  cluster.node(home).stop();
+  world.run_for(3s);
+  const size_t heir = named_by((home + 1) % 3);
+  for (const View key : {"{ann}:hats", "ann", "{bob}:hats"}) {
+    Connection& next = connect(heir, Port::kCluster);
+    EXPECT_EQ(ask(next, write("{cy}:hats")), kRan);
+    EXPECT_EQ(ask(next, write("{di}:hats")), kRan);
+    EXPECT_EQ(ask(next, {"MULTI", "GET {ann}:hats", "EXEC"}), kRan);
+    EXPECT_EQ(ask(next, {"WATCH {ann}:gold", "MULTI", "INCR {ann}:hats", "EXEC"}), kRan);
+    EXPECT_EQ(ask(next, write(key)), kDiscarded) << key;
+    EXPECT_EQ(ask(next, write(key)), kRan) << key;
+    EXPECT_EQ(ask(next, write("{ann}:gold")), kDiscarded);
+  }
+  EXPECT_EQ(ask(connect(heir), write("{ann}:hats")), kRan);
+}
+
+TEST_F(WatchLeftBehind, IsNotOneAtAnotherNodeThatOnlySharesAHashTag) {
+  const size_t home = named_by(0);
+  EXPECT_EQ(ask(connect((home + 1) % 3), {"WATCH {ann}:gold", "SET {ann}:gold 0"}), "OK");
+  EXPECT_EQ(ask(connect(home, Port::kCluster), {"MULTI", "INCR {ann}:hats", "EXEC"}), kRan);
 }
 
 TEST_F(WatchLeftBehind, IsNotOneWhoseTransactionEndedBeforeTheClose) {
