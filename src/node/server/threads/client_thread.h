@@ -7,8 +7,8 @@
 
 #include <variant>
 
+#include "common/io/mailbox.h"
 #include "node/server/home.h"
-#include "node/server/threads/mailbox.h"
 
 namespace lockstep::server {
 
@@ -35,8 +35,8 @@ class ClientThread final : public Home {
   // It is made and destroyed while the thread is held.
   ClientThread(Clients& clients, io::Loop& own_loop, size_t own_number, Callback<void(ToLoop&)> on_loop);
 
-  Mailbox<FromLoop> from_loop;
-  Mailbox<ToLoop> to_loop;
+  io::Mailbox<FromLoop> from_loop;
+  io::Mailbox<ToLoop> to_loop;
   // In the exchanges of its connections. Short replies are not counted.
   static constexpr size_t kBytesPerRequest = 512;  // besides its own
   alignas(64) Relaxed<size_t> request_bytes;

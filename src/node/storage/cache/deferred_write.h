@@ -8,7 +8,8 @@ namespace lockstep::cache {
 
 class DeferredWrite final : public Write {
  public:
-  DeferredWrite(Cache& cache, ReadSet& opened, WorkMeter& meter) : Write(cache, opened, meter, own_total_) {}
+  DeferredWrite(Cache& cache, ReadSet& opened, WorkMeter& meter, bool is_aside)
+      : Write(cache, opened, meter, own_total_, is_aside) {}
 
   void begin(Snapshot& snapshot) override;
   void undo_all() override;

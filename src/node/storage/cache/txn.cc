@@ -33,7 +33,8 @@ Txn::Txn(Cache& cache, Kind kind) : Read(cache), kind_(kind) {
       write_ = std::make_unique<DirectWrite>(cache, opened(), *this);
       break;
     case Kind::kRetained:
-      write_ = std::make_unique<DeferredWrite>(cache, opened(), *this);
+    case Kind::kDry:
+      write_ = std::make_unique<DeferredWrite>(cache, opened(), *this, kind == Kind::kDry);
       break;
     case Kind::kShared:
       own_snapshot_ = std::make_unique<SharedSnapshot>(cache);

@@ -7,12 +7,12 @@
 #include "common/io/interleave.h"
 #include "common/io/loop.h"
 
-namespace lockstep::server {
+namespace lockstep::io {
 
 template <typename Message>
 class Mailbox {
  public:
-  Mailbox(io::Loop& sender, io::Loop& receiver, Callback<void(Message&)> on_message)
+  Mailbox(Loop& sender, Loop& receiver, Callback<void(Message&)> on_message)
       : receiver_(receiver), on_message_(std::move(on_message)), send_(sender.alarm([this] { send(); })) {}
 
   // For the sender.
@@ -40,7 +40,7 @@ class Mailbox {
         if (const std::shared_ptr<Mailbox*> alive = self.lock()) (*alive)->deliver();
       });
     }
-    io::interleave();
+    interleave();
   }
 
   void deliver() {
@@ -50,9 +50,9 @@ class Mailbox {
     for (Message& message : messages) on_message_(message);
   }
 
-  io::Loop& receiver_;
+  Loop& receiver_;
   Callback<void(Message&)> on_message_;
-  const std::unique_ptr<io::Alarm> send_;
+  const std::unique_ptr<Alarm> send_;
   const std::shared_ptr<Mailbox*> self_ = std::make_shared<Mailbox*>(this);  // lets posted tasks see that it is gone
   std::vector<Message> gathered_;
 
@@ -60,4 +60,4 @@ class Mailbox {
   std::vector<Message> sent_;
 };
 
-}  // namespace lockstep::server
+}  // namespace lockstep::io
