@@ -53,8 +53,6 @@ Applier::~Applier() {
 
 OperationId Applier::running() { return running_id; }
 
-void Applier::note_running(OperationId operation_id) { running_id = operation_id; }
-
 void Applier::set_running(OperationId operation_id) {
   const OperationId before = std::exchange(running_id, operation_id);
   if (before == on_trial_ || operation_id == on_trial_) watch_trial_(operation_id == on_trial_);
@@ -116,7 +114,6 @@ void Applier::pump() {
   const Instant deadline = start + (behind ? kSliceMax : std::clamp(2 * (start - rested_at_), kSliceMin, kSliceMax));
   deadline_ = std::min(deadline, start + kSliceOfLongOperation);
   late_replies_ = 0;
-  scouts_aside_ = scout_thread_ != nullptr && scout_thread_->is_worthwhile(start);
   bool more = false;
   for (int steps = 1; !entries_.empty() && !outgrown_; ++steps) {
     if (cache_.congested() && !suspended()) break;
@@ -142,8 +139,6 @@ void Applier::pump() {
     const Instant now = env_.loop.now();
     if (now + (behind ? 0 : late_replies_) * kSlicePerLateReply > deadline || env_.chaos.sometimes("slice ends")) {
       if (late_replies_ > 0 && now < deadline) scout_ahead(deadline);
-      // The scout thread must not stand idle until apply has run out of warm operations.
-      if (scouts_aside_ && state_.version < last_cold_ + kScoutedAheadMax) scout_ahead(now + kSliceMin);
       more = true;
       break;
     }
@@ -197,7 +192,6 @@ bool Applier::apply(Queued& queued) {
   held_up_since_.reset();
   ++state_.version;
   ++counters_.operations;
-  fetched_bytes_ -= queued.fetched_bytes;
   if (queued.is_delivered) answer(*queued.own);
   operations_.pop_front();
   io::interleave();
@@ -255,7 +249,6 @@ bool Applier::is_ready(Queued& queued) {
   }
   if (!std::exchange(queued.is_first, true) && queued.hold && queued.hold->waiting() && was_scouted_in_vain(queued))
     queued.hold.reset();
-  if (awaits_report(queued)) return false;
   if (queued.hold) queued.hold->make_urgent();
   if (queued.hold && queued.hold->waiting()) return false;
   if (const auto since = std::exchange(waiting_since_, std::nullopt); since && env_.loop.now() - *since > kLongWait) {

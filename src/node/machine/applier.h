@@ -10,7 +10,6 @@
 #include "node/machine/lookahead.h"
 #include "node/machine/outbox.h"
 #include "node/machine/precedent.h"
-#include "node/machine/scout_thread.h"
 #include "node/machine/sliced.h"
 #include "node/machine/vouchers.h"
 
@@ -35,7 +34,6 @@ class Applier {
     uint64_t operations = 0;
     uint64_t scouted = 0;
     uint64_t dry_runs = 0;
-    uint64_t scouted_aside = 0;  // by the scout thread, until they were warm
     uint64_t rehearsals = 0;
     uint64_t stalls = 0;  // times that the next operation met a cold record that had not been asked for
     uint64_t suspensions = 0;
@@ -51,8 +49,6 @@ class Applier {
   void receive(feed::Entry entry, Outbox* outbox);
   void resume() { pump_->this_turn(); }  // after the cache has become less congested
   void scout_afresh();  // after much has come into the cache: what was asked for ahead may no longer be needed
-  void scout_on(ScoutThread& thread) { scout_thread_ = &thread; }
-  void on_report(const ScoutThread::Report& report);
   void skip(std::set<OperationId> operation_ids) { skipped_ = std::move(operation_ids); }
   // Tells `watch` whenever that operation starts or stops running. Neither it nor any behind it is run dry.
   void put_on_trial(OperationId operation_id, Callback<void(bool running)> watch);
@@ -83,13 +79,11 @@ class Applier {
 
   // What is being applied, for a report of a crash. Position 0: nothing is.
   static OperationId running();
-  static void note_running(OperationId operation_id);  // on another thread
 
  private:
   static constexpr int kOperationsPerClockReading = 8;
   static constexpr uint64_t kScoutedAheadMax = 4096;
 
-  enum class Aside : uint8_t { kNotAsked, kAsked, kOver };  // how far the scout thread is with an operation
   struct Queued {
     View bytes;
     feed::Incarnation origin = 0;
@@ -100,8 +94,6 @@ class Applier {
     Lookahead::Keys keys;
     std::unique_ptr<cache::Hold> hold;
     std::optional<uint16_t> kind;  // known once it has been scouted, or has stalled
-    uint32_t fetched_bytes = 0;    // by the scout thread, at most
-    Aside aside = Aside::kNotAsked;
     bool is_first = false;
     bool is_long = false;
     bool is_delivered = false;  // it is this node's own, and its reply is ready
@@ -146,12 +138,9 @@ class Applier {
   // In scouting.cc.
   bool may_run_dry(const Queued& queued) const;
   bool was_scouted_in_vain(const Queued& queued);
-  bool has_read_far_ahead() const;
   bool scout_ahead(Instant deadline);
   void look_over(Queued& queued);
   void scout(keyspace::Version version);
-  bool scout_aside(Queued& queued, keyspace::Version version);
-  bool awaits_report(Queued& queued);
   void scout_near_again();
   void note_stall();
   void rehearse();
@@ -185,10 +174,6 @@ class Applier {
   uint64_t changed_in_entry_ = 0;  // bytes
   keyspace::Version scouted_ = 0;
   std::deque<keyspace::Version> to_scout_again_;
-  ScoutThread* scout_thread_ = nullptr;
-  bool scouts_aside_ = false;        // in this slice
-  size_t fetched_bytes_ = 0;         // of all queued operations
-  keyspace::Version last_cold_ = 0;  // operation that the scout thread has reported
 
   keyspace::Version delayed_ = 0;  // the last operation that was queued at the latest stall
   bool rehearsal_due_ = false;
@@ -219,7 +204,6 @@ class Applier {
   Lane lane_{env_, cache_};
 
   std::unique_ptr<io::Alarm> pump_;
-  std::unique_ptr<io::Alarm> report_overdue_ = env_.loop.alarm([this] { resume(); });
   Counters counters_;
   uint64_t memory_bytes_ = UINT64_MAX;
   bool outgrown_ = false;

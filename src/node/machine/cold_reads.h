@@ -47,7 +47,6 @@ class ColdReads final : public cache::ColdRecords, private store::PointReads::Ow
   // Makes one run of a read, which looks for its cold records here and says whether it is done. Returns kDone, kCold or
   // kLong, as Backend::read_aside does.
   Backend::Read run(const store::Store& store, Backend::Waiter& waiter, Visitor<bool()> read);
-  void offer();  // what has been read so far, without waiting for more
 
  private:
   // The records that one read has met, over all its runs.
@@ -77,6 +76,7 @@ class ColdReads final : public cache::ColdRecords, private store::PointReads::Ow
   void on_failure(const store::Key& key, const Status& /*cause*/) override { end_read(recent_.at(key)); }
   void end_read(const RecordPtr& record);
   void wake_ready();
+  void offer();
 
   io::Loop& loop_;
   const std::shared_ptr<Shared> shared_;

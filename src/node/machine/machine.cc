@@ -66,11 +66,6 @@ void Machine::leave_long_reads() {
   lender_.revoke_all();
 }
 
-void Machine::scout_on(ScoutThread& thread) {
-  thread.attach({cache_, *store_, publisher_, [this](const auto& report) { applier_->on_report(report); }});
-  applier_->scout_on(thread);
-}
-
 void Machine::set_memory(size_t bytes, size_t leeway_bytes) {
   const size_t taken = store_->usage().memory_bytes + applier_->backlog_bytes();
   cache_.set_budget(std::max(bytes, taken + kCacheBytesMin) - taken, leeway_bytes);

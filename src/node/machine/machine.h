@@ -33,7 +33,6 @@ class Machine final : private Applier::Listener {
   void set_memory(size_t bytes, size_t leeway_bytes = 0);  // for the cache and the store; see Cache::set_budget
   void watch_allocations(bool (*allocated_much)()) { cache_.watch_allocations(allocated_much_ = allocated_much); }
   void write_if_due();
-  void scout_on(ScoutThread& thread);  // which must be detached before this ends
 
   // As on Backend. `clock` is the node's estimate of log time.
   Backend::Read read(const Request& request, UnixMs clock, resp::Reply& reply, Backend::Waiter& waiter,

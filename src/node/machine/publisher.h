@@ -23,12 +23,9 @@ class Publisher {
   }
   void publish();
 
-  void want() {  // on any thread
-    if (!wanted_.load(std::memory_order_relaxed)) wanted_.store(true, std::memory_order_relaxed);
-  }
-  // Likewise. The snapshot lasts as long as the guard. Null: there is none just now.
+  // On any thread. The snapshot lasts as long as the guard. Null: there is none just now.
   Snapshot* latest(const cache::Epochs::Guard& /*guard*/) {
-    want();
+    if (!wanted_.load(std::memory_order_relaxed)) wanted_.store(true, std::memory_order_relaxed);
     return latest_.load(std::memory_order_acquire);
   }
 

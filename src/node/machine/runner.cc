@@ -121,7 +121,7 @@ bool Runner::has_keys(const Request& request) const {
 void Runner::open_keys(const Request& request) {
   try {
     for_each_named_key(request, *catalog_, [&](store::Space space, View key) {
-      if (txn_.kind() == cache::Txn::Kind::kDry || cache_.has_space(space)) txn_.find(space, key);
+      if (cache_.has_space(space)) txn_.find(space, key);
     });
   } catch (const cache::OverWorkLimit&) {  // NOLINT(bugprone-empty-catch): the rest can wait for its run
   }
@@ -237,7 +237,6 @@ Runner::End Runner::try_run(const Request* request, const Run& how, resp::Reply&
     } catch (const cache::OverWorkLimit&) {  // NOLINT(bugprone-empty-catch): it has met enough cold records for one run
     }
   } else {
-    if (txn_.kind() == cache::Txn::Kind::kDry && hides_keys(*request)) open_keys(*request);  // it may stop at each
     if (how.footprint != nullptr) {
       if (!how.lists_named_keys) open_keys(*request);
       txn_.note_into(*how.footprint);
@@ -297,7 +296,7 @@ Runner::End Runner::try_run(const Request* request, const Run& how, resp::Reply&
   if (how.events != nullptr) how.events->clear();
   if (how.effects != nullptr) how.effects->undo_to(0);
   if (txn_.cold() && !gave_up) {
-    txn_.kind() == cache::Txn::Kind::kDry ? txn_.abort() : txn_.abort_and_wait(make_hold());
+    txn_.abort_and_wait(make_hold());
     return End::kCold;
   }
   txn_.abort();

@@ -21,9 +21,6 @@ constexpr size_t kBytesPerLookup = 32;                      // of an operation t
 constexpr uint16_t kLookupsOfWideOperation = 64;
 constexpr size_t kRehearsedMax = 256;
 constexpr Duration kRehearsalMax = 500us;  // it cannot be cut into slices, and reads wait for it
-constexpr size_t kFetchedShare = 16;  // of the cache: nothing holds these records, so they must fit in its probation
-constexpr uint32_t kUsualFetchedBytes = 2 * kKiB;
-constexpr Duration kReportWaitMax = 100ms;  // after which the loop helps itself
 
 }  // namespace
 
@@ -39,19 +36,14 @@ bool Applier::was_scouted_in_vain(const Queued& queued) {
          !state_.links.allow(*operation_.request.terms);
 }
 
-bool Applier::has_read_far_ahead() const {
-  return cache_.much_is_held() || fetched_bytes_ > cache_.budget_bytes() / kFetchedShare;
-}
-
 // Returns whether it ran out of time.
 bool Applier::scout_ahead(Instant deadline) {
   scouted_ = std::max(scouted_, state_.version + 1);
   const keyspace::Version end = state_.version + std::min<uint64_t>(operations_.size(), kScoutedAheadMax);
-  for (int steps = 1; !to_scout_again_.empty() || (scouted_ < end && !has_read_far_ahead()); ++steps) {
+  for (int steps = 1; !to_scout_again_.empty() || (scouted_ < end && !cache_.much_is_held()); ++steps) {
     if (to_scout_again_.empty()) {
       Queued& queued = operations_[scouted_++ - state_.version];
       if (!queued.kind) look_over(queued);
-      if (queued.kind && queued.aside != Aside::kNotAsked) continue;
       if (!queued.kind || depths_.is_deep(*queued.kind)) scout(scouted_);
     } else {
       if (to_scout_again_.front() > state_.version + 1) scout(to_scout_again_.front());
@@ -70,13 +62,12 @@ void Applier::look_over(Queued& queued) {
 void Applier::scout(keyspace::Version version) {
   Queued& queued = operations_[version - state_.version - 1];
   if (queued.hold && (queued.hold->waiting() || queued.hold->waits() >= kScoutedWaitsMax)) return;
-  if (queued.futile_runs >= kFutileRunsMax || queued.aside == Aside::kAsked) return;
+  if (queued.futile_runs >= kFutileRunsMax) return;
   // What it read now would be lost again before its turn, and would push out what those ahead of it need.
   if (queued.lookups > kLookupsOfWideOperation && cache_.much_is_held()) return;
   if (!may_run_dry(queued) || !decode(queued)) return;
   if (operation_.kind != Kind::kRequest && !is_current_sweep()) return;
   ++counters_.scouted;
-  if (scout_aside(queued, version)) return;
   set_running(queued.operation_id);
   const Request& request = operation_.request;
   const uint16_t kind = queued.kind.emplace(Depths::kind_of(request));
@@ -100,53 +91,6 @@ void Applier::scout(keyspace::Version version) {
   set_running({});
 }
 
-// For the operation that has just been decoded. Returns whether the scout thread takes it.
-bool Applier::scout_aside(Queued& queued, keyspace::Version version) {
-  const Request& request = operation_.request;
-  if (!scouts_aside_ || queued.aside != Aside::kNotAsked || queued.hold || !queued.keys.kind ||
-      (request.terms && request.terms->plan)) {
-    return false;
-  }
-  queued.kind = queued.keys.kind;
-  queued.aside = Aside::kAsked;
-  fetched_bytes_ += queued.fetched_bytes = kUsualFetchedBytes;
-  const feed::Entry& entry = std::ranges::lower_bound(entries_, version, {}, &QueuedEntry::last_version)->entry;
-  scout_thread_->scout({entry.storage, queued.bytes, queued.operation_id, version, queued.time, queued.seed,
-                        request.terms ? state_.allowances.grant(request, queued.bytes.size(), state_.catalog.behaviour)
-                                      : Runner::Run().allowance});
-  return true;
-}
-
-void Applier::on_report(const ScoutThread::Report& report) {
-  if (report.version <= state_.version) return;
-  Queued& queued = operations_[report.version - state_.version - 1];
-  queued.aside = Aside::kOver;
-  fetched_bytes_ -= queued.fetched_bytes;
-  fetched_bytes_ += queued.fetched_bytes = report.waits > 0 ? report.bytes : 0;
-  if (report.waits > 0) last_cold_ = report.version;
-  const bool is_first = report.version == state_.version + 1;
-  if (report.is_warm) {
-    ++counters_.scouted_aside;
-    queued.lookups = report.lookups;
-    const bool had_its_keys = lookahead_.coldest_of(queued.keys) == cache::Expected::State::kCached;
-    report.waits > (had_its_keys ? 0 : 1) ? depths_.went_deep(*queued.kind) : depths_.spend(*queued.kind);
-  } else if (!is_first) {
-    queued.kind.reset();
-    scouted_ = std::min(scouted_, report.version - 1);
-  }
-  if ((is_first || !report.is_warm) && !pump_->pending()) pump_->this_turn();
-}
-
-bool Applier::awaits_report(Queued& queued) {
-  if (queued.aside != Aside::kAsked) return false;
-  if (waiting_since_ && env_.loop.now() - *waiting_since_ >= kReportWaitMax) {
-    queued.aside = Aside::kOver;
-    return false;
-  }
-  if (!report_overdue_->pending()) report_overdue_->after(kReportWaitMax);
-  return true;
-}
-
 void Applier::scout_afresh() {
   for (size_t index = 1; index < operations_.size(); ++index) operations_[index].hold.reset();
   scouted_ = 0;
@@ -161,7 +105,7 @@ void Applier::scout_near_again() {
     const Queued& later = operations_[next - state_.version - 1];
     lookups += std::max<size_t>(later.lookups, later.bytes.size() / kBytesPerLookup);
     if (lookups > kLookupsAgainMax) break;
-    if (later.aside == Aside::kNotAsked) to_scout_again_.push_back(next);
+    to_scout_again_.push_back(next);
   }
 }
 

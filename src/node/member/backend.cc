@@ -257,7 +257,6 @@ std::vector<machine::Figure> Node::figures() const {
                      {"lockstep", "audits_agreed", copy_->audits_agreed(), true},
                      {"lockstep", "applied_operations", applier.counters().operations, true},
                      {"lockstep", "scouted_operations", applier.counters().scouted, true},
-                     {"lockstep", "scouted_aside", applier.counters().scouted_aside, true},
                      {"lockstep", "dry_runs", applier.counters().dry_runs, true},
                      {"lockstep", "rehearsals", applier.counters().rehearsals, true},
                      {"lockstep", "apply_stalls", applier.counters().stalls, true},

@@ -142,7 +142,6 @@ Status Node::adopt_copy(std::shared_ptr<Gate> gate, Caretaker::Opened store) {
     close_copy();
     return prepared;
   }
-  copy_->machine().scout_on(scout_thread_);
   received_ = applied();
   lease_.revoke(env_.loop.now());
   fit_memory();
@@ -157,7 +156,6 @@ void Node::close_copy() {
   if (copy_) observed_ = std::max(observed_, copy_->machine().state().version);
   lease_.revoke(env_.loop.now());
   shared_copy_.withdraw();
-  scout_thread_.detach();
   caretaker_.forget_outcomes();
   if (damaged_ || outgrown_) long_reads_->give_up_checkpoints();
   if (std::shared_ptr<Copy> copy = std::move(copy_)) caretaker_.retire(copy->close(), copy);

@@ -290,7 +290,6 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   uint64_t snapshots_installed_ = 0;
   uint64_t snapshot_bytes_ = 0;
 
-  machine::ScoutThread scout_thread_{env_, threads_reads_};
   std::unique_ptr<io::Alarm> ticker_;
   std::unique_ptr<io::Alarm> rejoiner_;
   std::unique_ptr<io::Alarm> stepper_;

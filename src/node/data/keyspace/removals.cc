@@ -13,7 +13,6 @@ std::array<size_t, 2> slots_of(int database, View key) {
 }  // namespace
 
 void Removals::note(cache::Txn& txn, int database, View key, Version version, UnixMs deadline) {
-  if (original != nullptr) return;  // so the run is dry
   for (const size_t slot : slots_of(database, key)) {
     if (versions[slot] < version) assign(txn, versions[slot], version);
     if (deadlines[slot] < deadline) assign(txn, deadlines[slot], deadline);

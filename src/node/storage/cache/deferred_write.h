@@ -8,8 +8,7 @@ namespace lockstep::cache {
 
 class DeferredWrite final : public Write {
  public:
-  DeferredWrite(Cache& cache, ReadSet& opened, WorkMeter& meter, bool is_aside)
-      : Write(cache, opened, meter, own_total_, is_aside) {}
+  DeferredWrite(Cache& cache, ReadSet& opened, WorkMeter& meter) : Write(cache, opened, meter, own_total_) {}
 
   void begin(Snapshot& snapshot) override;
   void undo_all() override;

@@ -15,8 +15,6 @@ namespace lockstep::cache {
 
 class Epochs {
  public:
-  static constexpr size_t kScoutThread = io::kClientThreadsMax;  // its number, after those of the client threads
-
   // A thread may have one at a time. All else here is for the writer.
   class Guard {
    public:
@@ -77,7 +75,7 @@ class Epochs {
   uint64_t oldest_in_use() const;
   void free_before(uint64_t epoch);
 
-  std::array<Thread, kScoutThread + 1> threads_;
+  std::array<Thread, io::kClientThreadsMax> threads_;
   alignas(64) std::atomic<uint64_t> current_ = 0;
   alignas(64) uint64_t epoch_ = 0;  // the same, in a cache line that no reader takes away
   std::deque<Retired> retired_;

@@ -72,7 +72,7 @@ size_t Fetcher::misses_max(size_t records_opened) const {
 }
 
 Item* Fetcher::make_placeholder(const store::Key& key) {
-  Item* item = placeholders_.emplace_back(Heap::make_alone(key, 0));
+  Item* item = placeholders_.emplace_back(cache_.heap_.make(key, 0));
   item->loading = 1;
   return item;
 }

@@ -69,7 +69,7 @@ class Fetcher {
   View look_ahead(Space space, View name);
   size_t looks_ahead_max() const { return cache_.budget_bytes() / kBudgetBytesPerLookAhead; }  // that the cache keeps
   size_t huge_reads_at_once() const { return cache_.load_queue_.huge_at_once(); }
-  uint64_t loads_begun() const { return in_turn_ ? cache_.counters().misses : 0; }  // by anybody
+  uint64_t loads_begun() const { return cache_.counters().misses; }  // by anybody
   Streaks& streaks() { return cache_.streaks_; }
 
  private:

@@ -69,14 +69,10 @@ void* Heap::allocate(size_t bytes) {
 
 Item* Heap::make(const store::Key& key, size_t room_bytes) {
   const size_t bytes = size_class(sizeof(Item) + key.name.size() + room_bytes);
-  if (bytes > kSmallItemBytes) return make_alone(key, room_bytes);
-  Item* item = Item::make_in(allocate(bytes), key);
-  item->in_slab = 1;
+  const bool small = bytes <= kSmallItemBytes;
+  Item* item = Item::make_in(small ? allocate(bytes) : ::operator new(bytes), key);
+  item->in_slab = small;
   return item;
-}
-
-Item* Heap::make_alone(const store::Key& key, size_t room_bytes) {
-  return Item::make_in(::operator new(size_class(sizeof(Item) + key.name.size() + room_bytes)), key);
 }
 
 Item* Heap::copy(const Item& item) {

@@ -20,8 +20,7 @@ class Heap {
   Heap& operator=(const Heap&) = delete;
   ~Heap();
 
-  Item* make(const store::Key& key, size_t room_bytes);               // an absent record with room for a value
-  static Item* make_alone(const store::Key& key, size_t room_bytes);  // the same in no slab, for any thread
+  Item* make(const store::Key& key, size_t room_bytes);  // an absent record with room for a value
   Item* copy(const Item& item);
   static void free(Item* item);
 

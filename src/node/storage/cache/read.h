@@ -49,7 +49,6 @@ class Read : public WorkMeter {
   void let_go(Slot& slot);  // undoes one opening
   void let_go_of_all();
 
-  uint64_t lookups() const { return lookups_; }
   bool cold() const { return fetcher_.cold(); }
   size_t misses() const { return fetcher_.misses(); }
   bool is_rerun() const { return fetcher_.is_rerun(); }

@@ -21,22 +21,17 @@ void SharedSnapshot::expect(Space space, std::span<const uint64_t> hashes) const
 // and the store has that. The second probe shows that this still held while the store was asked.
 Snapshot::Found SharedSnapshot::open(const store::Key& key, Lookup lookup, Fetcher& fetcher) {
   if (Item* item = probe(key, lookup, fetcher)) return {.item = item};
-  if (size(key.space).records == 0) return absence(key, fetcher);
+  if (size(key.space).records == 0) return {};
   const uint64_t store_writes = cache().store_writes();
   io::interleave();
   Item* stored = cold_records_ != nullptr ? cold_records_->find(key, lookup, store_writes) : nullptr;
   if (stored == nullptr) {
     fetcher.make_cold();
-    return absence(key, fetcher);
+    return {};
   }
   io::interleave();
   Item* item = strikes(cache().planted_.probes_once) ? nullptr : probe(key, lookup, fetcher);
   return {.item = item != nullptr ? item : stored};
-}
-
-// A record needs a slot of its own only to be written to.
-Snapshot::Found SharedSnapshot::absence(const store::Key& key, Fetcher& fetcher) const {
-  return {.item = for_writes_ ? fetcher.make_placeholder(key) : nullptr, .known_absent = true};
 }
 
 Item* SharedSnapshot::probe(const store::Key& key, Lookup lookup, Fetcher& fetcher) const {

@@ -17,7 +17,7 @@ class ColdRecords {
 
 class SharedSnapshot final : public Snapshot {
  public:
-  explicit SharedSnapshot(Cache& cache, bool for_writes = false) : Snapshot(cache), for_writes_(for_writes) {}
+  using Snapshot::Snapshot;
 
   // Between runs. The epochs must be open, and each run needs an Epochs::Guard under which `retained` was seen not to
   // be revoked. With no `retained` it reads the latest state and needs none of that, which only the writer's thread may
@@ -43,9 +43,7 @@ class SharedSnapshot final : public Snapshot {
   const SpaceState* state_of(Space space) const override;
   SpaceState* cached_space(Space space, Fetcher& fetcher) override;
   Item* probe(const store::Key& key, Lookup lookup, Fetcher& fetcher) const;  // null: only the store has it
-  Found absence(const store::Key& key, Fetcher& fetcher) const;
 
-  const bool for_writes_;
   const RetainedSnapshot* retained_ = nullptr;
   ColdRecords* cold_records_ = nullptr;
 };

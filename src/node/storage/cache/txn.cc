@@ -33,8 +33,7 @@ Txn::Txn(Cache& cache, Kind kind) : Read(cache), kind_(kind) {
       write_ = std::make_unique<DirectWrite>(cache, opened(), *this);
       break;
     case Kind::kRetained:
-    case Kind::kDry:
-      write_ = std::make_unique<DeferredWrite>(cache, opened(), *this, kind == Kind::kDry);
+      write_ = std::make_unique<DeferredWrite>(cache, opened(), *this);
       break;
     case Kind::kShared:
       own_snapshot_ = std::make_unique<SharedSnapshot>(cache);

@@ -44,7 +44,6 @@ class Txn final : public Read {
     kLive,      // a LiveSnapshot and a DirectWrite; a cache runs one such transaction at a time
     kRetained,  // the RetainedSnapshot that `read_from` is given, and a DeferredWrite
     kShared,    // a SharedSnapshot, and no write
-    kDry,       // a SharedSnapshot and a DeferredWrite, on any thread. It never commits
   };
   using Savepoint = cache::Savepoint;
 

@@ -25,7 +25,7 @@ bool overlaps(View bytes, const Item& item) {
 
 inline Write::Change& Write::change_of(Slot& slot) {
   if (slot.change != 0) return changes_[slot.change - 1];
-  if (!is_aside_) cache_.changed_.staying.fetch_place_of(slot.item);  // for `mark_dirty`
+  cache_.changed_.staying.fetch_place_of(slot.item);  // for `mark_dirty`
   changes_.push_back({&slot, &counted_space(slot.item->space), slot.item->allocation()});
   slot.change = static_cast<uint32_t>(changes_.size());
   return changes_.back();
@@ -49,7 +49,7 @@ void Write::write(Slot& slot, const Edit& edit) {
   const bool moves =
       (slot.item == slot.original && edit.removed == item.value_bytes && edit.removed > kCopiedBytesMax) ||
       must_move(change, size);
-  if (moves && size > kUnannouncedBytesMax) is_aside_ ? meter_.give_up() : cache_.expect_growth(size);
+  if (moves && size > kUnannouncedBytesMax) cache_.expect_growth(size);
   prepare_undo(change, edit, moves);
   if (fingerprint_ != nullptr) {
     const uint64_t contents = hash64(edit.head) + (edit.tail.empty() ? 0 : hash64(edit.tail) * 3);
@@ -133,8 +133,7 @@ void Write::recount(Change& change, size_t size, bool present) {
 
 void Write::move_to(Change& change, size_t room_bytes, size_t kept_bytes) {
   Slot& slot = *change.slot;
-  const store::Key key = slot.item->key();
-  Item* copy = is_aside_ ? Heap::make_alone(key, room_bytes) : cache_.heap_.make(key, room_bytes);
+  Item* copy = cache_.heap_.make(slot.item->key(), room_bytes);
   std::memcpy(copy->value_data(), slot.item->value().data(), kept_bytes);
   copy->present = slot.item->present;
   copy->value_bytes = slot.item->value_bytes;

@@ -81,9 +81,9 @@ class Write {
     size_t paid_bytes = 0;  // for undos; once saved whole, the greatest size that the value has had
   };
 
-  // It keeps `total` equal to the size of all spaces. One that `is_aside`, on another thread, leaves the cache alone.
-  Write(Cache& cache, ReadSet& opened, WorkMeter& meter, SpaceSize& total, bool is_aside = false)
-      : cache_(cache), opened_(opened), meter_(meter), total_(total), is_aside_(is_aside) {}
+  // It keeps `total` equal to the size of all spaces.
+  Write(Cache& cache, ReadSet& opened, WorkMeter& meter, SpaceSize& total)
+      : cache_(cache), opened_(opened), meter_(meter), total_(total) {}
 
   Cache& cache() const { return cache_; }
   const ReadSet& opened() const { return opened_; }
@@ -144,7 +144,6 @@ class Write {
   ReadSet& opened_;
   WorkMeter& meter_;
   SpaceSize& total_;
-  const bool is_aside_;
   uint64_t* fingerprint_ = nullptr;
   uint32_t stretch_ = 0;
   std::vector<Change> changes_;

@@ -204,10 +204,7 @@ class Tree::Batch {
     for (const PageId id : ids) {
       const View name = bytes_of(id);
       if (home_.txn().read_ahead(home_.space(), name) || are_leaves) continue;
-      const cache::Item* below =
-          home_.txn()
-              .table_of(home_.space())
-              .find(hash64(name), name, cache::HashIndex::kUsualBytes, home_.txn().snapshot_number());
+      const cache::Item* below = home_.txn().table_of(home_.space()).find(hash64(name), name);
       if (below != nullptr && below->loading == 0 && !is_leaf(below->value())) read_ahead(Inner(below->value()));
     }
   }
