@@ -8,6 +8,7 @@
 #include "node/machine/behaviour.h"
 #include "node/member/marks.h"
 #include "node/storage/store/loans.h"
+#include "node/storage/store/read_thread.h"
 
 namespace lockstep::node {
 namespace {
@@ -32,6 +33,7 @@ Node::Node(io::Env& env, wire::Endpoint& endpoint, Options options, Callback<voi
       on_fatal_(std::move(on_fatal)),
       lease_runs_from_receipt_(env.chaos.planted("lease-from-receipt")),
       loans_(std::make_shared<store::Loans>()),
+      read_thread_(std::make_shared<store::ReadThread>(env, options_.memory_bytes, options_.read_delay)),
       lease_(env.loop.now(), [&loop = env.loop] { return loop.wall_ms(); }),
       ticker_(env.loop.alarm([this] { tick(); })),
       rejoiner_(env.loop.alarm([this] { rejoin(); })),
@@ -48,6 +50,7 @@ store::Options Node::store_options() const {
           .read_delay = options_.read_delay,
           .files_max = files_max_,
           .loans = loans_,
+          .read_thread = read_thread_,
           .mark_of = mark_of_checkpoint};
 }
 

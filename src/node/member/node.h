@@ -217,6 +217,7 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   std::vector<Bytes> awaited_;                   // by that, as last logged
   std::optional<machine::OperationId> on_trial_;
   const std::shared_ptr<store::Loans> loans_;
+  const std::shared_ptr<store::ReadThread> read_thread_;
   const std::shared_ptr<machine::LongReads> long_reads_ = std::make_shared<machine::LongReads>(env_);
   Caretaker caretaker_{env_};
   std::unique_ptr<Copy> copy_;

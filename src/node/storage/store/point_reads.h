@@ -28,6 +28,7 @@ class PointReads {
 
   void read(const Key& key);  // the name stays valid until it is answered
   void hurry() { reader_->hurry(); }
+  bool is_idle() const { return waiting_.empty() && free_.size() == slots_.size(); }
   uint64_t disk_reads() const { return disk_reads_; }
 
  private:

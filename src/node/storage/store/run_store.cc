@@ -8,6 +8,7 @@
 #include "node/storage/store/merger.h"
 #include "node/storage/store/opening.h"
 #include "node/storage/store/point_reads.h"
+#include "node/storage/store/read_thread.h"
 #include "node/storage/store/snapshot.h"
 #include "node/storage/store/store.h"
 #include "node/storage/store/syncer.h"
@@ -48,6 +49,10 @@ class RunStore final : public Store, PointReads::Owner, Merger::Owner {
         syncer_(env.loop, saved_),
         writer_(env.loop.worker("store-write", io::Urgency::kSteady)) {
     each_second_->after(1s);
+    if (options_.read_thread) {
+      aside_.emplace(*options_.read_thread, env.loop, static_cast<PointReads::Owner&>(*this),
+                     [this](const Key& key) { reads_.read(key); });
+    }
   }
 
   void start(Reader& reader) override {
@@ -60,8 +65,17 @@ class RunStore final : public Store, PointReads::Owner, Merger::Owner {
     prefetch(runs, Point::of(key));
     return store::may_hold(runs, Point::of(key));
   }
-  void read(const Key& key) override { reads_.read(key); }
-  void hurry_reads() override { reads_.hurry(); }
+  void read(const Key& key) override {
+    // A lone read may be one of a chain, which would wait for the thread twice at each link. A dropped space has runs
+    // of its own.
+    const bool stays =
+        !aside_ || (reads_.is_idle() && aside_->under_way() == 0) || stack_.runs_with(key.space) != stack_.runs();
+    if (stays || !aside_->read(key, stack_.runs())) reads_.read(key);
+  }
+  void hurry_reads() override {
+    reads_.hurry();
+    if (aside_) aside_->hurry();
+  }
   std::shared_ptr<const Runs> latest_runs() const override { return stack_.runs_from_any_thread(); }
 
   void list(Space space, uint64_t from, size_t count, Callback<void(Listing)> done) override {
@@ -112,7 +126,7 @@ class RunStore final : public Store, PointReads::Owner, Merger::Owner {
     const uint64_t room_end = usual_bytes_max(options_) - batch_bytes_max();
     return {.memory_bytes = stack_.memory_bytes() + std::min(buffer_bytes, options_.memory_bytes / 8),
             .disk_bytes = merger_.disk_bytes(),
-            .disk_reads = reads_.disk_reads(),
+            .disk_reads = reads_.disk_reads() + (aside_ ? aside_->disk_reads() : 0),
             .bytes_written = factory_.bytes_written,
             .bytes_removed = spares_.removed_bytes(),
             .room_bytes = room_end - std::min(room_end, stack_.disk_bytes()),
@@ -263,6 +277,7 @@ class RunStore final : public Store, PointReads::Owner, Merger::Owner {
   Spares spares_;
   TableFactory factory_;
   PointReads reads_;
+  std::optional<ReadThread::Client> aside_;
   RunStack stack_;
   SharedBytes checkpoint_;
   Runs saved_;  // those in the manifest on disk, whose tables must stay

@@ -188,6 +188,7 @@ class Store {
 };
 
 class Loans;
+class ReadThread;
 
 struct Options {
   Bytes directory;
@@ -198,6 +199,7 @@ struct Options {
   bool snapshots_are_brief = false;  // so merges need not wait for them on a crowded disk
   bool shares_files = false;         // by hard links from another directory, so none is ever written over
   std::shared_ptr<Loans> loans;      // shared by the stores that follow each other in this directory. May be null
+  std::shared_ptr<ReadThread> read_thread;  // likewise
   // Where in the log the checkpoint with these bytes is. Without it, the store keeps no history.
   Mark (*mark_of)(View checkpoint) = nullptr;
 
