@@ -107,6 +107,16 @@ def test_a_restored_node_takes_no_write_before_others_have_had_time_to_join(shar
     assert time.monotonic() - began >= 2
 
 
+def test_status_asks_for_the_node_with_the_restored_data(shared_cluster, make_cluster, tmp_path):
+    lockstep("backup", *shared_cluster.admin_flags, "--dir", tmp_path / "backup", check=True)
+    restored = make_cluster(form=False, logs=1, nodes=1)
+    lockstep("restore", "--from", tmp_path / "backup", "--dir", tmp_path / "restored", check=True)
+    for member in restored.members:
+        member.start()
+    lockstep("init", *restored.admin_flags, "--from", tmp_path / "restored", check=True)
+    wait_until(lambda: "start the node that has it" in lockstep("status", *restored.admin_flags).stdout)
+
+
 def test_going_back_to_just_before_a_mistake(cluster, restore, tmp_path):
     client = cluster.client()
     backup = tmp_path / "backup"

@@ -140,7 +140,9 @@ def test_a_live_server_with_a_password(target, tmp_path, diskless):
         fill(source, large=100)
         source("CONFIG", "SET", "requirepass", "open sesame")
         command = ["import", "--from", server.address, "--to", addresses(target)]
-        assert "wants a password" in lockstep(*command).stderr
+        assert (
+            "wants a password: put it in a file, and name that with --from-password-file" in lockstep(*command).stderr
+        )
         (tmp_path / "password").write_text("open sesame\r\n")
         lockstep(*command, "--from-password-file", tmp_path / "password", check=True)
         assert held(target) == contents(source)
@@ -149,6 +151,8 @@ def test_a_live_server_with_a_password(target, tmp_path, diskless):
 def test_wrong_addresses_are_told_at_once(redis_server, target):
     nobody = f"127.0.0.1:{free_port()}"
     assert nobody in lockstep("import", "--from", nobody, "--to", addresses(target)).stderr
+    url = lockstep("import", "--from", f"redis://:sesame@{nobody}", "--to", addresses(target)).stderr
+    assert "not a URL" in url and "sesame" not in url
     assert nobody in lockstep("import", "--from", saved(redis_server), "--to", nobody).stderr
     assert (
         "not a Lockstep node" in lockstep("import", "--from", saved(redis_server), "--to", redis_server.address).stderr

@@ -52,6 +52,7 @@ def test_only_holders_of_the_secret_get_in(make_cluster, secret_file, tmp_path):
         for command in (["status"], ["remove-node", cluster.nodes[0].peer_address]):
             result = lockstep(*command, "--log", cluster.log_list, *flags)
             assert result.returncode > 0 and "--secret-file" in result.stdout + result.stderr
+            assert "Start it again" not in result.stdout
 
     stranger = cluster.add_node(["--secret-file", tmp_path / "wrong"])
     stranger.start()

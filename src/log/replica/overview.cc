@@ -174,6 +174,8 @@ void Overview::explain_replicas(std::vector<Bytes>& problems) const {
         best_ == nullptr || std::ranges::count(best_->replicas, standing.ok() ? standing->address : address) > 0;
     if (is_of_stranger(standing)) {
       problems.push_back(fmt::format("{} may be another cluster's: {}", address, message_of(standing.status())));
+    } else if (absl::IsPermissionDenied(standing.status())) {
+      problems.push_back(fmt::format("Cannot ask {}: {}", address, message_of(standing.status())));
     } else if (!standing.ok()) {
       const View cause = from_absl(absl::StripPrefix(standing.status().message(), address + ": "));
       problems.push_back(
@@ -221,7 +223,11 @@ void Overview::explain_nodes(std::vector<Bytes>& problems) const {
       not_checkpointed.push_back(address);
   }
   if (best_->dropped) not_checkpointed.insert(not_checkpointed.end(), best_->dropped->begin(), best_->dropped->end());
-  if (best_->full) {
+  if (best_->full && not_checkpointed.empty()) {
+    problems.emplace_back(
+        "The log refuses writes until enough data nodes hold the data. After a restore or a rebuild, start the node "
+        "that has it, and the others.");
+  } else if (best_->full) {
     problems.push_back(fmt::format(
         "The log is full and refuses writes. It trims once most data nodes have checkpointed, and is waiting for {}. "
         "Bring them back, or drop those that are gone with `lockstep remove-node`.",

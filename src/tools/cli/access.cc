@@ -7,7 +7,8 @@ namespace lockstep::cli {
 
 void Access::declare(Flags& flags, View prefix, View server) {
   flags.text(fmt::format("--{}user", prefix), user, fmt::format("Who to log in to {} as.", server));
-  flags.path(fmt::format("--{}password-file", prefix), password_file,
+  password_flag = fmt::format("--{}password-file", prefix);
+  flags.path(password_flag, password_file,
              fmt::format("Holds the password for {}; a file like a node's will do.", server));
   // Gains a verified, private connection; not measured. Off, as a server without TLS would refuse it. Turn it on when
   // that server speaks TLS (journal/operating.md).
@@ -16,7 +17,7 @@ void Access::declare(Flags& flags, View prefix, View server) {
 }
 
 Result<transfer::Login> Access::open(io::Env& env) const {
-  transfer::Login login{.user = user};
+  transfer::Login login{.user = user, .password_flag = password_flag};
   RETURN_IF_ERROR(assign(login.password, read_password(password_file, user)));
   if (authority_file.empty()) return login;
   Result<std::unique_ptr<io::Network>> network =

@@ -8,6 +8,7 @@ namespace lockstep::cli {
 
 struct Access {
   Bytes user = "default";
+  Bytes password_flag;
   Bytes password_file;
   Bytes authority_file;
   Bytes certificate_file;

@@ -7,6 +7,7 @@ namespace lockstep::transfer {
 Client::Client(Errand& errand, Bytes address, const Login& login, Duration silence_max)
     : errand_(errand),
       address_(std::move(address)),
+      password_flag_(login.password_flag),
       silence_max_(silence_max),
       logging_in_(!login.password.empty()),
       socket_((login.tls ? *login.tls : errand.env().network).connect(address_)),
@@ -36,7 +37,8 @@ Result<Bytes> Client::receive() {
     Bytes reply = std::move(replies_.front());
     replies_.pop_front();
     const bool of_login = std::exchange(logging_in_, false);
-    if (reply.starts_with("-NOAUTH")) fail("{} wants a password, and none was given for it; see --help", address_);
+    if (reply.starts_with("-NOAUTH"))
+      fail("{} wants a password: put it in a file, and name that with {}", address_, password_flag_);
     if (!of_login) return reply;
     if (reply.starts_with('-')) fail("{} refused the login: {}", address_, quoted(parse(reply).text));
   }

@@ -11,8 +11,9 @@ namespace lockstep::transfer {
 
 struct Login {
   Bytes user = "default";
-  Bytes password;                    // none is sent if it is empty
-  std::shared_ptr<io::Network> tls;  // null for plain TCP
+  Bytes password;                           // none is sent if it is empty
+  std::shared_ptr<io::Network> tls;         // null for plain TCP
+  Bytes password_flag = "--password-file";  // to name in errors
 };
 
 class Client final : private io::Socket::Handler {
@@ -36,6 +37,7 @@ class Client final : private io::Socket::Handler {
 
   Errand& errand_;
   Bytes address_;
+  Bytes password_flag_;
   Duration silence_max_;
   bool logging_in_;
   std::unique_ptr<io::Socket> socket_;

@@ -289,6 +289,9 @@ void run_import(Errand& errand, const ImportOptions& options) {
   if (options.check_only && options.follow) fail("give --check or --follow, not both");
   Result<std::unique_ptr<io::File>> file = errand.env().disk.open(options.source, io::Access::kBuffered);
   const bool live = absl::IsNotFound(file.status()) && io::Address::parse(options.source).ok();
+  // A URL may hold a password, so it is not repeated.
+  if (!file.ok() && options.source.find("://") != Bytes::npos)
+    fail("--from takes a file or HOST:PORT, not a URL. Give a password with --from-password-file");
   if (!live) must(file.status());
   if (!live && options.follow) fail("--follow needs a server's HOST:PORT in --from, and {} is a file", options.source);
 
