@@ -108,3 +108,25 @@ an fsync on a busy disk. The first run had 8 connections and the second 32.
 
 Of the 2,153 tests that Valkey 8.0.1 passes with the command in [the manual](../docs/compatibility.md), Lockstep 0.1.0 passed 2,080, or 96.6%. For strings, keys,
 hashes, lists, sets, sorted sets, streams, bitmaps, HyperLogLogs, geo, `SCAN` and `SORT`, it is 1,338 of 1,348.
+
+## Which of Valkey's tests failed
+
+Those marked with † wait for ever, or leave the node paused. They were left out with `--skiptest`, and count as failures.
+
+| tests | which | why they fail |
+| --- | --- | --- |
+| 23 | `SCRIPT KILL`, `FUNCTION KILL`, `MULTI` with a script timeout, `os.clock` | A script is stopped by counted work, so nothing is ever `BUSY`. |
+| 10 | `CONFIG SET` and `GET` of several settings; scripts and tracking under `maxmemory` or `min-replicas-to-write` | They set what a flag fixes here, or what has no meaning. |
+| 9 | PFCOUNT's cache, two on a hash's order, `XDEL` fuzz†, two on `XTRIM ~ LIMIT`, two on idle time, a deeply nested pattern | They depend on Redis's layout in memory, or on its giving up a match at depth 1,000. |
+| 7 | `FLUSHDB ASYNC`, `unit/querybuf`, the two that count "dirty", two on expiry's latency | They read figures of Redis's allocator, buffers, snapshots or expiry cycle. |
+| 5 | Three on `CLIENT LIST` and `INFO`; nested `MULTI`; `NOSUB` | They test what Valkey 8 changed from Redis 7.2. |
+| 5 | Script ACL check; hints for an old server | Users come from a file, not from `ACL SETUSER`. |
+| 5 | `GETKEYSANDFLAGS`, `COMMAND LIST`, two on `movablekeys`, command-line hints | `COMMAND` has coarser key flags and arguments, and leaves out refused commands. |
+| 4 | `CLIENT PAUSE WRITE` with `PFCOUNT`†, expiry† and two on `no-writes` scripts† | It holds back what goes through the log from this node's clients. |
+| 2 | `SLOWLOG` of a script's commands | A script is timed as a whole. |
+| 1 | `MULTI` with `SAVE` | `SAVE` does nothing, so it is allowed. |
+| 1 | `MIGRATE` | Every node has every key. |
+| 1 | Circular `BRPOPLPUSH` | A waiter claims its element a moment after the push. Two more list tests can lose the same race. |
+
+Two more pass only in some runs: `UNLINK` in `unit/lazyfree` expects the memory in use to rise and fall with one key, and
+"Consumer seen-time" can read 99 ms from the cluster's clock after sleeping for 100.

@@ -2,7 +2,7 @@
 
 All figures here are from `log_bench` with three replicas on one shared 32-core machine, whose load average was between
 40 and 100 and whose one disk was busy. Ordinary writes there had spikes of 10 to 100 ms, which hide small differences.
-[docs/log.md](../docs/log.md#figures) has the current ones.
+[Those of 0.3.0](#the-log-alone-in-030) are below.
 
 ## Noticing
 
@@ -81,3 +81,36 @@ Frames are padded to whole blocks and written with direct I/O into files that we
 acknowledged block is never rewritten, there is no page cache to count, and fdatasync needs no journal. The price is
 4 KB an fsync. Votes go into two blocks of one file for the same reason: a rename would put two journal commits into
 every election.
+
+## The log alone, in 0.3.0
+
+The log alone: `build/dev/log_bench --log LIST`, whose clients apply nothing. Three replicas and the clients shared 20
+cores and one virtual disk with other work (load average 35 to 55), so ranges are wide.
+
+| work | flags | figure |
+| --- | --- | --- |
+| pipelined writes | `--clients 3 --depth 2000 --bytes 100` | 0.8 to 2.4 million/s, in three runs |
+| the largest writes, all at once | `--clients 12 --depth 1 --bytes 16000000` | a replica peaks at 107 MB |
+
+The slowest write in the second of a fault, five times each, with `--clients 12 --rate 50000`:
+
+| signal to the leader | median | worst |
+| --- | --- | --- |
+| KILL | 22 ms | 33 ms |
+| TERM | 12 ms | 27 ms |
+
+Twelve clients writing 200 bytes each time, with the replicas, over loopback on five cores. The log is on a RAM disk, so these show the
+protocol and not a disk. The two releases took turns, two to five runs each. Nothing here was measured on separate machines.
+
+```sh
+tools/limp.py --dir DIR --replica-cores 0 --bench build/dev/log_bench --freeze none -- --clients 12 --rate 50000
+```
+
+| 50,000 writes a second | 0.3.0 | 0.2.0 |
+| --- | --- | --- |
+| write p50; p99, in ms | 1.0 to 1.6; 1.6 to 4.0 | 0.7 to 1.4; 1.9 to 4.3 |
+| the leader's cores; MB/s sent; thousands of packets a second | 0.45 to 0.57; 20; 36 to 41 | 0.63 to 0.68; 60; 53 to 79 |
+| a follower's MB/s sent | 59 | 30 to 50 |
+| each replica in a cgroup with a quota of 0.45 cores: p99 | 3.7 to 7.8 ms | 42 to 46 ms |
+| `--freeze leader`, for 30 ms in every 100: p99 after 5 s | 3.8 ms | 36 ms, one run |
+| the leader is paused for 2 s: the slowest write | 139 to 148 ms | 582 ms, one run |

@@ -4,7 +4,7 @@
 
 If A and B saved a write, A is down and B returns on last week's disk, then B and C are a majority that never heard of it.
 B cannot tell. Waiting for all replicas after any restart is safe, but two of three must work. The rule that we were
-given asks the data nodes, since only they acknowledge writes; [docs/log.md](../docs/log.md#old-and-empty-disks) states it
+given asks the data nodes, since only they acknowledge writes; [docs/log.md](../docs/architecture/log.md#old-and-empty-disks) states it
 as built. It came with a model that had been searched at random, without timers, trimming, barriers or changes of replicas.
 
 ## What had to be added
