@@ -71,6 +71,7 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [Trimming and copying a large board](housekeeping.md)
 - [Catching up and repairing by difference](catch-up.md)
 - [Catching up by what changed](catching-up-by-what-changed.md)
+- [A node's recovery as a state machine](recovery-state-machine.md)
 - [A returning node reloads its hot records](hot-keys.md)
 - [Merges at 3 TB](merges-at-terabytes.md)
 - [Failing disks under a data node](failing-disks-under-a-node.md)

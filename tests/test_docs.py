@@ -30,6 +30,12 @@ def test_every_link_leads_somewhere():
     assert broken == []
 
 
+def test_the_journal_has_every_file_in_its_index():
+    index = ROOT / "journal/README.md"
+    listed = {index.name, *re.findall(r"\]\((.*?)\)", index.read_text())}
+    assert [page.name for page in index.parent.glob("*.md") if page.name not in listed] == []
+
+
 def test_every_command_line_has_only_flags_that_exist():
     command_line = re.compile(r"\blockstep ((?:bench |replica )?[a-z-]+) +(--[^`|;&#\n]*)")
     unknown = [
