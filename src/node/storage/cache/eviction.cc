@@ -220,7 +220,9 @@ void Cache::step(Queue& from) {
   // Records that failed their probation are many and seldom wanted again, so they only fill what room is left.
   const bool failed = on_probation || (item->queue == kLeaving && ghosts_.holds(item->hash));
   const bool unwanted = failed && spare_bytes() > spare_bytes_max(budget_bytes_) / 8 * 7;
-  item->queue == kSpare || unwanted ? evict(item) : queues_[kSpare].push(item);
+  const bool goes = (item->queue == kSpare || unwanted) && item->awaited == 0;
+  item->awaited = 0;
+  goes ? evict(item) : queues_[kSpare].push(item);
 }
 
 void Cache::expect_growth(size_t bytes) {

@@ -46,8 +46,8 @@ class HashIndex {
     const Cells cells = part_of(hash).cells();
     if (cells.size > 0) __builtin_prefetch(&cells.first[cells.home(tag_of(hash))]);
   }
-  const Item* fetch_item(uint64_t hash, size_t bytes = kUsualBytes) const {  // gives the likeliest one, if any
-    const Item* item = part_of(hash).cells().probe(hash, [](Cell /*cell*/) { return true; }).cell.seen_by(kLatest);
+  Item* fetch_item(uint64_t hash, size_t bytes = kUsualBytes) const {  // gives the likeliest one, if any
+    Item* item = part_of(hash).cells().probe(hash, [](Cell /*cell*/) { return true; }).cell.seen_by(kLatest);
     if (item != nullptr) item->fetch(bytes);
     return item;
   }

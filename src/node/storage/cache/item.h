@@ -42,6 +42,7 @@ struct Item {
   uint32_t shared : 1;  // it has a second owner, so the first `destroy` only clears this
   uint32_t in_slab : 1;
   uint32_t credit : 3;    // passes through the main queue that it has earned
+  uint32_t awaited : 1;   // by an operation in the log, so it is passed over once when its time to go has come
   uint32_t queue_place;   // where its queue holds it
   uint32_t change_place;  // where a list of changes holds it, if one does
 

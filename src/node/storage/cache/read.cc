@@ -21,6 +21,10 @@ void Read::note_uses() {
   for (const Slot& slot : opened_.slots()) slot.original->note_use();
 }
 
+void Read::note_awaited() {
+  for (const Slot& slot : opened_.slots()) slot.original->awaited = 1;
+}
+
 void Read::finish() {
   fetcher_.end();
   snapshot_->end(opened_, lookups_);

@@ -23,6 +23,7 @@ class Read : public WorkMeter {
   // `hold` is the one that an earlier, cold run of the same transaction waited with.
   void start(const WorkLimit& limit, Hold* hold = nullptr);
   void note_uses();  // of its records, by which the cache chooses what to keep
+  void note_awaited();  // its records are likely to stay in memory until a logged operation has run
   void finish();
 
   // The slot is the same for all openings of one record, and only the first is charged for its bytes.

@@ -17,7 +17,7 @@ void Cache::warm(std::span<Expected> records) const {
   struct Lookup {
     Expected* record;
     const HashIndex* table;
-    const Item* item;
+    Item* item;
   };
   std::array<Lookup, kTogether> all;  // NOLINT(cppcoreguidelines-pro-type-member-init)
   size_t count = 0;
@@ -35,7 +35,9 @@ void Cache::warm(std::span<Expected> records) const {
   for (const auto& [record, table, item] : lookups) {
     if (item == nullptr || item->hash != record->hash) continue;
     record->state = item->loading != 0 ? Expected::State::kLoading : Expected::State::kCached;
-    if (record->use == Expected::Use::kLookup) continue;
+    const bool is_awaited = record->use == Expected::Use::kLookup;
+    if (item->awaited != is_awaited) item->awaited = is_awaited;
+    if (is_awaited) continue;
     item->fetch(sizeof(Item) + item->name_bytes + std::min<size_t>(item->value_bytes, kValueBytesMax));
     if (record->use == Expected::Use::kWrite) changed_.staying.fetch_place_of(item);
   }
