@@ -15,7 +15,7 @@ void Publisher::publish() {
   }
   cache_.epochs().open();
   replace(new Snapshot(cache_, state_, nullptr));
-  cache_.reclaim_if_due();
+  cache_.on_snapshot_retired();
 }
 
 void Publisher::replace(Snapshot* snapshot) {

@@ -175,7 +175,7 @@ bool Cache::forget(Load& load) {
   end_load(load);
   loads_.erase(item->key());
   space(item->space).table.erase(item);
-  Item::retire(item, epochs_);
+  heap_.retire(item, epochs_);
   return true;
 }
 
@@ -185,7 +185,7 @@ bool Cache::take_place(SpaceState& space, Item* old, Item* item) {
     space.table.replace(old, item);
     return false;
   }
-  item->uses = old->take_uses();
+  item->uses = old->count_uses();
   item->credit = old->credit;
   queues_[old->queue].replace(old, item);
   space.table.replace(old, item);
@@ -199,7 +199,7 @@ bool Cache::take_place(SpaceState& space, Item* old, Item* item) {
 }
 
 void Cache::replace(SpaceState& space, Item* old, Item* item) {
-  if (take_place(space, old, item)) Item::retire(old, epochs_);
+  if (take_place(space, old, item)) heap_.retire(old, epochs_);
 }
 
 void Cache::change(SpaceState& space, Item* old, Item* item) {
@@ -289,7 +289,7 @@ void Cache::on_read(const store::Key& key, std::optional<View> value) {
   }
   for (const Load::Waiter& waiter : load.waiters) waiter.hold->arrived(load, bytes);
   end_load(load);
-  Item::retire(load.item, epochs_);
+  heap_.retire(load.item, epochs_);
   check_growth();
   shrink();
 }
@@ -428,7 +428,7 @@ void Cache::write_first_batch() {
 void Cache::discard_some() {
   for (size_t left = std::min(discarded_.size(), kDiscardsPerTurn); left > 0; --left, discarded_.pop_back()) {
     batch_bytes_ -= discarded_.back()->allocation();
-    Item::retire(discarded_.back(), epochs_);
+    heap_.retire(discarded_.back(), epochs_);
   }
   if (!discarded_.empty()) discarder_->next_turn();
 }

@@ -72,9 +72,12 @@ class Cache final : private store::Store::Reader {
   uint64_t store_writes() const { return store_writes_.load(std::memory_order_acquire); }
   Epochs& epochs() { return epochs_; }
 
-  // Frees what only snapshots and readers have kept, if that is much. The end of each transaction does so too.
-  void reclaim_if_due() {
-    if (!versions_.is_settled() || outdated_bytes() > outdated_bytes_left_ + kBytesBetweenCollections) reclaim();
+  // Call this after a snapshot has been retired. The old versions that only it saw are still in the processor's cache,
+  // so freeing them now costs far less than it would later. A very few are not worth disturbing the readers for.
+  void on_snapshot_retired() {
+    if (outdated_bytes() < outdated_bytes_kept_ + kBytesWorthCollecting) return;
+    reclaim();
+    outdated_bytes_kept_ = outdated_bytes();
   }
 
   // A spill writes the changed records that are due to leave, and a checkpoint all of them, as they are at the call.
@@ -135,7 +138,8 @@ class Cache final : private store::Store::Reader {
   static constexpr size_t kLooseShare = 128;
   static constexpr size_t kWorkBytesMax = 48 * kMiB;  // the default limit
 
-  static constexpr size_t kBytesBetweenCollections = 64 * kKiB;  // so they are used again while the processor has them
+  static constexpr size_t kBytesBetweenCollections = 64 * kKiB;
+  static constexpr size_t kBytesWorthCollecting = 12 * kKiB;
 
   enum QueueId : uint8_t { kProbation, kMain, kLeaving, kSpare };
   struct RecentSpace {
@@ -222,7 +226,7 @@ class Cache final : private store::Store::Reader {
   size_t outdated_bytes() const { return versions_.memory_bytes() + epochs_.retired_bytes(); }
   void shrink();
   void shrink_at_leisure();
-  void reclaim();
+  void reclaim();  // frees what only snapshots and readers have kept
   size_t steps_max() const;
   bool shrink_to(size_t bytes, size_t slack_bytes, size_t steps_at_leisure);
   bool compact(int slabs_at_leisure);
@@ -261,8 +265,9 @@ class Cache final : private store::Store::Reader {
   Rng rounding_{0};
 
   const ReadSet* live_read_set_ = nullptr;  // of the live transaction, which pins nothing since it never waits
-  Versions versions_{epochs_, [this](Space id) { return find_space(id); }};
+  Versions versions_{epochs_, heap_, [this](Space id) { return find_space(id); }};
   size_t outdated_bytes_left_ = 0;  // by the last collection
+  size_t outdated_bytes_kept_ = 0;  // the least since the last one that followed a snapshot's end
   // The first snapshots that need nothing of what has been dropped or erased unread, and of what the store is told so.
   SnapshotNumber removals_until_ = 0;
   SnapshotNumber stored_removals_until_ = 0;

@@ -36,6 +36,7 @@ class ChangeList {
   void replace(const Item* old, Item* item) {
     items_[old->change_place] = item;
     item->change_place = old->change_place;
+    if (item->allocation() == old->allocation()) return;  // which spares a wait for memory
     item_bytes_ += item->allocation();
     item_bytes_ -= std::exchange(sizes_[item->change_place], static_cast<uint32_t>(item->allocation()));
   }

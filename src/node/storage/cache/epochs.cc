@@ -32,7 +32,7 @@ uint64_t Epochs::oldest_in_use() const {
 void Epochs::free_before(uint64_t epoch) {
   for (; !retired_.empty() && retired_.front().epoch < epoch; retired_.pop_front()) {
     retired_bytes_ -= retired_.front().bytes;
-    retired_.front().free(retired_.front().thing);
+    retired_.front().free(retired_.front().thing, retired_.front().owner);
   }
 }
 

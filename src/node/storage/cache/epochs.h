@@ -43,16 +43,16 @@ class Epochs {
   void open() { is_open_ = true; }
   void close();  // once they have none again. It waits for those that still hold pointers
 
-  using Free = void (*)(void* thing);
-  void retire(void* thing, size_t bytes, Free free) {
-    if (!is_open_) return free(thing);
+  using Free = void (*)(void* thing, void* owner);
+  void retire(void* thing, size_t bytes, Free free, void* owner = nullptr) {
+    if (!is_open_) return free(thing, owner);
     io::interleave();
-    retired_.push_back({thing, bytes, free, epoch_});
+    retired_.push_back({thing, bytes, free, owner, epoch_});
     retired_bytes_ += bytes;
   }
   template <typename T>
   void retire(T* thing) {
-    retire(thing, sizeof(T), [](void* same) { delete static_cast<T*>(same); });
+    retire(thing, sizeof(T), [](void* same, void* /*owner*/) { delete static_cast<T*>(same); });
   }
   size_t retired_bytes() const { return retired_bytes_; }
 
@@ -69,6 +69,7 @@ class Epochs {
     void* thing;
     size_t bytes;
     Free free;
+    void* owner;
     uint64_t epoch;
   };
 

@@ -45,7 +45,7 @@ void Cache::set_budget(size_t bytes, size_t leeway_bytes) {
 }
 
 void Cache::shrink() {
-  reclaim_if_due();
+  if (!versions_.is_settled() || outdated_bytes() > outdated_bytes_left_ + kBytesBetweenCollections) reclaim();
   shrink_to(budget_bytes_, slack_bytes(), kStepsPerTransaction);
   if (heap_.loose_bytes() > budget_bytes_ / kLooseShare && compact(shrinker_->pending() ? 0 : kSlabsPerTurn))
     shrinker_->next_turn();
@@ -60,17 +60,20 @@ void Cache::shrink_at_leisure() {
   leeway_bytes_ = 0;
 }
 
-// Collecting may end a snapshot, whose versions are then retired.
+// Collecting may end a snapshot, whose versions are then retired, and can mostly be collected at once.
 void Cache::reclaim() {
   epochs_.collect();
+  const size_t retired_bytes = epochs_.retired_bytes();
   versions_.settle(kVersionsPerTurn);
   while (!versions_.is_settled() && used_bytes() > budget_bytes_ + slack_bytes()) versions_.settle(kVersionsPerTurn);
   versions_.limit_to(version_bytes_max());
   if (!versions_.is_settled()) shrinker_->next_turn();
+  if (epochs_.retired_bytes() > retired_bytes) epochs_.collect();
   // Short of a huge value, it takes a reader that has lost its core for milliseconds to get here.
   if (epochs_.retired_bytes() > std::max(budget_bytes_ / kRetiredShare, kRetiredBytesAlwaysAllowed))
     epochs_.await_readers();
   outdated_bytes_left_ = outdated_bytes();
+  outdated_bytes_kept_ = std::min(outdated_bytes_kept_, outdated_bytes_left_);
 }
 
 size_t Cache::used_bytes() const {
@@ -242,7 +245,7 @@ void Cache::evict(Item* item) {
       state->table.unlink(state->table.newest_old_version(*item));
   }
   ++counters_.evictions;
-  Item::retire(item, epochs_);
+  heap_.retire(item, epochs_);
 }
 
 }  // namespace lockstep::cache

@@ -66,7 +66,8 @@ void HashIndex::retire(Cells cells) {
   if (cells.size == 0) return;
   const size_t bytes = cells.size * sizeof(Cell);
   *total_bytes_ -= bytes;
-  epochs_->retire(cells.first, bytes, [](void* first) { delete[] static_cast<std::atomic<uint64_t>*>(first); });
+  epochs_->retire(cells.first, bytes,
+                  [](void* first, void* /*owner*/) { delete[] static_cast<std::atomic<uint64_t>*>(first); });
 }
 
 void HashIndex::split() {

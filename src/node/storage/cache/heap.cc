@@ -13,6 +13,7 @@ namespace {
 
 constexpr size_t kSlabHeaderBytes = 64;
 constexpr size_t kSlabsCompared = 8;
+constexpr size_t kRecycledBytesMax = 16 * kKiB;  // of each class
 
 size_t class_of(size_t bytes) {
   if (bytes <= kEvenClassBytes) return bytes / kItemAlignment;
@@ -39,14 +40,28 @@ void Heap::Class::count_holes(ptrdiff_t change) {
   }
 }
 
+Item* Heap::Class::take_recycled() {
+  recycled_bytes -= cell_bytes;
+  count_holes(-1);
+  return std::exchange(recycled, std::bit_cast<Item*>(recycled->hash));
+}
+
+void Heap::Class::free_recycled() {
+  while (recycled != nullptr) free(take_recycled());
+}
+
+Heap::Slab& Heap::slab_of(const Item* item) {
+  return *reinterpret_cast<Slab*>(reinterpret_cast<uintptr_t>(item) & ~(kSlabBytes - 1));  // NOLINT(*-no-int-to-ptr)
+}
+
 Heap::~Heap() {
   for (Class& size : classes_) {
+    size.free_recycled();
     while (!size.open.empty()) release(size.open.front());
   }
 }
 
-void* Heap::allocate(size_t bytes) {
-  Class& size = classes_.at(class_of(bytes));
+Item* Heap::allocate(Class& size, size_t bytes) {
   if (size.open.empty()) {
     size.heap = this;
     size.cell_bytes = static_cast<uint32_t>(bytes);
@@ -63,15 +78,19 @@ void* Heap::allocate(size_t bytes) {
   }
   if (++slab.items == size.cells_per_slab) slab.unlink();
   size.count_holes(-1);
-  ASAN_UNPOISON_MEMORY_REGION(cell, bytes);
   return cell;
 }
 
 Item* Heap::make(const store::Key& key, size_t room_bytes) {
   const size_t bytes = size_class(sizeof(Item) + key.name.size() + room_bytes);
-  const bool small = bytes <= kSmallItemBytes;
-  Item* item = Item::make_in(small ? allocate(bytes) : ::operator new(bytes), key);
-  item->in_slab = small;
+  if (bytes > kSmallItemBytes) return Item::make_in(::operator new(bytes), key);
+  const size_t number = class_of(bytes);
+  Class& size = classes_.at(number);
+  Item* cell = size.recycled != nullptr ? size.take_recycled() : allocate(size, bytes);
+  size.fetch_next_cell();
+  ASAN_UNPOISON_MEMORY_REGION(cell, bytes);
+  Item* item = Item::make_in(cell, key);
+  item->slab_class = number;
   return item;
 }
 
@@ -84,11 +103,10 @@ Item* Heap::copy(const Item& item) {
 }
 
 void Heap::free(Item* item) {
-  if (item->in_slab == 0) return ::operator delete(item);
-  // NOLINTNEXTLINE(performance-no-int-to-ptr)
-  Slab& slab = *reinterpret_cast<Slab*>(reinterpret_cast<uintptr_t>(item) & ~(kSlabBytes - 1));
+  if (item->slab_class == 0) return ::operator delete(item);
+  Slab& slab = slab_of(item);
   Class& size = *slab.owner;
-  item->in_slab = 0;  // which marks a hole
+  item->slab_class = 0;  // which marks a hole
   item->hash = std::bit_cast<uint64_t>(std::exchange(slab.first_hole, item));
   ASAN_POISON_MEMORY_REGION(item + 1, size.cell_bytes - sizeof(Item));
   if (slab.is_emptied) return --slab.items == 0 ? release(slab) : void();
@@ -97,8 +115,28 @@ void Heap::free(Item* item) {
   if (slab.items == 0 && size.holes > size.cells_per_slab) release(slab);
 }
 
+void Heap::recycle(Item* item) {
+  Class& size = classes_.at(item->slab_class);
+  const bool has_room = item->slab_class != 0 && size.recycled_bytes < kRecycledBytesMax;
+  if (!has_room || item->shared != 0 || (size.emptied_slabs > 0 && slab_of(item).is_emptied))
+    return Item::destroy(item);
+  item->hash = std::bit_cast<uint64_t>(std::exchange(size.recycled, item));
+  size.recycled_bytes += size.cell_bytes;
+  size.count_holes(1);
+  ASAN_POISON_MEMORY_REGION(item + 1, size.cell_bytes - sizeof(Item));
+}
+
+void Heap::retire(Item* item, Epochs& epochs) {
+  const auto recycle = [](void* same, void* heap) { static_cast<Heap*>(heap)->recycle(static_cast<Item*>(same)); };
+  epochs.retire(item, item->allocation(), recycle, this);
+}
+
 void Heap::release(Slab& slab) {
-  if (!slab.is_emptied) slab.owner->count_holes(-static_cast<ptrdiff_t>(slab.owner->cells_per_slab));
+  if (slab.is_emptied) {
+    --slab.owner->emptied_slabs;
+  } else {
+    slab.owner->count_holes(-static_cast<ptrdiff_t>(slab.owner->cells_per_slab));
+  }
   slab.~Slab();
   ASAN_UNPOISON_MEMORY_REGION(&slab, kSlabBytes);
   ::operator delete(&slab, std::align_val_t(kSlabBytes));
@@ -107,6 +145,8 @@ void Heap::release(Slab& slab) {
 bool Heap::empty_a_slab(Visitor<bool(const Item&)> can_move, Visitor<void(Item*)> move) {
   Class& size = *std::ranges::max_element(classes_, {}, &Class::loose_slabs);
   CHECK(size.loose_slabs > 0);
+  size.free_recycled();
+  if (size.loose_slabs == 0) return true;
   // New items go to the front, so the slabs at the back have been losing items for longest.
   Slab* slab = nullptr;
   for (size_t count = 0; count < kSlabsCompared; ++count) {
@@ -118,11 +158,12 @@ bool Heap::empty_a_slab(Visitor<bool(const Item&)> can_move, Visitor<void(Item*)
   std::vector<Item*> items;
   for (size_t index = 0; index < slab->cells_begun; ++index) {
     Item* item = slab->cell(index);
-    if (item->in_slab != 0 && !can_move(*item)) return false;
-    if (item->in_slab != 0) items.push_back(item);
+    if (item->slab_class != 0 && !can_move(*item)) return false;
+    if (item->slab_class != 0) items.push_back(item);
   }
   slab->unlink();  // so that the copies go elsewhere
   slab->is_emptied = true;
+  ++size.emptied_slabs;
   size.count_holes(std::ssize(items) - size.cells_per_slab);
   if (items.empty()) release(*slab);
   std::ranges::for_each(items, move);

@@ -2,12 +2,16 @@
 //
 // A general allocator cannot move anything, so evicting a fifth of the items leaves holes in every page and frees none.
 // Here what is evicted can be turned into memory for any other use.
+//
+// Each size class also keeps a few *recycled* cells, which have just been freed and are taken first. A write that
+// copies a record then fills memory that the processor has at hand, and touches no slab's header.
 #pragma once
 
 #include <array>
 #include <boost/intrusive/list.hpp>
 #include <vector>
 
+#include "node/storage/cache/epochs.h"
 #include "node/storage/cache/item.h"
 
 namespace lockstep::cache {
@@ -22,7 +26,10 @@ class Heap {
 
   Item* make(const store::Key& key, size_t room_bytes);  // an absent record with room for a value
   Item* copy(const Item& item);
+  void expect_copy(const Item& item) const { classes_.at(item.slab_class).fetch_next_cell(); }
   static void free(Item* item);
+  void recycle(Item* item);                 // a faster Item::destroy, for an item of this heap
+  void retire(Item* item, Epochs& epochs);  // in its place, for one that an index has pointed to
 
   size_t loose_bytes() const { return loose_slabs_ * kSlabBytes; }  // that moving items could give back
   // Tries one slab of the class with the most holes. If all its items `can_move`, each is passed to `move`, which
@@ -31,6 +38,7 @@ class Heap {
 
  private:
   static constexpr size_t kSlabBytes = 64 * kKiB;
+  static constexpr size_t kFetchedBytesMax = kKiB;
 
   struct Class;
   struct Slab : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
@@ -49,11 +57,20 @@ class Heap {
     size_t holes = 0;
     size_t loose_slabs = 0;
     boost::intrusive::list<Slab, boost::intrusive::constant_time_size<false>> open;  // slabs with holes
+    Item* recycled = nullptr;  // a stack, linked as holes are. Their slabs count them as items
+    uint32_t recycled_bytes = 0;
+    uint32_t emptied_slabs = 0;  // that still have items
 
     void count_holes(ptrdiff_t change);
+    Item* take_recycled();
+    void free_recycled();
+    void fetch_next_cell() const {
+      if (recycled != nullptr) recycled->fetch(std::min<size_t>(cell_bytes, kFetchedBytesMax));
+    }
   };
 
-  void* allocate(size_t bytes);
+  static Slab& slab_of(const Item* item);
+  Item* allocate(Class& size, size_t bytes);
   static void release(Slab& slab);
 
   std::array<Class, kSmallClasses> classes_;

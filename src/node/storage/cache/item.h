@@ -25,8 +25,6 @@ constexpr size_t size_class(size_t bytes) {
   return (bytes + step - 1) & ~(step - 1);
 }
 
-class Epochs;
-
 struct Item {
   static constexpr uint8_t kUsesMax = 63;
 
@@ -39,16 +37,15 @@ struct Item {
   uint32_t unread : 1;   // a placeholder for what was erased without being read. The store may not have been asked
   uint8_t uses;          // other threads read the fields above while this and those below change
   uint32_t queue : 2;
-  uint32_t shared : 1;  // it has a second owner, so the first `destroy` only clears this
-  uint32_t in_slab : 1;
-  uint32_t credit : 3;    // passes through the main queue that it has earned
-  uint32_t awaited : 1;   // by an operation in the log, so it is passed over once when its time to go has come
-  uint32_t queue_place;   // where its queue holds it
-  uint32_t change_place;  // where a list of changes holds it, if one does
+  uint32_t shared : 1;      // it has a second owner, so the first `destroy` only clears this
+  uint32_t slab_class : 7;  // 0 if it is not in a slab
+  uint32_t credit : 3;      // passes through the main queue that it has earned
+  uint32_t awaited : 1;     // by an operation in the log, so it is passed over once when its time to go has come
+  uint32_t queue_place;     // where its queue holds it
+  uint32_t change_place;    // where a list of changes holds it, if one does
 
   static Item* make_in(void* memory, const store::Key& key);  // an absent record
   static void destroy(Item* item);
-  static void retire(Item* item, Epochs& epochs);  // in its place, for one that an index has pointed to
 
   // Readers on several threads may call this at once, and then lose a count.
   void note_use() {
@@ -57,10 +54,10 @@ struct Item {
     if (before < kUsesMax) count.store(before + 1, std::memory_order_relaxed);
   }
 
+  uint8_t count_uses() { return std::atomic_ref(uses).load(std::memory_order_relaxed); }
   uint8_t take_uses() {
-    const std::atomic_ref count(uses);
-    const uint8_t before = count.load(std::memory_order_relaxed);
-    count.store(0, std::memory_order_relaxed);
+    const uint8_t before = count_uses();
+    std::atomic_ref(uses).store(0, std::memory_order_relaxed);
     return before;
   }
 

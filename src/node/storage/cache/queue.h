@@ -31,6 +31,10 @@ class Queue {
     bytes_ -= item->allocation() + sizeof(Item*);
     return item;
   }
+  void fetch_place_of(const Item* item) const {  // into the processor's cache, for `replace`. It need not be here
+    const uint32_t index = item->queue_place - front_place_;
+    if (index < items_.size()) __builtin_prefetch(static_cast<const void*>(&items_[index]), 1);
+  }
   void replace(const Item* old, Item* item) {
     item->queue = id_;
     item->queue_place = old->queue_place;

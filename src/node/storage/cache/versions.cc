@@ -49,7 +49,7 @@ void Versions::keep(HashIndex& table, Item* item) {
 
 void Versions::fill(OldVersion& version, Item* item) {
   bytes_ -= bytes_of(version);
-  Item::retire(version.item.exchange(item), epochs_);
+  heap_.retire(version.item.exchange(item), epochs_);
   bytes_ += bytes_of(version);
 }
 
@@ -76,10 +76,12 @@ void Versions::erase(OldVersion* version) {
   } else if (SpaceState* space = find_space_(item->space)) {
     space->table.unlink(version);
   }
-  bytes_ -= bytes_of(*version);
-  epochs_.retire(version, bytes_of(*version), [](void* same) {
-    Item::destroy(std::unique_ptr<OldVersion>(static_cast<OldVersion*>(same))->item.load());
-  });
+  const size_t bytes = bytes_of(*version);
+  bytes_ -= bytes;
+  const auto free = [](void* same, void* heap) {
+    static_cast<Heap*>(heap)->recycle(std::unique_ptr<OldVersion>(static_cast<OldVersion*>(same))->item.load());
+  };
+  epochs_.retire(version, bytes, free, &heap_);
 }
 
 void Versions::limit_to(size_t bytes) {

@@ -10,6 +10,7 @@
 
 #include <deque>
 
+#include "node/storage/cache/heap.h"
 #include "node/storage/cache/retained_snapshot.h"
 
 namespace lockstep::cache {
@@ -17,8 +18,8 @@ namespace lockstep::cache {
 class Versions {
  public:
   // `find_space` gives null for a space that is gone.
-  Versions(Epochs& epochs, Callback<SpaceState*(Space)> find_space)
-      : epochs_(epochs), find_space_(std::move(find_space)) {}
+  Versions(Epochs& epochs, Heap& heap, Callback<SpaceState*(Space)> find_space)
+      : epochs_(epochs), heap_(heap), find_space_(std::move(find_space)) {}
 
   void add(RetainedSnapshot& snapshot);
   void remove(RetainedSnapshot& snapshot);  // if it is still there. Its versions wait for `settle`
@@ -50,6 +51,7 @@ class Versions {
   void erase(OldVersion* version);
 
   Epochs& epochs_;
+  Heap& heap_;
   Callback<SpaceState*(Space)> find_space_;
   std::deque<RetainedSnapshot*> snapshots_;
   absl::flat_hash_map<uint64_t, absl::InlinedVector<RetainedSnapshot*, 1>> resting_;  // by hash

@@ -39,7 +39,10 @@ void Cache::warm(std::span<Expected> records) const {
     if (item->awaited != is_awaited) item->awaited = is_awaited;
     if (is_awaited) continue;
     item->fetch(sizeof(Item) + item->name_bytes + std::min<size_t>(item->value_bytes, kValueBytesMax));
-    if (record->use == Expected::Use::kWrite) changed_.staying.fetch_place_of(item);
+    changed_.staying.fetch_place_of(item);
+    if (versions_.snapshots().empty()) continue;  // then it will mostly be edited in place
+    queues_[item->queue].fetch_place_of(item);
+    heap_.expect_copy(*item);
   }
 }
 
