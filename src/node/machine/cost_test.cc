@@ -137,7 +137,7 @@ Cost measure(const DryRun::Ground& ground, const Request& request, uint64_t allo
   Bytes out;
   resp::Reply reply(out, resp::Protocol::kResp2);
   Outcome outcome;
-  const Runner::Run how{.purpose = writes(request) ? Runner::Purpose::kPrepare : Runner::Purpose::kRead,
+  const Runner::Run how{.purpose = writes(request) ? Runner::Purpose::kPlan : Runner::Purpose::kRead,
                         .now = ground.state.time,
                         .clock = ground.state.time,
                         .version = ground.state.version + 1,

@@ -40,7 +40,7 @@ class DryRun {
   // A null request is a sweep. `how` may set a later time, the patience, and `lists_named_keys`.
   Runner::End run(Runner& runner, const Request* request, Runner::Run how) {
     cache::Footprint footprint;
-    how.purpose = Runner::Purpose::kPrepare;
+    how.purpose = Runner::Purpose::kPlan;
     how.now = how.clock = std::max(how.now, state_.time);
     how.version = state_.version + 1;
     how.seed = findings.seed;

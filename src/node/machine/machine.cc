@@ -48,7 +48,7 @@ Machine::Machine(io::Env& env, std::unique_ptr<store::Store> store, Checkpoint s
                        .on_damage = [this](const Status& cause) { listener_.on_damage(cause); },
                        .on_growth = [this](size_t bytes) { listener_.on_growth(bytes); }});
   admission_.emplace(ground(), listener);
-  applier_.emplace(env, cache_, runner_, state_, *admission_, static_cast<Applier::Listener&>(*this));
+  applier_.emplace(ground(), *admission_, static_cast<Applier::Listener&>(*this));
 }
 
 Machine::~Machine() {

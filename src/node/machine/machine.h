@@ -4,7 +4,7 @@
 #include <boost/intrusive/list.hpp>
 
 #include "common/base/planted.h"
-#include "node/machine/applier.h"
+#include "node/machine/apply/applier.h"
 #include "node/machine/backend.h"
 #include "node/machine/long_reads.h"
 #include "node/machine/publisher.h"

@@ -116,6 +116,26 @@ TEST(Machine, TheDiskReadsOfColdWritesOverlap) {
   EXPECT_EQ(rig.read("MGET k0 k999"), R"(["2", "2"])");
 }
 
+// Some keys of each entry are about to be evicted when it is prepared, and the reads for the others push them out.
+TEST(Machine, AKeyThatIsInMemoryWhenItsWriteIsPreparedStaysUntilThatIsApplied) {
+  constexpr int kKeys = 40'000;
+  constexpr int kEntries = 40;
+  WrittenLog log;
+  log.write(for_keys(kKeys, "INCR"));
+  sim::World world(1);
+  MachineRig rig(world, {.memory_bytes = kMiB + kMiB / 2});
+  rig.play(log);
+  const uint64_t stalls_before = rig.machine->applier().counters().stalls;
+  Rng rng(1);
+  for (int entry = 0; entry < kEntries; ++entry) {
+    std::vector<Words> commands(300);
+    for (Words& command : commands) command = {"INCR", fmt::format("k{}", rng.below(kKeys))};
+    log.write(commands);
+    rig.play(log);
+  }
+  EXPECT_EQ(rig.machine->applier().counters().stalls - stalls_before, kEntries);  // at the first cold key of each
+}
+
 TEST(Machine, TheDiskReadsOfEachWideWriteInABacklogOverlap) {
   WrittenLog log;
   log.upgrade();
@@ -163,7 +183,7 @@ TEST(Machine, ALongBacklogOfLargeScriptsIsNotRunDryAgainAtEachStall) {
   for (uint64_t index = 0; index < kScripts; ++index) log.write({{"EVAL", script, "0", std::to_string(index)}});
   rig.play(log);
   EXPECT_EQ(rig.read("MGET k0 k29"), R"(["2", "2"])");
-  EXPECT_LT(rig.machine->applier().counters().scouted, 7 * kScripts);
+  EXPECT_LT(rig.machine->applier().counters().prepared, 7 * kScripts);
 }
 
 TEST(Machine, TheDiskReadsOfScriptsThatPopOneQueueOverlap) {

@@ -142,7 +142,7 @@ bool Operation::decode(View bytes) {
   Decoder in(bytes);
   const auto flags = in.fixed<uint8_t>();
   kind = kind_of(bytes);
-  request = {};
+  std::construct_at(&request);  // assigning a temporary would stall on its overlapping stores
   detail = in.rest();
   if (kind != Kind::kRequest) return true;
 
@@ -185,7 +185,9 @@ bool Operation::decode(View bytes) {
   for (const size_t count : counts_) {
     const commands::Command* command = commands::lookup(rest.first(count));
     if (command == nullptr || command->run == nullptr) return false;
-    steps_.push_back({command, rest.first(count)});
+    Step& step = steps_.emplace_back();
+    step.command = command;
+    step.args = rest.first(count);
     rest = rest.subspan(count);
   }
   request.steps = steps_;

@@ -10,13 +10,13 @@ namespace lockstep::machine {
 namespace {
 
 // A dry run that goes on for longer than this is left for its turn: running it twice would cost more than it saves.
-constexpr cache::WorkLimit kScoutingLimit{.units = 8192, .bytes = 12 * kMiB};
+constexpr cache::WorkLimit kPrepareLimit{.units = 8192, .bytes = 12 * kMiB};
 
 constexpr Duration kUnslicedTime =
     10ms;  // far more than a run's patience takes, unless something is charged too little
 
 bool is_dry(Runner::Purpose purpose) {
-  return purpose == Runner::Purpose::kScout || purpose == Runner::Purpose::kPrepare;
+  return purpose == Runner::Purpose::kPrepare || purpose == Runner::Purpose::kPlan;
 }
 
 bool is_lone(const Request* request, commands::Flag unless) {
@@ -75,7 +75,7 @@ void Runner::limit_footprint(const Request& request, bool allows_links) {
 bool Runner::load_keys(const Request& request, Visitor<cache::Hold&()> make_hold) {
   const View footprint = request.terms && request.terms->plan ? request.terms->plan->footprint : View();
   if (footprint.empty() && has_keys(request)) return true;
-  txn_.begin(kScoutingLimit);
+  txn_.begin(kPrepareLimit);
   may_give_up_ = false;
   open_keys(request);
   for (View rest = footprint; !rest.empty();) {
@@ -140,7 +140,7 @@ Runner::End Runner::try_run(const Request* request, const Run& how, resp::Reply&
                             Visitor<cache::Hold&()> make_hold) {
   keyspace::Context context = context_for(how);
   if (how.purpose == Purpose::kRead && is_lone(request, commands::kNoScript)) context.stretch = &stretch_;
-  cache::WorkLimit limit = how.purpose == Purpose::kScout ? kScoutingLimit : work_limit_of(context);
+  cache::WorkLimit limit = how.purpose == Purpose::kPrepare ? kPrepareLimit : work_limit_of(context);
   limit = {std::min(limit.units, how.allowance.units), std::min(limit.bytes, how.allowance.bytes),
            how.allowance.records, how.allowance.disk_units};
   const cache::WorkLimit setting = catalog_->settings.work;
@@ -148,10 +148,10 @@ Runner::End Runner::try_run(const Request* request, const Run& how, resp::Reply&
   txn_.set_prices({.passes = catalog_->behaviour >= 2, .huge_records = catalog_->behaviour >= 3});
   txn_.give_up_past(how.patience);
   first_look_.reset();
-  may_give_up_ = how.patience.units != UINT64_MAX || how.purpose == Purpose::kScout;
+  may_give_up_ = how.patience.units != UINT64_MAX || how.purpose == Purpose::kPrepare;
   uint64_t fingerprint = fingerprint_;
   if (how.purpose == Purpose::kApply) txn_.fingerprint_into(fingerprint);
-  context.scouting = how.purpose == Purpose::kScout && is_lone(request, commands::kHidden);
+  context.scouting = how.purpose == Purpose::kPrepare && is_lone(request, commands::kHidden);
   const bool may_stream = is_lone(request, commands::kNoScript) && !request->transaction && !request->once;
   requests_.begin(step_options(how), {may_stream ? how.spill : nullptr, &reply, &context});
   const resp::Reply::Mark start = reply.mark();
@@ -227,6 +227,7 @@ Runner::End Runner::try_run(const Request* request, const Run& how, resp::Reply&
     txn_.abort_and_wait(make_hold());
     return End::kCold;
   }
+  if (how.purpose == Purpose::kPrepare) txn_.note_awaited();
   txn_.abort();
   if (gave_up && !too_early) return End::kGaveUp;
   if (!too_early) return End::kDone;
@@ -234,12 +235,12 @@ Runner::End Runner::try_run(const Request* request, const Run& how, resp::Reply&
 }
 
 void Runner::rehearse(Visitor<const Request*(Run&)> next) {
-  txn_.begin(kScoutingLimit);
+  txn_.begin(kPrepareLimit);
   first_look_.reset();
   may_give_up_ = true;
   Run how;
   while (const Request* request = next(how)) {
-    txn_.restart_limit(kScoutingLimit);
+    txn_.restart_limit(kPrepareLimit);
     keyspace::Context context = context_for(how);
     resp::Reply unwritten(nullptr, nullptr);
     Outcome outcome;

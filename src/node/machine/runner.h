@@ -10,8 +10,8 @@ class Runner {
   enum class Purpose : uint8_t {
     kRead,     // changes nothing
     kApply,    // the operation's turn in the log
-    kScout,    // a short dry run ahead of that, only to find what is cold
-    kPrepare,  // a whole dry run, before the operation is in the log
+    kPrepare,  // a short dry run ahead of that, only to find what is cold
+    kPlan,     // a whole dry run, before the operation is in the log
   };
   using Spill = RequestRunner::Spill;
   using Watches = StepRunner::Watches;
@@ -62,8 +62,8 @@ class Runner {
     catalog_ = &catalog;
   }
 
-  // From now on a run that has a patience, and a scout, also give up when they have taken long, whatever they were
-  // charged. That changes no outcome: it only moves the work to where it can pause.
+  // From now on a run that has a patience, and one of kPrepare, also give up when they have taken long, whatever they
+  // were charged. That changes no outcome: it only moves the work to where it can pause.
   void give_up_by(Callback<Instant()> clock);
 
   // A null request is a sweep.

@@ -106,7 +106,7 @@ TEST_P(SameLog, GivesTheSameStateAndReplies) {
   }
   world.run_until([&] { return compared == tickets; }, 1s);  // a cold read may finish after the last write
   EXPECT_EQ(compared, tickets);
-  EXPECT_GT(cramped.machine->applier().counters().scouted, 0);
+  EXPECT_GT(cramped.machine->applier().counters().prepared, 0);
 }
 
 // A scan looks at the limit after each part that it has listed, and where those end depends on what is in memory.

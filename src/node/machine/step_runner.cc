@@ -91,7 +91,7 @@ void StepRunner::run(const Request& request, keyspace::Context& context, resp::R
                         .has_waited = request.has_waited};
   outcome.database = request.database;
   refused_steps_.clear();
-  // A scout may come to a database before apply has added it.
+  // A dry run may come to a database before apply has added it.
   const auto is_absent = [&](int database) { return database >= context.catalog.database_count(); };
   if (is_absent(request.database) || std::ranges::any_of(request.watches, is_absent, &keyspace::Watch::database))
     return reply.error("ERR DB index is out of range");

@@ -4,7 +4,7 @@
 #include <set>
 
 #include "log/feed/log_client.h"
-#include "node/machine/applier.h"
+#include "node/machine/apply/applier.h"
 
 namespace lockstep::node {
 

@@ -34,7 +34,7 @@ void Preloader::read(const machine::Machine::SnapshotPtr& snapshot, store::Point
       [this, step, snapshot] {
         if (stopped_ || !adopt(step->records)) return;
         if (step->next) return read(snapshot, *step->next);
-        applier_.scout_afresh();  // or thousands of listings would still be made, one at a time
+        applier_.prepare_afresh();  // or thousands of listings would still be made, one at a time
       });
 }
 

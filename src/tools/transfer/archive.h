@@ -1,7 +1,7 @@
 // A backup's directory: a snapshot, and the log from there on. docs/formats/backup.md has the bytes.
 #pragma once
 
-#include "node/machine/applier.h"
+#include "node/machine/apply/applier.h"
 #include "tools/transfer/errand.h"
 
 namespace lockstep::transfer {

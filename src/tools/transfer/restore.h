@@ -1,7 +1,7 @@
 // From a backup to the directory of a data node, on which a new cluster is then formed.
 #pragma once
 
-#include "node/machine/applier.h"
+#include "node/machine/apply/applier.h"
 #include "tools/transfer/errand.h"
 
 namespace lockstep::transfer {

@@ -4,18 +4,16 @@
 
 namespace lockstep::cache {
 
-// A record that is about to be used: see Cache::warm.
+// A record that a logged operation will use: see Cache::warm.
 struct Expected {
   enum class Use : uint8_t {
-    kLookup,  // by a scout. A record that it finds is then likely to stay until its write
+    kLookup,  // only to learn whether it is in memory
     kWrite,   // in a moment
   };
-  enum class State : uint8_t { kCold, kLoading, kCached };
 
   uint64_t hash = 0;
   store::Space space = 0;
-  Use use = Use::kWrite;
-  State state = State::kCold;  // as `warm` found it, judging by the hash alone
+  bool is_cached = false;  // as `warm` found it, judging by the hash alone
 };
 
 }  // namespace lockstep::cache

@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "testing/cache_rig.h"
 
 namespace lockstep::cache {
@@ -25,6 +27,37 @@ TEST(Heap, HolesAllOverItBecomeFreeSlabsAndTheMovedRecordsStayTheSame) {
   for (int number = 0; number < kRecords; ++number) {
     ASSERT_EQ(rig.get(std::to_string(number)), emptied[number] ? "" : value_of(number));
   }
+}
+
+TEST(Heap, TheCellThatWasRecycledLastIsTakenFirst) {
+  Heap heap;
+  std::vector<Item*> items(1000);
+  for (Item*& item : items) item = heap.make(store::Key::of(1, "name"), kKiB);
+  for (const size_t index : {0, 500, 1}) heap.recycle(items[index]);
+  for (const size_t index : {1, 500, 0}) ASSERT_EQ(heap.make(store::Key::of(1, "name"), kKiB), items[index]);
+  std::ranges::for_each(items, Item::destroy);
+}
+
+// Such a slab no longer counts as memory, so an item in it would keep it for good, and unseen.
+TEST(Heap, NoCellOfAnEmptiedSlabIsUsedAgain) {
+  Heap heap;
+  const auto make = [&] { return heap.make(store::Key::of(1, "name"), kKiB); };
+  std::vector<Item*> all(1000);
+  std::ranges::generate(all, make);
+  std::set<Item*> kept;
+  for (size_t index = 0; index < all.size(); ++index)
+    index % 10 == 0 ? void(kept.insert(all[index])) : heap.recycle(all[index]);
+
+  std::vector<Item*> moved;
+  ASSERT_TRUE(heap.empty_a_slab([](const Item& /*item*/) { return true; }, [&](Item* item) { moved.push_back(item); }));
+  ASSERT_GT(moved.size(), 1);
+  for (Item* item : moved) EXPECT_EQ(kept.erase(item), 1);
+  heap.recycle(moved[0]);
+  Item* next = make();
+  EXPECT_NE(next, moved[0]);
+  moved[0] = next;
+  std::ranges::for_each(moved, Item::destroy);
+  std::ranges::for_each(kept, Item::destroy);
 }
 
 TEST(Heap, EverySizeHasAClassThatHoldsIt) {

@@ -12,8 +12,8 @@ constexpr size_t kValueBytesMax = 2 * kKiB;  // further on, the processor sees t
 
 }  // namespace
 
-void Cache::warm(std::span<Expected> records) const {
-  for (; records.size() > kTogether; records = records.subspan(kTogether)) warm(records.first(kTogether));
+void Cache::warm(std::span<Expected> records, Expected::Use use) {
+  for (; records.size() > kTogether; records = records.subspan(kTogether)) warm(records.first(kTogether), use);
   struct Lookup {
     Expected* record;
     const HashIndex* table;
@@ -21,12 +21,13 @@ void Cache::warm(std::span<Expected> records) const {
   };
   std::array<Lookup, kTogether> all;  // NOLINT(cppcoreguidelines-pro-type-member-init)
   size_t count = 0;
+  const SpaceState* state = nullptr;
   for (Expected& record : records) {
-    const SpaceState* state = find_space(record.space);
-    record.state = Expected::State::kCold;
+    if (state == nullptr || record.space != all[count - 1].record->space) state = find_space(record.space);
+    record.is_cached = false;
     if (state == nullptr) continue;
     state->table.fetch_part(record.hash);
-    if (record.use == Expected::Use::kWrite) recent_changes_.fetch_place_of(record.hash);
+    if (use == Expected::Use::kWrite) recent_changes_.fetch_place_of(record.hash);
     all[count++] = {&record, &state->table, nullptr};
   }
   const std::span lookups = std::span(all).first(count);
@@ -34,10 +35,9 @@ void Cache::warm(std::span<Expected> records) const {
   for (Lookup& lookup : lookups) lookup.item = lookup.table->fetch_item(lookup.record->hash, kHeadBytes);
   for (const auto& [record, table, item] : lookups) {
     if (item == nullptr || item->hash != record->hash) continue;
-    record->state = item->loading != 0 ? Expected::State::kLoading : Expected::State::kCached;
-    const bool is_awaited = record->use == Expected::Use::kLookup;
-    if (item->awaited != is_awaited) item->awaited = is_awaited;
-    if (is_awaited) continue;
+    record->is_cached = item->loading == 0;
+    item->awaited = 1;
+    if (use == Expected::Use::kLookup) continue;
     item->fetch(sizeof(Item) + item->name_bytes + std::min<size_t>(item->value_bytes, kValueBytesMax));
     changed_.staying.fetch_place_of(item);
     if (versions_.snapshots().empty()) continue;  // then it will mostly be edited in place

@@ -1,0 +1,103 @@
+#include "node/machine/apply/key_prefetcher.h"
+
+#include "common/base/prefetch.h"
+#include "node/machine/depths.h"
+#include "node/machine/named_keys.h"
+
+namespace lockstep::machine {
+namespace {
+
+using cache::Expected;
+
+constexpr size_t kBatchSize = 32;                 // of keys, and of operations
+constexpr size_t kKeysListedMax = 64;             // of one operation
+constexpr size_t kOperationBytesMax = 16 * kKiB;  // a longer one is not worth decoding twice
+constexpr size_t kAppliedKeysKept = 256;
+constexpr size_t kCountedMax = 8192;
+constexpr size_t kPrefetchedBytesMax = 512;  // of an operation's own
+constexpr size_t kPrefetchedHeadBytes = 96;  // of those, which is mostly all that decoding reads
+constexpr keyspace::Version kDecodingLead = 4;
+
+bool all_cached(std::span<const Expected> keys) { return std::ranges::all_of(keys, &Expected::is_cached); }
+
+}  // namespace
+
+void KeyPrefetcher::prefetch_batch() {
+  forget_applied();
+  prefetched_ = look_up_batch(prefetched_ + 1, Expected::Use::kWrite);
+  looked_up_ = std::max(looked_up_, prefetched_);
+}
+
+void KeyPrefetcher::forget_applied() {
+  const size_t applied = listed(queue_.front().version).first_key - first_key_;
+  if (applied <= std::max(kAppliedKeysKept, keys_.size() / 2)) return;
+  keys_.erase(keys_.begin(), keys_.begin() + static_cast<ptrdiff_t>(applied));
+  if (keys_.capacity() > 4 * (keys_.size() + kAppliedKeysKept)) keys_.shrink_to_fit();
+  first_key_ += applied;
+}
+
+bool KeyPrefetcher::are_cached(const QueuedOperation& queued) {
+  if (queued.version > looked_up_) looked_up_ = look_up_batch(queued.version, Expected::Use::kLookup);
+  return queued.lists_all_keys && all_cached(keys_from(queued, queued.key_count));
+}
+
+bool KeyPrefetcher::are_cached_now(const QueuedOperation& queued) {
+  if (!queued.lists_all_keys) return false;
+  const std::span keys = keys_from(queued, queued.key_count);
+  cache_.warm(keys, Expected::Use::kLookup);
+  return all_cached(keys);
+}
+
+keyspace::Version KeyPrefetcher::look_up_batch(keyspace::Version first, Expected::Use use) {
+  const keyspace::Version end = std::min(first + kBatchSize, queue_.last_version() + 1);
+  keyspace::Version next = first;
+  size_t count = 0;
+  for (; next < end && count < kBatchSize; ++next) {
+    const QueuedOperation& queued = listed(next);
+    count += queued.key_count;
+    if (use != Expected::Use::kWrite) continue;
+    prefetch_bytes(queued.bytes.data(), std::min(queued.bytes.size(), kPrefetchedBytesMax));
+    if (queued.own != nullptr) prefetch_bytes(queued.own, sizeof *queued.own);
+  }
+  cache_.warm(keys_from(queue_.at(first), count), use);
+  return next - 1;
+}
+
+// What has waited in a long queue has left the processor's cache. Its place in the queue is fetched first, and its
+// bytes a few operations later.
+QueuedOperation& KeyPrefetcher::listed(keyspace::Version version) {
+  while (listed_ < version) {
+    if (++listed_ + (2 * kDecodingLead) <= queue_.last_version()) {
+      prefetch_bytes(&queue_.at(listed_ + (2 * kDecodingLead)), sizeof(QueuedOperation));
+      const View bytes = queue_.at(listed_ + kDecodingLead).bytes;
+      prefetch_bytes(bytes.data(), std::min(bytes.size(), kPrefetchedHeadBytes));
+    }
+    list(queue_.at(listed_));
+  }
+  return queue_.at(version);
+}
+
+void KeyPrefetcher::list(QueuedOperation& queued) {
+  queued.first_key = first_key_ + keys_.size();
+  const Operation* operation = queued.bytes.size() <= kOperationBytesMax ? queue_.decode(queued) : nullptr;
+  if (operation == nullptr || operation->kind != Kind::kRequest) return;
+  const Request& request = operation->request;
+  size_t named = 0;
+  for_each_named_key(request, catalog_, [&](store::Space space, View key) {
+    if (++named <= kKeysListedMax) keys_.push_back({hash64(key), space});
+  });
+  const bool may_plan_scans = request.terms && request.terms->plan && !request.terms->plan->footprint.empty();
+  queued.key_count = std::min(named, kKeysListedMax);
+  queued.lists_all_keys = named <= kKeysListedMax && !may_plan_scans;
+  queued.kind = Depths::kind_of(request);
+}
+
+size_t KeyPrefetcher::count_behind_first(View key) {
+  const QueuedOperation& first = queue_.front();
+  const auto behind = [&] { return keys_from(first, std::dynamic_extent).subspan(first.key_count); };
+  const keyspace::Version last = std::min(first.version + kCountedMax, queue_.last_version());
+  while (listed_ < last && behind().size() < kCountedMax) listed(listed_ + 1);
+  return std::ranges::count(behind() | std::views::take(kCountedMax), hash64(key), &Expected::hash);
+}
+
+}  // namespace lockstep::machine

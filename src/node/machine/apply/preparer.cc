@@ -1,0 +1,171 @@
+#include "node/machine/apply/preparer.h"
+
+#include "node/machine/apply/accounting.h"
+
+namespace lockstep::machine {
+namespace {
+
+constexpr uint64_t kPreparedAheadMax = 4096;
+constexpr int kOperationsPerClockReading = 8;
+constexpr int kWaitsMax = 2 * cache::FootprintLimit::kOthersMaxIfSurveyed;  // or queued scripts' chains would add up
+constexpr uint8_t kFutileRunsMax = 8;  // writes that work off one queue all wait for each page at its head
+constexpr size_t kRevisitedMax = 256;
+constexpr size_t kRevisitedLookupsMax = 16 * kRevisitedMax;  // at each stall, or large ones cost far more than it does
+constexpr size_t kBytesPerLookup = 32;                       // of an operation that has not been run dry
+constexpr uint16_t kLookupsOfWideOperation = 64;
+constexpr size_t kRehearsedMax = 256;
+constexpr Duration kRehearsalMax = 500us;  // it cannot be cut into slices, and reads wait for it
+
+}  // namespace
+
+Preparer::Preparer(const DryRun::Ground& ground, OperationQueue& queue, CrashSuspects& suspects,
+                   ApplyCounters& counters)
+    : loop_(ground.env.loop),
+      cache_(ground.cache),
+      runner_(ground.runner),
+      state_(ground.state),
+      queue_(queue),
+      suspects_(suspects),
+      counters_(counters) {}
+
+bool Preparer::prepare_ahead(Instant deadline) {
+  const keyspace::Version first = state_.version + 1;
+  const keyspace::Version last = std::min(queue_.last_version(), state_.version + kPreparedAheadMax);
+  prepared_ = std::max(prepared_, first);
+  for (int steps = 1; !to_revisit_.empty() || (prepared_ < last && !cache_.much_is_held()); ++steps) {
+    if (to_revisit_.empty()) {
+      QueuedOperation& queued = queue_.at(++prepared_);
+      prepare(queued, keys_.are_cached(queued));
+    } else {
+      const keyspace::Version version = to_revisit_.front();
+      to_revisit_.pop_front();
+      if (version > first) prepare(queue_.at(version), keys_.are_cached_now(queue_.at(version)));
+    }
+    if (steps % kOperationsPerClockReading == 0 && loop_.now() > deadline) return true;
+  }
+  return false;
+}
+
+void Preparer::prepare(QueuedOperation& queued, bool has_keys) {
+  if ((has_keys && !depths_.is_deep(queued.kind)) || !may_prepare(queued)) return;
+  const Operation* operation = queue_.decode(queued);
+  if (operation == nullptr || !is_to_be_run(*operation, state_)) return;
+  ++counters_.prepared;
+  suspects_.set_running(queued.id);
+  const Request& request = operation->request;
+  queued.kind = Depths::kind_of(request);
+  if (operation->kind == Kind::kSweep) {
+    run_dry(queued, *operation);
+  } else if (has_keys || runner_.load_keys(request, [&]() -> cache::Hold& { return queue_.hold_of(queued); })) {
+    const bool names_all_records = request.terms && request.terms->is_surveyed() && !hides_keys(request);
+    if (!names_all_records && depths_.spend(queued.kind) && run_dry(queued, *operation)) depths_.went_deep(queued.kind);
+  }
+  suspects_.set_running({});
+}
+
+bool Preparer::may_prepare(const QueuedOperation& queued) const {
+  if (queued.waits_for_disk() || (queued.hold && queued.hold->waits() >= kWaitsMax)) return false;
+  // What it read now would be lost again before it is applied, and would push out what those ahead of it need.
+  if (queued.lookups > kLookupsOfWideOperation && cache_.much_is_held()) return false;
+  return queued.futile_runs < kFutileRunsMax && suspects_.may_run_dry(queued.id);
+}
+
+Runner::Run Preparer::dry_settings(const QueuedOperation& queued, const Request& request) const {
+  Runner::Run how = settings_for(queued, request, state_);
+  how.purpose = Runner::Purpose::kPrepare;
+  how.full = !state_.catalog.capacity.holds(cache_.total());
+  return how;
+}
+
+bool Preparer::run_dry(QueuedOperation& queued, const Operation& operation) {
+  ++counters_.dry_runs;
+  const cache::Cache::Counters before = cache_.counters();
+  resp::Reply unwritten(nullptr, nullptr);
+  Outcome outcome;
+  const Runner::End end = runner_.run(request_of(operation), dry_settings(queued, operation.request), unwritten,
+                                      outcome, [&]() -> cache::Hold& { return queue_.hold_of(queued); });
+  queued.set_lookups(cache_.counters().lookups - before.lookups);
+  if (end != Runner::End::kCold) return false;
+  const bool found = cache_.counters().misses > before.misses;
+  const bool futile = !found && !queued.hold->awaits_listing();
+  queued.futile_runs = futile ? queued.futile_runs + 1 : 0;
+  if (futile)
+    queued.hold->forget_wait();  // or it would seem stubborn when it is applied, and read one record at a time
+  return found;
+}
+
+void Preparer::start_afresh() {
+  for (keyspace::Version later = state_.version + 2; later <= queue_.last_version(); ++later)
+    queue_.at(later).hold.reset();
+  prepared_ = 0;
+}
+
+void Preparer::on_loaded(keyspace::Version version) {
+  if (version > state_.version + 1) to_revisit_.push_back(version);
+}
+
+void Preparer::on_entry_applied() {
+  if (to_revisit_.size() > kPreparedAheadMax || queue_.size() == 0)
+    std::erase_if(to_revisit_, [&](keyspace::Version version) { return version <= state_.version; });
+}
+
+void Preparer::on_stall(bool is_suspended) {
+  ++counters_.stalls;
+  stalled_at_ = loop_.now();
+  if (is_suspended) return;
+  revisit_nearest();
+  QueuedOperation& stalled = queue_.front();
+  const Operation& operation = *queue_.decode(stalled);
+  stalled.kind = Depths::kind_of(operation.request);
+  if (operation.kind != Kind::kRequest || !runner_.has_keys(operation.request)) return;
+  // It needs more than its keys, and so may the others of its kind that have been let through.
+  if (depths_.went_deep(stalled.kind)) prepared_ = 0;
+  rehearsal_due_ = state_.version < std::exchange(delayed_, queue_.last_version());
+}
+
+void Preparer::end_stall() {
+  rehearsal_due_ = false;
+  mean_stall_ += (loop_.now() - *std::exchange(stalled_at_, std::nullopt) - mean_stall_) / 8;
+  depths_.set_read_delay(mean_stall_);
+}
+
+// A stall shows that what was prepared has gone stale: the data has changed, or a small cache has lost the records.
+void Preparer::revisit_nearest() {
+  const keyspace::Version last = state_.version + std::min(depths_.dry_runs_per_stall(), kRevisitedMax);
+  size_t lookups = 0;
+  for (keyspace::Version next = state_.version + 2; next <= std::min(last, prepared_); ++next) {
+    const QueuedOperation& later = queue_.at(next);
+    lookups += std::max<size_t>(later.lookups, later.bytes.size() / kBytesPerLookup);
+    if (lookups > kRevisitedLookupsMax) break;
+    to_revisit_.push_back(next);
+  }
+}
+
+// One script may do many things, so only those that reach about as far as the stalled one count as like it.
+void Preparer::rehearse_if_due() {
+  if (!std::exchange(rehearsal_due_, false)) return;
+  ++counters_.rehearsals;
+  const QueuedOperation& stalled = queue_.front();
+  const Instant deadline = loop_.now() + kRehearsalMax;
+  const keyspace::Version last = std::min(queue_.last_version(), state_.version + kPreparedAheadMax);
+  size_t left = std::min(depths_.dry_runs_per_stall(), kRehearsedMax);
+  keyspace::Version next = stalled.version;
+  runner_.rehearse([&](Runner::Run& how) -> const Request* {
+    while (next <= last && left > 0) {
+      QueuedOperation& queued = queue_.at(next++);
+      if (queued.kind != stalled.kind || queued.lookups <= stalled.lookups / 2) continue;
+      if (!suspects_.may_run_dry(queued.id)) continue;
+      const Operation* operation = queue_.decode(queued);
+      if (operation == nullptr || operation->kind != Kind::kRequest || loop_.now() > deadline) break;
+      --left;
+      ++counters_.dry_runs;
+      suspects_.set_running(queued.id);
+      how = dry_settings(queued, operation->request);
+      return &operation->request;
+    }
+    return nullptr;
+  });
+  suspects_.set_running({});
+}
+
+}  // namespace lockstep::machine

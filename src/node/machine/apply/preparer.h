@@ -1,0 +1,69 @@
+// The prepare stage: it gets queued operations ready, so that apply seldom waits for memory or for the disk. It changes
+// no outcome.
+//
+// Each operation is decoded, and its keys are looked up together with its neighbours'. While the first one waits for
+// the disk, the stage goes far ahead and starts the reads of the others' cold keys. The kinds of request that have
+// lately needed more than their keys (a tree's pages, a script's other keys) are also run dry. An operation is prepared
+// again when its reads land, so a chain of reads runs ahead too.
+//
+// A dry run sees the data as it is now, so it goes astray where an operation queued before it will change the way: the
+// second increment of a score, or the second pop of a queue of jobs. When such stalls begin to add up, the queued
+// operations like the stalled one are *rehearsed*: run dry together, each on top of the last.
+#pragma once
+
+#include "node/machine/apply/counters.h"
+#include "node/machine/apply/crash_suspects.h"
+#include "node/machine/apply/key_prefetcher.h"
+#include "node/machine/depths.h"
+#include "node/machine/dry_run.h"
+
+namespace lockstep::machine {
+
+class Preparer {
+ public:
+  Preparer(const DryRun::Ground& ground, OperationQueue& queue, CrashSuspects& suspects, ApplyCounters& counters);
+
+  void prefetch() { keys_.prefetch(); }  // before each attempt at the first operation
+  bool prepare_ahead(Instant deadline);  // returns whether it ran out of time
+  void rehearse_if_due();
+  void start_afresh();  // and drop what has been asked for
+
+  void on_loaded(keyspace::Version version);
+  void on_entry_applied();
+  // The first operation has met a cold record that nobody had asked for. Unless it `is_suspended`, it has been undone.
+  void on_stall(bool is_suspended);
+  void on_first_ready() {
+    if (stalled_at_) end_stall();
+  }
+
+  size_t count_behind_first(View key) { return keys_.count_behind_first(key); }
+  size_t memory_bytes() const { return keys_.memory_bytes(); }
+
+ private:
+  void prepare(QueuedOperation& queued, bool has_keys);
+  bool may_prepare(const QueuedOperation& queued) const;
+  bool run_dry(QueuedOperation& queued, const Operation& operation);  // returns whether it found anything new to read
+  Runner::Run dry_settings(const QueuedOperation& queued, const Request& request) const;
+  void revisit_nearest();
+  void end_stall();
+
+  io::Loop& loop_;
+  cache::Cache& cache_;
+  Runner& runner_;
+  const Checkpoint& state_;
+  OperationQueue& queue_;
+  CrashSuspects& suspects_;
+  ApplyCounters& counters_;
+
+  KeyPrefetcher keys_{cache_, state_.catalog, queue_};
+  Depths depths_;
+  keyspace::Version prepared_ = 0;  // the last operation that has had its first visit
+  std::deque<keyspace::Version> to_revisit_;
+
+  std::optional<Instant> stalled_at_;
+  Duration mean_stall_{0};
+  keyspace::Version delayed_ = 0;  // the last operation that was queued at the latest stall
+  bool rehearsal_due_ = false;
+};
+
+}  // namespace lockstep::machine
