@@ -22,7 +22,7 @@ class Read : public WorkMeter {
   void read_from(Snapshot* snapshot) { snapshot_ = snapshot; }  // between runs; it must outlast each
   // `hold` is the one that an earlier, cold run of the same transaction waited with.
   void start(const WorkLimit& limit, Hold* hold = nullptr);
-  void note_uses();  // of its records, by which the cache chooses what to keep
+  void note_uses();     // of its records, by which the cache chooses what to keep
   void note_awaited();  // its records are likely to stay in memory until a logged operation has run
   void finish();
 
