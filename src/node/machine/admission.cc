@@ -26,15 +26,6 @@ uint8_t scale_above(uint64_t units) {
   return std::clamp<uint8_t>(std::bit_width(units) - 1 + kScaleStep, kModestScale, Terms::kOrdinaryScale);
 }
 
-bool names_many_keys(const Request& request) {
-  size_t arguments = 0;
-  for (const Step& step : request.steps) arguments += step.args.size();
-  if (arguments <= Allowances::kOrdinaryRecords) return false;
-  size_t keys = 0;
-  for (const Step& step : request.steps) commands::for_each_key(*step.command, step.args, [&](size_t) { ++keys; });
-  return keys > Allowances::kOrdinaryRecords;
-}
-
 }  // namespace
 
 Admission::Admission(const DryRun::Ground& ground, Listener& listener)
@@ -65,15 +56,37 @@ void Admission::submit(Request request, uint64_t ticket, Outbox& outbox) {
     return wait(queue, queue.waiting.size(), std::move(waiting));
   }
   request.terms = {.connection = request.connection,
-                   .scale = waiting_operations_ > 0 || request.is_modest ? kModestScale : Terms::kOrdinaryScale,
+                   .scale = first_scale(wanted_scale(request)),
                    .until = state_.allowances.mark(pace_.window_units(now)),
                    .reply_room = request.reply_room,
                    .links_seen = links_seen(submission)};
   if (submission.seed) request.terms->plan = {.seed = *submission.seed};
-  if (chaos_.sometimes("a write bounces")) request.terms->scale = 0;
   if (chaos_.sometimes("a reply has no room")) request.terms->reply_room = 1;
   submission.sent_at = now;
   outbox.add(request, submission);
+}
+
+bool Admission::submit_plain(const EncodedRequest& request, uint64_t ticket, Instant now, Outbox& outbox) {
+  outbox_ = &outbox;
+  const OpenTerms terms = OpenTerms::of(request);
+  if (draws_.keeps_any() || queues_.contains(terms.connection) || turns_.is_still() ||
+      chaos_.sometimes("a plain write is decoded")) {
+    return false;
+  }
+  const Outbox::Submission submission{.ticket = ticket,
+                                      .protocol = request.protocol,
+                                      .connection = terms.connection,
+                                      .expires = request.expires,
+                                      .sent_at = now};
+  outbox.add(request.bytes, submission, [&](char* bytes) {
+    terms.close(bytes, first_scale(terms.scale), state_.allowances.mark(pace_.window_units(now)));
+  });
+  return true;
+}
+
+uint8_t Admission::first_scale(uint8_t wanted) {
+  if (chaos_.sometimes("a write bounces")) return 0;
+  return waiting_operations_ > 0 ? kModestScale : wanted;
 }
 
 bool Admission::needs_survey(const Request& request) {

@@ -39,6 +39,7 @@ class Admission final : private Turns::Owner {
   Admission(const DryRun::Ground& ground, Listener& listener);
 
   void submit(Request request, uint64_t ticket, Outbox& outbox);
+  bool submit_plain(const EncodedRequest& request, uint64_t ticket, Instant now, Outbox& outbox);  // see Backend
   void abandon();  // all that waits here is lost
 
   // From the applier. The first four are about this node's own requests.
@@ -110,6 +111,7 @@ class Admission final : private Turns::Owner {
   void on_fence(const Fence& fence);
   void wait(Queue& queue, size_t place, Waiting waiting);
   Waiting take_first(Queue& queue);
+  uint8_t first_scale(uint8_t wanted);
   bool needs_survey(const Request& request);
   bool was_crowded_out(const Outbox::Submission& own) const;  // or another of its kind
   void survey_the_crowded_out(Queue& queue);

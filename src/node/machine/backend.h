@@ -9,6 +9,7 @@ namespace lockstep::machine {
 class ColdReads;
 class Dump;
 class WatchTable;
+struct EncodedRequest;
 struct Snapshot;
 using SnapshotPtr = std::shared_ptr<Snapshot>;
 
@@ -140,6 +141,8 @@ class Backend {
   // Gives the request a place in the log, after all submitted before; it never fails, so ask `refusal` first. Every
   // node runs it, even if it only reads.
   virtual void submit(const Request& request, uint64_t ticket) = 0;
+  // The same for a plain one, without decoding it. It may decline by returning false, and `submit` has to take it.
+  virtual bool submit_plain(const EncodedRequest& /*request*/, uint64_t /*ticket*/, Instant /*now*/) { return false; }
 
   // Once `on_barrier` reaches this number, reads reflect every write acknowledged before this call.
   virtual uint64_t request_barrier() = 0;

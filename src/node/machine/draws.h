@@ -25,6 +25,7 @@ class Draws {
   std::optional<uint64_t> seed_for(const Request& request, Instant now);
   // A write that drew with that seed has had no effect. `request` is null if its bytes are no longer at hand.
   void on_refused(const Request* request, uint64_t seed, Instant now);
+  bool keeps_any() const { return !unclaimed_.empty(); }
 
  private:
   bool has_seed_by_number(const Request& request) const;

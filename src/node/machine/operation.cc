@@ -1,6 +1,9 @@
 #include "node/machine/operation.h"
 
+#include "common/base/check.h"
 #include "common/base/codec.h"
+#include "node/machine/allowances.h"
+#include "node/machine/named_keys.h"
 
 namespace lockstep::machine {
 namespace {
@@ -74,18 +77,38 @@ void encode_guard(const Guard& guard, Encoder& out) {
   out.string(guard.spent_watches);
 }
 
+size_t varint_bytes(uint64_t value) { return (std::bit_width(value | 1) + 6) / 7; }
+
+// One resize in place of two appends for each argument, since every read between writes is encoded too.
+void encode_steps(std::span<const Step> steps, size_t bytes, Bytes& out) {
+  out.resize(out.size() + bytes);
+  char* next = out.data() + out.size() - bytes;
+  const auto put_varint = [&](uint64_t value) {
+    for (; value >= 0x80; value >>= 7) *next++ = static_cast<char>(value | 0x80);
+    *next++ = static_cast<char>(value);
+  };
+  for (const Step& step : steps) {
+    put_varint(step.args.size());
+    for (const View arg : step.args) {
+      put_varint(arg.size());
+      next += arg.copy(next, arg.size());
+    }
+  }
+}
+
 }  // namespace
 
 void encode_request(const Request& request, Bytes& out) {
   // The length comes first and is known last. Room for one about as long spares moving a large value.
-  size_t argument_bytes = 0;
+  size_t step_bytes = 0;
   for (const Step& step : request.steps) {
-    for (const View arg : step.args) argument_bytes += arg.size();
+    step_bytes += varint_bytes(step.args.size());
+    for (const View arg : step.args) step_bytes += varint_bytes(arg.size()) + arg.size();
   }
   const size_t start = out.size();
-  if (argument_bytes > kLargeBytes) out.reserve(start + argument_bytes + kLargeBytes);
+  if (step_bytes > kLargeBytes) out.reserve(start + step_bytes + kLargeBytes);
   Encoder body(out);
-  body.varint(argument_bytes);
+  body.varint(step_bytes);
   const size_t length_bytes = out.size() - start;
   body.fixed<uint8_t>((request.transaction ? kIsTransaction : 0) | (request.once ? kHasOnce : 0) |
                       (request.watches.empty() ? 0 : kHasWatches) | (request.note.empty() ? 0 : kHasNote) |
@@ -109,15 +132,55 @@ void encode_request(const Request& request, Bytes& out) {
   if (request.guard) encode_guard(*request.guard, body);
   if (!request.note.empty()) body.string(request.note);
   if (!request.rules.empty()) body.string(request.rules);
-  for (const Step& step : request.steps) {
-    body.varint(step.args.size());
-    for (const View arg : step.args) body.string(arg);
-  }
+  encode_steps(request.steps, step_bytes, out);
   const size_t bytes = out.size() - start - length_bytes;
   if (bytes < 0x80) return void(out[start] = static_cast<char>(bytes));
   Bytes length;
   Encoder(length).varint(bytes);
   out.replace(start, length_bytes, length);
+}
+
+uint8_t wanted_scale(const Request& request) { return request.is_modest ? commands::kModestScale : Terms::kOrdinaryScale; }
+
+bool names_many_keys(const Request& request) {
+  size_t arguments = 0;
+  for (const Step& step : request.steps) arguments += step.args.size();
+  if (arguments <= Allowances::kOrdinaryRecords) return false;
+  size_t keys = 0;
+  for (const Step& step : request.steps) commands::for_each_key(*step.command, step.args, [&](size_t) { ++keys; });
+  return keys > Allowances::kOrdinaryRecords;
+}
+
+bool is_plain(const Request& request) { return !hides_keys(request) && !names_many_keys(request); }
+
+void encode_with_open_terms(Request request, Bytes& out) {
+  request.terms = {.connection = request.connection, .scale = wanted_scale(request), .reply_room = request.reply_room};
+  encode_request(request, out);
+}
+
+OpenTerms OpenTerms::of(const EncodedRequest& request) {
+  Decoder in(Decoder(request.bytes).string().substr(1));
+  const uint8_t more = (in.fixed<uint8_t>() & kHasMore) != 0 ? in.fixed<uint8_t>() : 0;
+  if ((more & kHasHighDatabase) != 0) in.fixed<uint8_t>();
+  const auto connection = static_cast<uint32_t>(in.varint());
+  const size_t offset = request.bytes.size() - in.rest().size();
+  return {connection, static_cast<uint8_t>(in.fixed<uint8_t>() & ~kHasRoom), offset};
+}
+
+void OpenTerms::close(char* request, uint8_t granted_scale, uint16_t until) const {
+  request[scale_offset] = static_cast<char>((request[scale_offset] & kHasRoom) | granted_scale);
+  std::memcpy(request + scale_offset + 1, &until, sizeof until);
+}
+
+const Request& Operation::restore(const EncodedRequest& encoded) {
+  CHECK(decode(Decoder(encoded.bytes).string()) && request.terms);
+  const Terms terms = *std::exchange(request.terms, std::nullopt);
+  request.protocol = encoded.protocol;
+  request.expires = encoded.expires;
+  request.connection = terms.connection;
+  request.reply_room = terms.reply_room;
+  request.is_modest = terms.scale == commands::kModestScale;
+  return request;
 }
 
 Bytes operation_of(const Request& request) {

@@ -24,11 +24,33 @@ void encode_signal(Kind kind, View detail, Bytes& out);
 bool writes(const Request& request);
 Kind kind_of(View operation);
 
+// A request that a client thread has encoded, so that the loop need not. Its terms are *open*: Admission has yet to say
+// how much it may ask for, and until when.
+struct EncodedRequest {
+  View bytes;  // with the length in front
+  resp::Protocol protocol = resp::Protocol::kResp2;
+  Instant expires;
+};
+void encode_with_open_terms(Request request, Bytes& out);
+struct OpenTerms {
+  static OpenTerms of(const EncodedRequest& request);
+  void close(char* request, uint8_t granted_scale, uint16_t until) const;  // in a copy of its bytes
+
+  uint32_t connection = 0;
+  uint8_t scale = 0;
+  size_t scale_offset = 0;
+};
+uint8_t wanted_scale(const Request& request);
+bool names_many_keys(const Request& request);
+bool is_plain(const Request& request);  // so Admission needs to know nothing of its commands
+
 // Reused from one operation to the next, so that decoding allocates nothing.
 class Operation {
  public:
   // One operation, without its length. Safe on any input; the views point into it.
   [[nodiscard]] bool decode(View bytes);
+
+  const Request& restore(const EncodedRequest& encoded);  // as it was before it was encoded
 
   bool keep_removals_of_libraries();  // and nothing else of a request. Returns whether it has any
 

@@ -25,21 +25,29 @@ void Outbox::add(const Request& request, Submission submission) {
   added(submission, before);
 }
 
+void Outbox::add(View encoded, const Submission& submission, Visitor<void(char* copy)> complete) {
+  const size_t before = payload_.size();
+  complete(&payload_.append(encoded)[before]);
+  added(submission, before);
+}
+
 void Outbox::add_signal(Kind kind, View detail) {
   const size_t before = payload_.size();
   encode_signal(kind, detail, payload_);
   added({}, before);
 }
 
-void Outbox::added(Submission submission, size_t payload_before) {
+void Outbox::added(const Submission& submission, size_t payload_before) {
   const size_t bytes = payload_.size() - payload_before + sizeof submission;
   open_.bytes += bytes;
   bytes_ += bytes;
   ++operations_;
+  // The next batch is likely to be as long as the last.
+  if (open_.submissions.empty() && !sent_.empty()) open_.submissions.reserve(sent_.back().submissions.size());
   open_.submissions.push_back(submission);
   if (open_.bytes >= kBatchBytes) {
     seal();
-  } else {
+  } else if (open_.submissions.size() == 1) {
     sealer_->this_turn();
   }
 }

@@ -38,6 +38,7 @@ class Outbox {
 
   void add(const Request& request, uint64_t ticket) { add(request, submission_of(request, ticket)); }
   void add(const Request& request, Submission submission);
+  void add(View encoded, const Submission& submission, Visitor<void(char* copy)> complete);
   void add_signal(Kind kind, View detail = {});
 
   // One for each of a proposal's operations, where they stay until it is settled. None, if it is another node's.
@@ -57,7 +58,7 @@ class Outbox {
     std::vector<Submission> submissions;
   };
 
-  void added(Submission submission, size_t payload_before);
+  void added(const Submission& submission, size_t payload_before);
   void seal();
   void forget(const Batch& batch, Visitor<void(uint64_t ticket)> lost);
 

@@ -164,6 +164,14 @@ void Node::submit(const machine::Request& request, uint64_t ticket) {
   if (bytes > kMiB) ticker_->this_turn();
 }
 
+bool Node::submit_plain(const machine::EncodedRequest& request, uint64_t ticket, Instant now) {
+  if (!outbox_ || !copy_ || request.bytes.size() > kMiB / 2) return false;
+  const size_t before = outbox_->bytes();
+  if (!copy_->machine().admission().submit_plain(request, ticket, now, *outbox_)) return false;
+  copy_->on_submitted(outbox_->bytes() - before);
+  return true;
+}
+
 uint64_t Node::request_barrier() {
   const uint64_t number = barriers_before_ + (log_ ? log_->request_barrier() : 1);
   last_barrier_ = std::max(last_barrier_, number);

@@ -58,6 +58,7 @@ class Node final : public machine::Backend,
   View hindrance() const override;
   bool gives_way(size_t write_bytes) override { return copy_ && copy_->gives_way(env_.loop.now(), write_bytes); }
   size_t log_room() override;
+  bool submit_plain(const machine::EncodedRequest& request, uint64_t ticket, Instant now) override;
   void submit(const machine::Request& request, uint64_t ticket) override;
   uint64_t request_barrier() override;
   Position applied() const override { return copy_ ? copy_->machine().state().position : 0; }

@@ -187,12 +187,12 @@ std::optional<Refusal> Clients::write_refusal() {
 }
 
 void Clients::submit(Connection& connection, const machine::Request& request, uint64_t request_number) {
-  submit(connection, request, {connection.session().id, request_number, request.follows_reads});
+  backend.submit(request, issue_ticket(connection, {connection.session().id, request_number, request.follows_reads}));
 }
 
-void Clients::submit(Connection& connection, const machine::Request& request, const Tickets::Holder& holder) {
+uint64_t Clients::issue_ticket(Connection& connection, const Tickets::Holder& holder) {
   ++connection.placement.tickets;
-  backend.submit(request, tickets_.add(holder));
+  return tickets_.add(holder);
 }
 
 void Clients::await(Connection& connection, Wait reason) {
@@ -245,7 +245,7 @@ void Clients::before_apply(uint64_t ticket) {
   const Tickets::Holder holder = tickets_.holder_of(ticket);
   Connection* connection = holder.follows_reads ? locate(holder.connection) : nullptr;
   if (connection == nullptr) return;
-  connection->placement.thread != nullptr ? threads.before_apply(*connection, holder)
+  connection->placement.thread != nullptr ? threads.writes.before_apply(*connection, ticket, holder)
                                           : connection->before_apply(holder.number);
 }
 
@@ -253,9 +253,9 @@ void Clients::on_applied(uint64_t ticket, View reply, const machine::Outcome& ou
   tracker.set_author(0);
   const auto [connection, holder] = release(ticket);
   const uint64_t number = holder.number;
-  if (connection == nullptr || threads.pass_reply(*connection, holder, reply, outcome)) return;
+  if (connection == nullptr || threads.writes.pass_reply(*connection, holder, reply, outcome)) return;
   threads.fetch(*connection);
-  if (outcome.bounced && connection->awaits(number)) threads.drop_leftovers(*connection);  // they are refused with it
+  if (outcome.bounced && connection->awaits(number)) threads.writes.drop_leftovers(*connection);  // they are refused with it
   backend.publish();
   connection->on_applied(number, reply, outcome);
 }
@@ -266,7 +266,7 @@ void Clients::on_lost(uint64_t ticket) {
   const uint64_t number = holder.number;
   if (connection == nullptr) return;
   threads.fetch(*connection);
-  connection->on_lost(std::max(number, connection->awaits(number) ? threads.drop_leftovers(*connection) : 0));
+  connection->on_lost(std::max(number, connection->awaits(number) ? threads.writes.drop_leftovers(*connection) : 0));
 }
 
 void Clients::release_room(uint64_t ticket) {

@@ -96,7 +96,7 @@ class Clients final : public Home, private machine::Submitter, private machine::
   uint64_t note_write() override;
   Tally& own(Tally& tally) override { return tally; }
 
-  void submit(Connection& connection, const machine::Request& request, const Tickets::Holder& holder);
+  uint64_t issue_ticket(Connection& connection, const Tickets::Holder& holder);
   size_t requests_in_flight() const { return tickets_.size(); }
   bool keeps_all_on_loop() { return pause.holds_any() || diagnostics.monitored() || draining() || read_refusal(); }
   bool draining() const { return draining_since_.has_value(); }

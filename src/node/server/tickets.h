@@ -17,9 +17,6 @@ class Tickets {
     uint64_t connection = 0;     // its id, which is never 0
     uint64_t number = 0;         // see InFlight
     bool follows_reads = false;  // see machine::Request
-    // The reads between two requests that went to the log together need only one point. These mark the two.
-    bool announces_next = false;
-    bool is_announced = false;
   };
 
   uint64_t add(Holder holder) {

@@ -53,7 +53,7 @@ size_t Connection::appetite() const {
 
 void Connection::advance() {
   WaitHook::unlink();
-  if (home().is_loop()) clients().threads.submit_leftovers(*this);
+  if (home().is_loop() && placement.has_leftovers) clients().threads.writes.submit_leftovers(*this);
   end_wait(!paused_);
   replies_.release_invalidations();
   if (replies_.is_queued()) replies_.flush();

@@ -90,9 +90,15 @@ int64_t ClientThread::databases() const { return clients_.threads.conditions().d
 uint64_t ClientThread::note_write() { return clients_.sweeps(); }
 
 void ClientThread::submit(Connection& connection, const machine::Request& request, uint64_t request_number) {
-  machine::encode_request(request, operation_);
-  request_bytes += operation_.size() + machine::Backend::kBytesPerRequest;
-  if (connection.placement.exchange.add_request(request, request_number, operation_))
+  machine::encode_with_open_terms(request, operation_);
+  request_bytes += Exchange::weight_of(operation_);
+  const Exchange::Header header{.number = request_number,
+                                .expires = request.expires,
+                                .bytes = static_cast<uint32_t>(operation_.size()),
+                                .protocol = request.protocol,
+                                .follows_reads = request.follows_reads,
+                                .is_plain = machine::is_plain(request)};
+  if (connection.placement.exchange.add_request(header, operation_))
     to_loop.add(Notice{connection.session().id});
   operation_.size() > kUnsentBytes ? Bytes().swap(operation_) : operation_.clear();
 }

@@ -1,13 +1,12 @@
-// The loop's side of the client threads. It starts them, hands them connections and takes those back, submits their
-// writes, and passes on the replies. Unless a call says otherwise, it is for the loop.
+// The loop's side of the client threads. It starts them, hands them connections and takes those back.
+// Unless a call says otherwise, it is for the loop.
 #pragma once
 
 #include <deque>
 
 #include "common/io/env.h"
-#include "node/machine/operation.h"
 #include "node/server/threads/client_thread.h"
-#include "node/server/tickets.h"
+#include "node/server/threads/write_relay.h"
 
 namespace lockstep::server {
 
@@ -39,8 +38,13 @@ class ClientThreads {
   ClientThreads(Clients& clients, io::Chaos& chaos);
   ~ClientThreads();
 
+  WriteRelay writes;
+
   const Conditions& conditions() const { return conditions_; }  // for any thread
   void publish_conditions();
+  void take_log_room(size_t bytes) {  // until they are next published
+    conditions_.log_room = conditions_.log_room - std::min<size_t>(conditions_.log_room, bytes);
+  }
   size_t connections() const { return handed_over_; }
   size_t in_use() const { return runners_.empty() ? 0 : std::min(balancer_.threads_in_use(), threads_max_ - 1); }
 
@@ -54,15 +58,7 @@ class ClientThreads {
   bool is_held() const { return holds_ > 0; }
   std::optional<Hold> hold_for(const commands::Command& command);  // if its Reach needs that. For any thread
 
-  void submit_leftovers(Connection& connection) {
-    if (connection.placement.has_leftovers) empty_exchanges(std::array{connection.session().id});
-  }
-  uint64_t drop_leftovers(Connection& connection);  // returns the number of the last, or 0
-  // Returns false if the connection has to take it on the loop.
-  bool pass_reply(Connection& connection, const Tickets::Holder& request, View reply, const machine::Outcome& outcome);
-  void before_apply(Connection& connection, const Tickets::Holder& request);  // for one on a thread
-  // Replies are gathered until this is called, so that one snapshot serves many.
-  void send_gathered();
+  void take_back(Connection& connection);  // which its thread has given back
   void on_barrier(uint64_t number);
 
  private:
@@ -76,14 +72,9 @@ class ClientThreads {
   size_t destination_of(Connection& connection);
   void hand_over(Connection& connection, ClientThread& thread);
   void take_from_thread(Connection& connection);
-  void take_back(Connection& connection);
   void on_message(Runner& runner, ClientThread::ToLoop& message);
-  void gather(Connection& connection, Exchange::Reply reply);
   void collect_counts();
   void add_counts(const ClientThread::Counts& counts);
-  Exchange::ForLoop take_exchange(Connection& connection);
-  bool turn_away_if_hopeless(Connection& connection);
-  void empty_exchanges(std::span<const uint64_t> connections);
   void review_soon();
   void review();
 
@@ -95,10 +86,6 @@ class ClientThreads {
   std::deque<Runner> runners_;  // thread 1 is the first
   size_t holds_ = 0;
   size_t handed_over_ = 0;  // connections
-  machine::Operation operation_;
-  std::vector<Connection*> with_gathered_;
-  std::vector<uint64_t> noticed_;  // connections that have put something into their exchanges
-  std::unique_ptr<io::Alarm> notice_alarm_;
   std::unique_ptr<io::Alarm> review_alarm_;
   Instant reviewed_at_;
   std::array<Duration, io::kClientThreadsMax> idle_times_{};  // by then

@@ -1,8 +1,14 @@
 #include "node/server/threads/exchange.h"
 
+#include "common/base/codec.h"
 #include "common/io/interleave.h"
 
 namespace lockstep::server {
+namespace {
+
+constexpr size_t kUsualBytes = 1000;  // of the requests that the loop takes at once
+
+}  // namespace
 
 Exchange::Reply::Reply(uint64_t request_number, View reply, const machine::Outcome& outcome)
     : number(request_number),
@@ -21,13 +27,15 @@ machine::Outcome Exchange::Reply::outcome() const {
           .version = version};
 }
 
-bool Exchange::add_request(const machine::Request& request, uint64_t number, View operation) {
+bool Exchange::add_request(const Header& header, View request) {
   io::interleave();
   const std::lock_guard lock(mutex_);
-  for_loop_.submissions.push_back({number, request.expires, request.reply_room, request.connection, request.protocol,
-                                   request.follows_reads, request.is_modest});
-  for_loop_.operations += operation;
-  return for_loop_.submissions.size() == 1;
+  Bytes& requests = for_loop_.requests;
+  const bool was_empty = requests.empty();
+  if (was_empty) requests.reserve(std::max(sizeof header + request.size(), kUsualBytes));
+  Encoder(requests).fixed(header).raw(request);
+  for_loop_.weight += weight_of(request);
+  return was_empty;
 }
 
 bool Exchange::add_replies(std::vector<Reply>& replies) {

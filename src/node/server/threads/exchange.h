@@ -11,24 +11,24 @@ namespace lockstep::server {
 
 class Exchange {
  public:
-  // What a machine::Request has besides its encoding.
-  struct Submission {
+  // Goes in front of each request's bytes.
+  struct Header {
     uint64_t number = 0;  // see InFlight
     Instant expires;
-    uint64_t reply_room = 0;
-    uint32_t connection = 0;
+    uint32_t bytes = 0;
     resp::Protocol protocol = resp::Protocol::kResp2;
     bool follows_reads = false;
-    bool is_modest = false;
+    bool is_plain = false;  // see machine::is_plain
   };
   struct ForLoop {
-    std::vector<Submission> submissions;
-    Bytes operations;           // theirs, as in the log
+    Bytes requests;
+    size_t weight = 0;          // that they count for in the log's room
     bool has_returned = false;  // the connection has left its thread
   };
   struct Reply {
     Reply(uint64_t request_number, View reply, const machine::Outcome& outcome);
-    explicit Reply(uint64_t request_number) : number(request_number), is_announcement(true) {}
+    Reply(uint64_t request_number, machine::SnapshotPtr before)
+        : number(request_number), snapshot(std::move(before)), is_announcement(true) {}
     machine::Outcome outcome() const;  // as much of it as an ordinary request needs
 
     uint64_t number;
@@ -36,14 +36,15 @@ class Exchange {
     machine::SnapshotPtr snapshot;  // for the reads next to the request
     uint64_t weight = 0;
     keyspace::Version version = 0;
-    bool is_announcement = false;  // and no reply: the request is next to be applied
+    bool is_announcement = false;  // and no reply: the request is its connection's next to be applied
     bool failed = false;
     bool turned_down = false;
     bool refused_as_full = false;
   };
+  static size_t weight_of(View request) { return request.size() + machine::Backend::kBytesPerRequest; }
 
   // Each of these returns whether the other side has to be told, since nothing was waiting for it.
-  [[nodiscard]] bool add_request(const machine::Request& request, uint64_t number, View operation);
+  [[nodiscard]] bool add_request(const Header& header, View request);
   [[nodiscard]] bool add_replies(std::vector<Reply>& replies);  // which it takes
 
   void note_return();
