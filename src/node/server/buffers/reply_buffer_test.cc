@@ -30,7 +30,7 @@ class Buffers : public ::testing::Test, private ReplyBuffer::Owner {
     unanswered.settle(unanswered.first());
     replies.complete(*unanswered.take_first(), reply);
   }
-  InFlight& submit() { return unanswered.add(std::make_unique<InFlight>()); }
+  InFlight& submit() { return unanswered.add(std::unique_ptr<InFlight>(new (arena) InFlight)); }
   void reply(View bytes) {
     replies.next().append(bytes);
     replies.recount();
@@ -40,6 +40,7 @@ class Buffers : public ::testing::Test, private ReplyBuffer::Owner {
   io::Env& env = world.add_machine("node").env();
   BufferPool pool{env, kMiB, "/spool", 16 * kMiB};
   SlowSocket socket;
+  Arena arena;
   InFlightTotals totals;
   Unanswered unanswered{totals};
   ReplyBuffer replies{*this, socket, pool, unanswered};

@@ -155,7 +155,7 @@ void Pipeline::settle(Started& request, View reply, const machine::Outcome* outc
   request.is_headway = is_headway(reply, outcome);
   if (&request == &unanswered_.first() && !unanswered_.awaits_fate(request)) return send_first(reply, outcome);
   if (!request.is_logged) static_cast<TriedRead&>(request).waiter = {};
-  if (reply.data() != request.reply.data()) request.reply = reply;
+  if (reply.data() != request.reply.data()) request.reply = {arena_, reply};
   unanswered_.recount(request);
   if (reply.size() > Budget::kLeastBytes) account();
 }
@@ -176,7 +176,7 @@ void Pipeline::send_settled() {
   bool may_be_stale = false;
   while (!unanswered_.empty() && unanswered_.first().is_settled && !unanswered_.awaits_fate(unanswered_.first())) {
     may_be_stale = may_be_stale || unanswered_.first().is_cached;
-    send_first(unanswered_.first().reply, nullptr);
+    send_first(unanswered_.first().reply.view(), nullptr);
   }
   if (may_be_stale && session_.tracking) clients_.tracker.invalidate_for(session_.id);
   if (std::exchange(made_headway_, false)) note_headway(home_->loop.now());

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "common/base/relaxed.h"
+#include "node/server/connection/arena.h"
 #include "node/server/connection/pending_writes.h"
 #include "node/server/diagnostics.h"
 #include "node/server/pubsub/tracker.h"
@@ -12,6 +13,8 @@ namespace lockstep::server {
 struct Started {
   explicit Started(bool goes_to_log) : is_logged(goes_to_log) {}
   virtual ~Started() = default;
+  static void* operator new(size_t bytes, Arena& arena) { return arena.allocate(bytes); }
+  static void operator delete(void* block) { Arena::release(block); }  // NOLINT(misc-new-delete-overloads)
 
   const bool is_logged;
   bool is_settled = false;     // its `reply` is final, and waits only for those before it
@@ -25,7 +28,7 @@ struct Started {
   Tally* tally = nullptr;
   Instant arrival;    // or the headway before it, if it was waiting by then
   Duration patience;  // from then, or from later headway
-  Bytes reply;
+  Arena::String reply;
   Bytes held_back;  // replies that are ready, and have to follow this one
 };
 

@@ -147,7 +147,7 @@ Instant Pipeline::renewed_expiry(uint64_t number) const {
 }
 
 Flow Pipeline::submit(const machine::Request& request, const Intent& intent) {
-  auto logged = std::make_unique<InFlight>();
+  std::unique_ptr<InFlight> logged(new (arena_) InFlight);
   logged->asked = first_.asking && !intent.tells_time;
   logged->muted = session_.reply_mode != ReplyMode::kOn;
   logged->tally = session_.tally;

@@ -270,6 +270,7 @@ class Pipeline {
   Home* home_;
   Connection& connection_;
   ReplyBuffer& replies_;
+  Arena arena_;
   Inbox inbox_;
   resp::RequestParser parser_;
   PendingRequest first_;

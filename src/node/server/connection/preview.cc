@@ -1,6 +1,7 @@
 #include "node/server/connection/preview.h"
 
 #include "common/base/hash.h"
+#include "common/base/prefetch.h"
 #include "node/server/buffers/budget.h"
 #include "node/server/limits.h"
 
@@ -8,6 +9,7 @@ namespace lockstep::server {
 namespace {
 
 constexpr size_t kWarmedTogether = 16;
+constexpr size_t kFetchedAhead = 4;
 constexpr size_t kQueuedMax = 256;
 
 // The arguments last until the next call on this thread. There are none, and no bytes, unless the request is whole.
@@ -37,6 +39,8 @@ View Preview::input_at(uint64_t offset) const {
 
 Preview::Parsed& Preview::take_next() {
   Parsed& parsed = queue_->parsed[queue_->first++];
+  if (const size_t later = queue_->first + kFetchedAhead; later < queue_->parsed.size() && queue_->parsed[later].trial)
+    prefetch_bytes(queue_->parsed[later].trial.get(), sizeof(TriedRead) + sizeof(uint64_t));
   CHECK(parsed.offset == inbox_.offset());
   queue_->trial_bytes -= bytes_of(parsed.trial);
   return parsed;

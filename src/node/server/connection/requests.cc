@@ -123,11 +123,16 @@ bool Pipeline::run_next() {
   }
   if (first_.waiter.hold && first_.waiter.hold->is_huge()) restart_clock();  // it takes as long as it needs
   was_let_in_ = was_let_in_ || session_.logged_in;
+  // That takes less time than reading the clock would.
+  const bool is_only_queued = !unanswered_.empty() && first_.trial && first_.trial->verdict == TriedRead::Verdict::kShort;
   const bool hands_over = first_.answer && replies_.unsent() + first_.answer->reply.size() > kUnsentBytes;
   if (hands_over) replies_.start_queue();
   const Flow flow = first_.mid_reply ? continue_reply() : dispatch(connection_, command, home_->arguments.views);
   first_.first_try = flow == Flow::kDone || wait_ == Wait::kPause || (first_.first_try && wait_ == Wait::kLoopToBegin);
-  if (flow == Flow::kDone) finish_request();
+  if (flow == Flow::kDone) {
+    if (!is_only_queued) now_.reset();
+    finish_request();
+  }
   if (!defers_pushes()) replies_.release_late_pushes();
   replies_.recount();
   if (hands_over && clients_.memory.budget().crowded()) replies_.spool();
@@ -148,7 +153,6 @@ void Pipeline::reject_unparsed(Found found) {
 }
 
 void Pipeline::finish_request() {
-  now_.reset();
   // Behind a request in flight its reply has yet to be given, and in a transaction it has only been queued.
   if (!first_.set_back && unanswered_.empty() && !session_.in_multi()) note_headway(now());
   inbox_.take(std::exchange(first_.bytes, 0));

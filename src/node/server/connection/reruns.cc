@@ -28,7 +28,7 @@ TriedRead* as_open_read(Started* request) {
 // It lasts until the next call on this thread, and no longer than the read.
 machine::Request& request_of(const TriedRead& read, Home& home) {
   machine::Operation& operation = home.rerun;
-  CHECK(operation.decode(Decoder(View(read.request.data(), read.request.size())).string()));
+  CHECK(operation.decode(Decoder(read.request.view()).string()));
   operation.request.protocol = read.protocol;
   operation.request.traced = read.traced;
   operation.request.timely = read.is_timely;
@@ -86,7 +86,7 @@ void Pipeline::before_apply(uint64_t number, const Point& point) {
 // `units` counts the work that is done at the point.
 bool Pipeline::settle_at(const Point& point, TriedRead& read, uint64_t& units) {
   if (home_->confirm(read.sight, read.is_timely)) {
-    answer(read, read.reply, nullptr, false);
+    answer(read, read.reply.view(), nullptr, false);
     return true;
   }
   if (units >= kUnitsAtOneGo || (point.is_past && !point.snapshot)) return false;

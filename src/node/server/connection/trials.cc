@@ -53,13 +53,14 @@ Read Pipeline::run_briefly(machine::Request& request, TriedRead& read, View& rep
 
 void Pipeline::run_trial(machine::Request request, Tally& tally, std::unique_ptr<TriedRead>& trial) {
   if (!trial) {
-    trial = std::make_unique<TriedRead>();
+    trial.reset(new (arena_) TriedRead);
     trial->waiter.wake = first_.waiter.wake;
     trial->waiter.owner = this;
     if (&trial == &first_.trial) trial->waiter.seed = first_.waiter.seed;
   }
   Diagnostics::Stopwatch stopwatch(clients_.diagnostics, home_->own(tally),
                                    request.steps.size() == 1 && request.steps[0].command->has(commands::kFast));
+  now_.reset();
   request.trial = true;
   request.timely = true;  // its sight says for how long that is right
   View reply;
@@ -71,7 +72,7 @@ void Pipeline::run_trial(machine::Request request, Tally& tally, std::unique_ptr
   trial->waiter.hold.reset();
   if (trial->verdict == Verdict::kLong) return;
   stopwatch.stop(connection_, request);
-  trial->reply = reply;
+  trial->reply = {arena_, reply};
   trial->protocol = request.protocol;
   trial->privilege = request.privilege;
   trial->units = outcome.units + 1;
@@ -122,7 +123,7 @@ bool Pipeline::use_trial(const machine::Request& request) {
   }
   Bytes& bytes = out();
   const size_t start = bytes.size();
-  bytes.append(trial->reply);
+  bytes.append(trial->reply.view());
   end_read(request, {}, bytes, start, false);
   return true;
 }
@@ -161,7 +162,7 @@ bool Pipeline::let_pass(const machine::Request& request, bool is_timely, bool is
 
   thread_local Bytes encoded;
   machine::encode_request(request, encoded);
-  read.request.assign(encoded.begin(), encoded.end());
+  read.request = {arena_, encoded};
   encoded.size() > kUnsentBytes ? Bytes().swap(encoded) : encoded.clear();
   read.is_cached = session_.tracking && clients_.tracker.caches(session_.id);
   read.tally = session_.tally;

@@ -33,7 +33,7 @@ struct TriedRead final : Started {
   bool traced = false;
   bool parts_failed = false;
   uint32_t growth_bytes = 0;
-  absl::InlinedVector<char, 56> request;  // encoded as for the log
+  Arena::String request;  // encoded as for the log
 };
 
 }  // namespace lockstep::server

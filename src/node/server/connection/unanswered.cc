@@ -6,7 +6,7 @@
 namespace lockstep::server {
 namespace {
 
-constexpr size_t kFetchedAhead = 4;
+constexpr size_t kFetchedAhead = 6;
 constexpr size_t kFetchedReplyBytes = 512;
 constexpr uint64_t kUnitsCountedTogether = 256;  // since all threads share the total
 
@@ -79,8 +79,10 @@ std::unique_ptr<Started> Unanswered::take_first() {
   // The next are answered soon, after a wait that has put them out of the processor's cache.
   if (size() > 2 * kFetchedAhead) {
     prefetch_bytes(all_.items()[2 * kFetchedAhead].get(), std::max(sizeof(TriedRead), sizeof(InFlight)));
-    const Bytes& reply = all_.items()[kFetchedAhead]->reply;
-    prefetch_bytes(reply.data(), std::min(reply.size(), kFetchedReplyBytes));
+    const Started& next = *all_.items()[kFetchedAhead];
+    if (next.reply.data() != nullptr)
+      prefetch_bytes(next.reply.data(), std::min<size_t>(next.counted_bytes, kFetchedReplyBytes));
+    if (!next.is_logged) __builtin_prefetch(static_cast<const TriedRead&>(next).request.data());
   }
   held_back_bytes_ -= request->counted_bytes;
   return request;
@@ -100,7 +102,7 @@ PendingWrites::Bound Unanswered::bound_of(const machine::Request& request, const
     if (effect.is_added) break;
     pending_writes_.add(effect);
   }
-  return pending_writes_.bound_of(request, read.sight, read.reply);
+  return pending_writes_.bound_of(request, read.sight, read.reply.view());
 }
 
 void Unanswered::promise(InFlight& request, size_t bytes) {
