@@ -45,14 +45,15 @@ void encode_plan(const Terms::Plan& plan, Encoder& out) {
   if (goes_on) out.fixed<uint32_t>(plan.seed >> 32).string(plan.survey.filter).varint(plan.survey.at).varint(plan.time);
 }
 
-Terms decode_terms(Decoder& in, bool has_links_seen) {
-  Terms terms{static_cast<uint32_t>(in.varint()), in.fixed<uint8_t>(), in.fixed<uint16_t>()};
+void decode_terms(Decoder& in, bool has_links_seen, Terms& terms) {
+  terms.connection = static_cast<uint32_t>(in.varint());
+  terms.scale = in.fixed<uint8_t>();
+  terms.until = in.fixed<uint16_t>();
   if (has_links_seen) terms.links_seen = in.fixed<uint16_t>();
   if ((terms.scale & kHasRoom) != 0) terms.reply_room = in.varint();
   if ((terms.scale & kHasPlan) != 0) terms.plan = decode_plan(in);
   terms.scale &= ~(kHasPlan | kHasRoom);
   if (terms.scale > Terms::kUnlimitedScale) in.fail();
-  return terms;
 }
 
 void encode_terms(const Terms& terms, Encoder& out) {
@@ -222,7 +223,7 @@ bool Operation::decode(View bytes) {
   request.has_waited = (more & kHasWaited) != 0;
   request.counts_receivers = (more & kCountsReceivers) != 0;
   request.transaction = (flags & kIsTransaction) != 0;
-  if ((flags & kHasTerms) != 0) request.terms = decode_terms(in, (more & kHasLinksSeen) != 0);
+  if ((flags & kHasTerms) != 0) decode_terms(in, (more & kHasLinksSeen) != 0, request.terms.emplace());
   if ((flags & kHasOnce) != 0) request.once = Once{in.string(), in.varint()};
   if ((more & kHasUser) != 0) {
     if (!request.once) return false;

@@ -97,7 +97,7 @@ class Clients final : public Home, private machine::Submitter, private machine::
   Tally& own(Tally& tally) override { return tally; }
 
   uint64_t issue_ticket(Connection& connection, const Tickets::Holder& holder);
-  size_t requests_in_flight() const { return tickets_.size(); }
+  size_t requests_in_flight() const override { return tickets_.size(); }
   bool keeps_all_on_loop() { return pause.holds_any() || diagnostics.monitored() || draining() || read_refusal(); }
   bool draining() const { return draining_since_.has_value(); }
   bool refuses_all() const { return refusing_all_; }  // since it has been draining for a while

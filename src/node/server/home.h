@@ -36,6 +36,7 @@ class Home {
   virtual std::optional<machine::Refusal> write_refusal() = 0;
   virtual bool gives_way(size_t write_bytes) = 0;
   virtual bool log_is_crowded() = 0;
+  virtual size_t requests_in_flight() const = 0;  // on the node
   virtual View hindrance() const = 0;
   virtual size_t spool_room() const = 0;  // that a write's reply can count on
   virtual void submit(Connection& connection, const machine::Request& request, uint64_t request_number) = 0;

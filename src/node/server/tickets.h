@@ -5,8 +5,6 @@
 #include <deque>
 #include <utility>
 
-#include "common/base/relaxed.h"
-
 namespace lockstep::server {
 
 class Tickets {
@@ -21,21 +19,21 @@ class Tickets {
 
   uint64_t add(Holder holder) {
     holders_.push_back(holder);
-    size_ = size_ + 1;
+    ++size_;
     return first_ + holders_.size() - 1;
   }
   Holder holder_of(uint64_t ticket) const { return ticket != kNone ? holders_[ticket - first_] : Holder(); }
   void release(uint64_t ticket) {  // they come back in any order
     if (ticket == kNone) return;
     holders_[ticket - first_] = {};
-    size_ = size_ - 1;
+    --size_;
     for (; !holders_.empty() && holders_.front().connection == 0; ++first_) holders_.pop_front();
   }
   size_t size() const { return size_; }
 
  private:
   std::deque<Holder> holders_;
-  Relaxed<size_t> size_;  // at most kInFlightMax
+  size_t size_ = 0;  // at most kInFlightMax
   uint64_t first_ = kNone + 1;
 };
 

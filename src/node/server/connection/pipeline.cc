@@ -116,7 +116,7 @@ std::optional<size_t> Pipeline::room_for_reply(size_t needed) {
                              .promised = unanswered_.promised_bytes(),
                              .unsent = output_bytes(),
                              .free = memory.reply_room(home_->spool_room()),
-                             .in_flight = clients_.requests_in_flight(),
+                             .in_flight = home_->requests_in_flight(),
                              .calm = memory.budget().calm()},
                             clients_.coarse_now());
 }

@@ -83,6 +83,10 @@ std::optional<machine::Refusal> ClientThread::write_refusal() {
 bool ClientThread::log_is_crowded() {
   return request_bytes >= std::min<size_t>(clients_.threads.conditions().log_room, kCrowdedBytes);
 }
+size_t ClientThread::requests_in_flight() const {
+  return clients_.threads.conditions().requests_in_flight + (request_bytes / machine::Backend::kBytesPerRequest);
+}
+
 size_t ClientThread::spool_room() const { return clients_.threads.conditions().spool_room; }
 bool ClientThread::is_strict_by_default() const { return clients_.threads.conditions().is_strict_by_default; }
 uint32_t ClientThread::behaviour() const { return clients_.threads.conditions().behaviour; }

@@ -53,6 +53,7 @@ class ClientThread final : public Home {
   std::optional<machine::Refusal> write_refusal() override;
   bool gives_way(size_t /*write_bytes*/) override { return false; }  // `write_refusal` covers that
   bool log_is_crowded() override;
+  size_t requests_in_flight() const override;
   View hindrance() const override { return {}; }
   size_t spool_room() const override;
   void submit(Connection& connection, const machine::Request& request, uint64_t request_number) override;

@@ -36,6 +36,7 @@ void ClientThreads::publish_conditions() {
   conditions_.is_strict_by_default = clients_.is_strict_by_default();
   conditions_.behaviour = clients_.behaviour();
   conditions_.databases = clients_.databases();
+  conditions_.requests_in_flight = clients_.requests_in_flight();
   conditions_.spool_room = clients_.spool_room();
 }
 

@@ -19,6 +19,7 @@ class ClientThreads {
     Relaxed<uint32_t> behaviour;
     Relaxed<int64_t> databases;
     Relaxed<size_t> log_room;  // for each thread, with what the loop has yet to take from it
+    Relaxed<size_t> requests_in_flight;
     Relaxed<size_t> spool_room;
   };
 
