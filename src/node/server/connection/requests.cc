@@ -123,14 +123,16 @@ bool Pipeline::run_next() {
   }
   if (first_.waiter.hold && first_.waiter.hold->is_huge()) restart_clock();  // it takes as long as it needs
   was_let_in_ = was_let_in_ || session_.logged_in;
-  // That takes less time than reading the clock would.
+  const bool is_covered = refusals_.covering(inbox_.offset()).has_value();
   const bool is_only_queued = !unanswered_.empty() && first_.trial && first_.trial->verdict == TriedRead::Verdict::kShort;
   const bool hands_over = first_.answer && replies_.unsent() + first_.answer->reply.size() > kUnsentBytes;
   if (hands_over) replies_.start_queue();
   const Flow flow = first_.mid_reply ? continue_reply() : dispatch(connection_, command, home_->arguments.views);
   first_.first_try = flow == Flow::kDone || wait_ == Wait::kPause || (first_.first_try && wait_ == Wait::kLoopToBegin);
   if (flow == Flow::kDone) {
-    if (!is_only_queued) now_.reset();
+    // Neither takes much longer than reading the clock would. Nor may a pipeline that is overdue wait for more time
+    // slices to be refused in.
+    if (!is_only_queued && !(is_covered && first_.set_back)) now_.reset();
     finish_request();
   }
   if (!defers_pushes()) replies_.release_late_pushes();
