@@ -44,7 +44,7 @@ Admission::Admission(const DryRun::Ground& ground, Listener& listener)
 void Admission::submit(Request request, uint64_t ticket, Outbox& outbox) {
   outbox_ = &outbox;
   if (request.connection == 0) return outbox.add(request, ticket);
-  Outbox::Submission submission = Outbox::submission_of(request, ticket);
+  Submission submission = Submission::of(request, ticket);
   const Instant now = loop_.now();
   submission.seed = draws_.seed_for(request, now);
   if (hides_keys(request) && may_meet_cold_records()) submission.kind = Depths::kind_of(request);
@@ -73,11 +73,11 @@ bool Admission::submit_plain(const EncodedRequest& request, uint64_t ticket, Ins
       chaos_.sometimes("a plain write is decoded")) {
     return false;
   }
-  const Outbox::Submission submission{.ticket = ticket,
-                                      .protocol = request.protocol,
-                                      .connection = terms.connection,
-                                      .expires = request.expires,
-                                      .sent_at = now};
+  const Submission submission{.ticket = ticket,
+                              .protocol = request.protocol,
+                              .connection = terms.connection,
+                              .expires = request.expires,
+                              .sent_at = now};
   outbox.add(request.bytes, submission, [&](char* bytes) {
     terms.close(bytes, first_scale(terms.scale), state_.allowances.mark(pace_.window_units(now)));
   });
@@ -99,7 +99,7 @@ bool Admission::may_meet_cold_records() const {
   return cache_.stored_bytes() > state_.catalog.capacity.memory_bytes / 2 || cache_.cold_records() > Links::kPendingMax;
 }
 
-bool Admission::was_crowded_out(const Outbox::Submission& own) const {
+bool Admission::was_crowded_out(const Submission& own) const {
   return own.kind && link_needs_.needs_survey(*own.kind, loop_.now());
 }
 
@@ -112,7 +112,7 @@ void Admission::survey_the_crowded_out(Queue& queue) {
   }
 }
 
-std::optional<uint16_t> Admission::links_seen(const Outbox::Submission& own) const {
+std::optional<uint16_t> Admission::links_seen(const Submission& own) const {
   return own.kind ? std::optional(state_.links.mark()) : std::nullopt;
 }
 
@@ -122,24 +122,24 @@ void Admission::abandon() {
   }
 }
 
-void Admission::measure(const Outbox::Submission& own, uint64_t units, uint32_t links) {
+void Admission::measure(const Submission& own, uint64_t units, uint32_t links) {
   if (own.kind) link_needs_.on_run(*own.kind, links);
   const Instant now = loop_.now();
-  if (links > 0 && own.expected_units > 0) paces_links_until_ = now + kLinger;
+  if (links > 0 && own.is_from_queue()) paces_links_until_ = now + kLinger;
   pace_.on_applied(std::max<uint64_t>(units + links * LinkNeeds::kUnitsPerLink, own.expected_units), now - own.began_at,
                    now);
 }
 
-void Admission::on_return(Outbox::Submission& own, std::optional<uint64_t> units) {
+void Admission::on_return(Submission& own, std::optional<uint64_t> units) {
   if (std::exchange(own.probe, false)) probing_ = false;
-  if (own.expected_units > 0 && own.scale <= Terms::kOrdinaryScale)
+  if (own.is_from_queue() && own.scale <= Terms::kOrdinaryScale)
     margins_.on_ordinary(loop_.now() - own.sent_at, loop_.now());
   units_on_their_way_ -= std::min<uint64_t>(units_on_their_way_, own.expected_units);
   alarm_->this_turn();
   const auto found = queues_.find(own.connection);
   if (found == queues_.end()) return;
   Queue& queue = found->second;
-  if (own.expected_units > 0 && queue.sent > 0) --queue.sent;
+  if (own.is_from_queue() && queue.sent > 0) --queue.sent;
   if (!units) return;
   queue.has_run = true;
   if (queue.sent_max != SIZE_MAX) ++queue.sent_max;
@@ -154,19 +154,19 @@ Admission::Queue& Admission::queue_of(uint32_t connection) {
   return queue->second;
 }
 
-void Admission::on_bounced(Outbox::Submission& own, View operation, uint64_t granted_units, uint32_t links,
+void Admission::on_bounced(Submission& own, View operation, uint64_t granted_units, uint32_t links,
                            const Outcome& outcome) {
   ++counters_.bounces;
   // In a crowd, first attempts tell how long the next will take. Those from a queue count on their return.
-  if (own.expected_units == 0 && queues_.size() > 1) margins_.on_ordinary(loop_.now() - own.sent_at, loop_.now());
+  if (!own.is_from_queue() && queues_.size() > 1) margins_.on_ordinary(loop_.now() - own.sent_at, loop_.now());
   own.surveyed = own.surveyed || outcome.strayed;
   CHECK(operation_.decode(operation));
   const bool left_plan = outcome.strayed && !outcome.crowded_out && operation_.request.terms->is_surveyed();
   if (outcome.drawn_with) own.seed = outcome.drawn_with;
-  own.roams = left_plan && !own.roams && !may_meet_cold_records();
-  own.restless = (left_plan && !own.roams) || chaos_.sometimes("a write seems restless");
+  own.allows_any_record = left_plan && !own.allows_any_record && !may_meet_cold_records();
+  own.needs_quiet_survey = (left_plan && !own.allows_any_record) || chaos_.sometimes("a write needs a quiet survey");
   if (outcome.too_long_to_log) {
-    own.hopeless = true;
+    own.too_long_to_log = true;
   } else if (outcome.outgrew_room) {
     own.needed_room = outcome.reply_weight;
   } else if (!outcome.strayed && outcome.contested_by.empty()) {
@@ -174,7 +174,7 @@ void Admission::on_bounced(Outbox::Submission& own, View operation, uint64_t gra
     const bool heavy = granted_units >= Allowances::kOrdinaryUnits;
     own.scale = heavy ? Terms::kUnlimitedScale : std::max(own.scale, scale_above(granted_units));
   }
-  if (own.restless || chaos_.sometimes("a write seems heavy")) own.scale = Terms::kUnlimitedScale;
+  if (own.needs_quiet_survey || chaos_.sometimes("a write seems heavy")) own.scale = Terms::kUnlimitedScale;
   Queue& queue = queue_of(own.connection);
   queue.cost = std::max(granted_units, Allowances::kSmallUnits) + 1;
   if (granted_units > 0 && !outcome.outgrew_room) queue.costly = true;  // else it only has to wait for room
@@ -194,14 +194,13 @@ void Admission::on_bounced(Outbox::Submission& own, View operation, uint64_t gra
 }
 
 // Unless the request that bounced is here too, this one must not run: that one was lost with an earlier copy.
-void Admission::on_voided(Outbox::Submission& own, View operation) {
+void Admission::on_voided(Submission& own, View operation) {
   on_return(own, std::nullopt);
-  own.expected_units = 0;
   Queue& queue = queue_of(own.connection);
   if (!queue.bounced) return listener_.on_lost(*std::exchange(own.ticket, std::nullopt));
   own.surveyed = own.surveyed || was_crowded_out(own);
   Waiting waiting{std::exchange(own, {}), Bytes(operation)};
-  if (waiting.submission.surveyed && !waiting.submission.restless) {
+  if (waiting.submission.surveyed && !waiting.submission.needs_quiet_survey) {
     CHECK(operation_.decode(operation));
     waiting.survey = surveyor_.survey(operation_.request, queue.returned == 0 || names_many_keys(operation_.request),
                                       waiting.submission.seed);
@@ -236,6 +235,7 @@ bool Admission::say(const Word& word) {
 }
 
 void Admission::wait(Queue& queue, size_t place, Waiting waiting) {
+  waiting.submission.move_to(Submission::Stage::kQueued);
   listener_.release_room(*waiting.submission.ticket);
   waiting_bytes_ += waiting.bytes();
   ++waiting_operations_;
@@ -317,8 +317,8 @@ Duration Admission::margin_of(const Queue& queue, Instant now) const {
 
 // Of its first request. Those behind it have at least as long.
 Instant Admission::expiry_of(const Queue& queue) const {
-  const Outbox::Submission& first = queue.waiting.front().submission;
-  return first.hopeless ? Instant::min() : std::max(first.expires, listener_.renewed_expiry(*first.ticket));
+  const Submission& first = queue.waiting.front().submission;
+  return first.too_long_to_log ? Instant::min() : std::max(first.expires, listener_.renewed_expiry(*first.ticket));
 }
 
 // It needs nothing of the log, which may be held up. Answers keep their order, so what a connection has there goes
@@ -333,7 +333,7 @@ void Admission::refuse_the_late() {
   }
   if (late.empty()) return;
   if (outbox_ != nullptr) {
-    outbox_->visit_unanswered([&](Outbox::Submission& own) {
+    outbox_->visit_unanswered([&](Submission& own) {
       const auto found = late.find(own.connection);
       if (found == late.end()) return;
       Queue& queue = queues_.at(own.connection);
@@ -370,7 +370,7 @@ bool Admission::may_send(const Queue& queue, bool heavy) {
 
 // Links are paced only once a plan has spared what it can.
 uint64_t Admission::link_units(const Queue& queue) const {
-  const Outbox::Submission& first = queue.waiting.front().submission;
+  const Submission& first = queue.waiting.front().submission;
   return first.kind && first.surveyed ? link_needs_.units(*first.kind) : 0;
 }
 
@@ -422,27 +422,27 @@ std::optional<Bytes> Admission::choose_heavy() {
   return survey ? survey->findings->footprint : Bytes();
 }
 
-bool Admission::next_is_restless() {
+bool Admission::next_needs_quiet_survey() {
   const Queue* queue = longest_waiting(true);
-  return queue != nullptr && queue->waiting.front().submission.restless;
+  return queue != nullptr && queue->waiting.front().submission.needs_quiet_survey;
 }
 
-void Admission::survey_restless() {
+void Admission::begin_quiet_survey() {
   chosen_.reset();
   Queue* soonest = nullptr;
   for (auto& [connection, queue] : queues_) {
-    if (!may_send(queue, true) || !queue.waiting.front().submission.restless) continue;
+    if (!may_send(queue, true) || !queue.waiting.front().submission.needs_quiet_survey) continue;
     if (soonest == nullptr || expiry_of(queue) < expiry_of(*soonest)) soonest = &queue;
   }
   if (soonest == nullptr) return;
   Waiting* first = &soonest->waiting.front();
-  first->submission.restless = false;
+  first->submission.needs_quiet_survey = false;
   first->still_at = state_.version;
   CHECK(operation_.decode(first->operation));
   chosen_ = first->survey = surveyor_.survey(operation_.request, true, first->submission.seed);
 }
 
-std::optional<Bytes> Admission::footprint_of_restless() {
+std::optional<Bytes> Admission::footprint_of_quiet_survey() {
   const Surveyor::SurveyPtr chosen = chosen_.lock();
   if (!chosen) return Bytes();
   return chosen->findings ? std::optional(chosen->findings->footprint) : std::nullopt;
@@ -458,7 +458,7 @@ bool Admission::take_turn() {
     return std::pair(queue.waiting.front().survey != chosen, queue.moved_at);
   };
   for (auto& [connection, queue] : queues_) {
-    if (!may_send(queue, true) || queue.waiting.front().submission.restless) continue;
+    if (!may_send(queue, true) || queue.waiting.front().submission.needs_quiet_survey) continue;
     if (queue.waiting.front().survey && queue.waiting.front().survey != chosen) continue;
     if (taker == nullptr || rank(queue) < rank(*taker)) taker = &queue;
   }
@@ -490,7 +490,7 @@ void Admission::send_first(Queue& queue, uint8_t scale) {
     const DryRun::Findings& found = *survey->findings;
     const bool fetched = operation_.request.terms->heavy();
     operation_.request.terms->plan = {found.records, found.seed, fetched ? View() : found.footprint};
-    const View filter = submission.roams ? cache::kFilterOfAll : found.filter;
+    const View filter = submission.allows_any_record ? cache::kFilterOfAll : found.filter;
     operation_.request.terms->plan->survey = {filter, found.version};
     if (found.version >= still_at) operation_.request.terms->plan->time = found.time;  // else older than the request
     if (found.has_drawn) submission.seed = found.seed;                                 // it may yet be void

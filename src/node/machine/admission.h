@@ -43,16 +43,15 @@ class Admission final : private Turns::Owner {
   void abandon();  // all that waits here is lost
 
   // From the applier. The first four are about this node's own requests.
-  void on_begun(Outbox::Submission& own) {
+  void on_begun(Submission& own) {
     if (is_measured(own)) own.began_at = loop_.now();
   }
-  void on_ran(Outbox::Submission& own, uint64_t units, uint32_t links) {
+  void on_ran(Submission& own, uint64_t units, uint32_t links) {
     if (is_measured(own)) measure(own, units, links);
-    if (own.expected_units > 0) on_return(own, units);
+    if (own.is_from_queue()) on_return(own, units);
   }
-  void on_bounced(Outbox::Submission& own, View operation, uint64_t granted_units, uint32_t links,
-                  const Outcome& outcome);
-  void on_voided(Outbox::Submission& own, View operation);
+  void on_bounced(Submission& own, View operation, uint64_t granted_units, uint32_t links, const Outcome& outcome);
+  void on_voided(Submission& own, View operation);
   void on_heavy(feed::Incarnation origin, Duration took);
   void on_word(feed::Incarnation origin, Word word);
   void set_held_up(bool held_up) {  // by the next operation
@@ -72,7 +71,7 @@ class Admission final : private Turns::Owner {
 
  private:
   struct Waiting {
-    Outbox::Submission submission;
+    Submission submission;
     Bytes operation;
     Surveyor::SurveyPtr survey;
     bool planned = false;                     // its survey's findings have been taken into account
@@ -98,24 +97,24 @@ class Admission final : private Turns::Owner {
   bool say(const Word& word) override;
   feed::Incarnation incarnation() const override { return listener_.incarnation(); }
   std::optional<Bytes> choose_heavy() override;
-  bool next_is_restless() override;
-  void survey_restless() override;
-  std::optional<Bytes> footprint_of_restless() override;
+  bool next_needs_quiet_survey() override;
+  void begin_quiet_survey() override;
+  std::optional<Bytes> footprint_of_quiet_survey() override;
   bool take_turn() override;
 
-  static bool is_measured(const Outbox::Submission& own) { return own.kind || own.expected_units > 0; }
-  void measure(const Outbox::Submission& own, uint64_t units, uint32_t links);
+  static bool is_measured(const Submission& own) { return own.kind || own.is_from_queue(); }
+  void measure(const Submission& own, uint64_t units, uint32_t links);
   bool may_meet_cold_records() const;
-  void on_return(Outbox::Submission& own, std::optional<uint64_t> units);
+  void on_return(Submission& own, std::optional<uint64_t> units);
   Queue& queue_of(uint32_t connection);
   void on_fence(const Fence& fence);
   void wait(Queue& queue, size_t place, Waiting waiting);
   Waiting take_first(Queue& queue);
   uint8_t first_scale(uint8_t wanted);
   bool needs_survey(const Request& request);
-  bool was_crowded_out(const Outbox::Submission& own) const;  // or another of its kind
+  bool was_crowded_out(const Submission& own) const;  // or another of its kind
   void survey_the_crowded_out(Queue& queue);
-  std::optional<uint16_t> links_seen(const Outbox::Submission& own) const;
+  std::optional<uint16_t> links_seen(const Submission& own) const;
   void advance();
   void plan_first(Queue& queue);
   void find_room(Queue& queue);

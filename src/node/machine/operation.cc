@@ -141,7 +141,9 @@ void encode_request(const Request& request, Bytes& out) {
   out.replace(start, length_bytes, length);
 }
 
-uint8_t wanted_scale(const Request& request) { return request.is_modest ? commands::kModestScale : Terms::kOrdinaryScale; }
+uint8_t wanted_scale(const Request& request) {
+  return request.is_modest ? commands::kModestScale : Terms::kOrdinaryScale;
+}
 
 bool names_many_keys(const Request& request) {
   size_t arguments = 0;

@@ -11,14 +11,6 @@ static_assert(kBatchBytes + kRequestBytesMax + kMiB <= feed::kProposalBytesMax);
 Outbox::Outbox(io::Loop& loop, feed::LogClient& log, feed::Incarnation incarnation)
     : log_(log), incarnation_(incarnation), sealer_(loop.alarm([this] { seal(); })) {}
 
-Outbox::Submission Outbox::submission_of(const Request& request, uint64_t ticket) {
-  return {.ticket = ticket,
-          .protocol = request.protocol,
-          .traced = request.traced,
-          .connection = request.connection,
-          .expires = request.expires};
-}
-
 void Outbox::add(const Request& request, Submission submission) {
   const size_t before = payload_.size();
   encode_request(request, payload_);
@@ -44,7 +36,9 @@ void Outbox::added(const Submission& submission, size_t payload_before) {
   ++operations_;
   // The next batch is likely to be as long as the last.
   if (open_.submissions.empty() && !sent_.empty()) open_.submissions.reserve(sent_.back().submissions.size());
-  open_.submissions.push_back(submission);
+  using Stage = Submission::Stage;
+  open_.submissions.emplace_back(submission)
+      .move_to(submission.stage == Stage::kNew ? Stage::kSentAtOnce : Stage::kSentFromQueue);
   if (open_.bytes >= kBatchBytes) {
     seal();
   } else if (open_.submissions.size() == 1) {
@@ -58,7 +52,7 @@ void Outbox::seal() {
   sent_.push_back(std::exchange(open_, {}));
 }
 
-std::span<Outbox::Submission> Outbox::of(const feed::Proposal& proposal) {
+std::span<Submission> Outbox::of(const feed::Proposal& proposal) {
   if (proposal.origin != incarnation_ || sent_.empty()) return {};
   const uint64_t index = proposal.sequence - sent_.front().sequence;
   return index < sent_.size() ? sent_[index].submissions : std::span<Submission>();

@@ -74,7 +74,7 @@ class Precedent {
   virtual Fate fate_of(OperationId operation_id, const Attempt& attempt) const = 0;
   // For kRan.
   virtual Rerun rerun_of(OperationId operation_id, keyspace::Version version, const Request& request) const;
-  virtual bool wants_duds(OperationId /*operation_id*/) const { return false; }  // in its outcome
+  virtual bool wants_no_effects(OperationId /*operation_id*/) const { return false; }  // in its outcome
   virtual void on_left_out(OperationId /*operation_id*/, const Attempt& /*attempt*/, Fate /*fate*/) {}
   // If it is run.
   virtual void on_outcome(OperationId /*operation_id*/, const Attempt& /*attempt*/, const Outcome& /*outcome*/) {}

@@ -67,7 +67,7 @@ struct Request {
 };
 
 // A write, or a whole request, that came to nothing, and so must come to nothing in a replay (precedent.h).
-struct Dud {
+struct NoEffect {
   static constexpr uint32_t kWhole = UINT32_MAX;
   enum class Kind : uint8_t {
     kFailed,
@@ -115,9 +115,9 @@ struct Outcome {
   UnixMs valid_until = 0;  // these three only of a read: see keyspace::Context
   keyspace::KeyCounts counts;
   uint64_t units = 0;
-  std::optional<Once> once;   // the request's
-  bool repeated = false;      // ONCE answered it, and nothing ran
-  std::span<const Dud> duds;  // if they were asked for
+  std::optional<Once> once;              // the request's
+  bool repeated = false;                 // ONCE answered it, and nothing ran
+  std::span<const NoEffect> no_effects;  // if they were asked for
   const commands::ScriptTrace* trace = nullptr;
 };
 

@@ -24,7 +24,7 @@ bool is_lone(const Request* request, commands::Flag unless) {
 }
 
 StepRunner::Options step_options(const Runner::Run& how) {
-  return {.rerun = how.rerun, .watches = how.watches, .traced = how.traced, .lists_duds = how.lists_duds};
+  return {.rerun = how.rerun, .watches = how.watches, .traced = how.traced, .lists_no_effects = how.lists_no_effects};
 }
 
 // Nothing takes effect whose reply has no room, nor behind a read that has no answer.

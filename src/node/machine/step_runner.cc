@@ -7,28 +7,28 @@
 namespace lockstep::machine {
 
 void StepRunner::note_undone(const Request& request, const resp::Reply& reply, resp::Reply::Mark start) {
-  duds_.clear();
-  note_dud(request, Dud::kWhole, Dud::Kind::kFailed, reply, start);
+  no_effects_.clear();
+  note_no_effect(request, NoEffect::kWhole, NoEffect::Kind::kFailed, reply, start);
 }
 
-void StepRunner::note_dud(const Request& request, uint32_t step, Dud::Kind kind, const resp::Reply& reply,
-                          resp::Reply::Mark start) {
-  if (!lists_duds_) return;
+void StepRunner::note_no_effect(const Request& request, uint32_t step, NoEffect::Kind kind, const resp::Reply& reply,
+                                resp::Reply::Mark start) {
+  if (!lists_no_effects_) return;
   const auto [resp2, resp3] = request.once ? reply.since(start) : std::pair<View, View>();
-  duds_.push_back({step, kind, Bytes(resp2), Bytes(resp3)});
+  no_effects_.push_back({step, kind, Bytes(resp2), Bytes(resp3)});
 }
 
 // A write that was idle runs again, for what it does by the way, such as keeping its script or making its consumer.
 bool StepRunner::run_weighed(const Request& request, uint32_t number, commands::Scope& scope, resp::Reply& reply) {
   const Step& step = request.steps[number];
-  const std::span<const Dud> duds = rerun_ != nullptr ? rerun_->duds : std::span<const Dud>();
-  const auto found = std::ranges::lower_bound(duds, number, {}, &Dud::step);
-  const Dud* dud = found != duds.end() && found->step == number ? &*found : nullptr;
-  if (dud != nullptr && dud->kind == Dud::Kind::kFailed) {
-    reply.raw(dud->resp2, dud->resp3);
+  const std::span<const NoEffect> no_effects = rerun_ != nullptr ? rerun_->no_effects : std::span<const NoEffect>();
+  const auto found = std::ranges::lower_bound(no_effects, number, {}, &NoEffect::step);
+  const NoEffect* no_effect = found != no_effects.end() && found->step == number ? &*found : nullptr;
+  if (no_effect != nullptr && no_effect->kind == NoEffect::Kind::kFailed) {
+    reply.raw(no_effect->resp2, no_effect->resp3);
     return false;
   }
-  commands::Tally tally = dud != nullptr ? commands::Tally(dud->pops) : commands::Tally();
+  commands::Tally tally = no_effect != nullptr ? commands::Tally(no_effect->pops) : commands::Tally();
   scope.context.tally = &tally;
   const absl::Cleanup ends = [&] { scope.context.tally = nullptr; };
   const cache::Txn::Savepoint before = txn_.mark();
@@ -41,19 +41,20 @@ bool StepRunner::run_weighed(const Request& request, uint32_t number, commands::
     tally = commands::Tally();
     ran = commands::run(*step.command, step.args, scope, reply);
   }
-  if (dud != nullptr && dud->kind == Dud::Kind::kIdle) {
+  if (no_effect != nullptr && no_effect->kind == NoEffect::Kind::kIdle) {
     if (tally.has_effect()) txn_.rollback(before);
     reply.rewind(start);
-    reply.raw(dud->resp2, dud->resp3);
+    reply.raw(no_effect->resp2, no_effect->resp3);
   }
   txn_.release(before);
   if (!step.command->has(commands::kWrite)) return ran;
   if (!ran || !tally.has_effect()) {
-    note_dud(request, number, ran ? Dud::Kind::kIdle : Dud::Kind::kFailed, reply, start);
-    if (lists_duds_ && commands::is_pop(*step.command)) duds_.back().pops = tally.vain_pops();
-  } else if (lists_duds_) {
-    Dud partial{.step = number, .kind = Dud::Kind::kPartial, .pops = tally.vain_pops(), .unmet = tally.unmet()};
-    if (!partial.pops.empty() || !partial.unmet.empty()) duds_.push_back(std::move(partial));
+    note_no_effect(request, number, ran ? NoEffect::Kind::kIdle : NoEffect::Kind::kFailed, reply, start);
+    if (lists_no_effects_ && commands::is_pop(*step.command)) no_effects_.back().pops = tally.vain_pops();
+  } else if (lists_no_effects_) {
+    NoEffect partial{
+        .step = number, .kind = NoEffect::Kind::kPartial, .pops = tally.vain_pops(), .unmet = tally.unmet()};
+    if (!partial.pops.empty() || !partial.unmet.empty()) no_effects_.push_back(std::move(partial));
   }
   return ran;
 }
@@ -95,13 +96,14 @@ void StepRunner::run(const Request& request, keyspace::Context& context, resp::R
   const auto is_absent = [&](int database) { return database >= context.catalog.database_count(); };
   if (is_absent(request.database) || std::ranges::any_of(request.watches, is_absent, &keyspace::Watch::database))
     return reply.error("ERR DB index is out of range");
-  const bool has_duds = rerun_ != nullptr && !rerun_->duds.empty();
-  if (has_duds && rerun_->duds[0].step == Dud::kWhole) return reply.raw(rerun_->duds[0].resp2, rerun_->duds[0].resp3);
+  const bool has_no_effects = rerun_ != nullptr && !rerun_->no_effects.empty();
+  if (has_no_effects && rerun_->no_effects[0].step == NoEffect::kWhole)
+    return reply.raw(rerun_->no_effects[0].resp2, rerun_->no_effects[0].resp3);
   const auto run_step = [&](uint32_t number) {
     const Step& step = request.steps[number];
     context.must_lack = rerun_ != nullptr && std::ranges::binary_search(rerun_->refused_steps, number);
-    ran_through_ &= has_duds || lists_duds_ ? run_weighed(request, number, scope, reply)
-                                            : commands::run(*step.command, step.args, scope, reply);
+    ran_through_ &= has_no_effects || lists_no_effects_ ? run_weighed(request, number, scope, reply)
+                                                        : commands::run(*step.command, step.args, scope, reply);
     if (!std::exchange(context.lacked, false)) return;
     refused_steps_.push_back(number);
     outcome.refused_steps = refused_steps_;
@@ -130,7 +132,7 @@ void StepRunner::run(const Request& request, keyspace::Context& context, resp::R
     note_verdict(Outcome::kWatchFailed);
     const resp::Reply::Mark start = reply.mark();
     verdict == WatchTable::Verdict::kRuns ? reply.null_array() : reply.error(WatchTable::error_for(verdict));
-    return note_dud(request, Dud::kWhole, Dud::Kind::kFailed, reply, start);
+    return note_no_effect(request, NoEffect::kWhole, NoEffect::Kind::kFailed, reply, start);
   }
   const auto written = [&] { return reply.mark().resp2 + reply.mark().resp3; };
   const size_t start = written();

@@ -10,7 +10,7 @@ namespace lockstep::machine {
 // What a request that has run is held to in a replay, besides having room (precedent.h).
 struct Rerun {
   std::span<const uint32_t> refused_steps;
-  std::span<const Dud> duds;
+  std::span<const NoEffect> no_effects;
   bool is_exact = false;       // those are all, so if they do not say otherwise, its watches had held
   std::vector<View> scripts;   // the sources in it that are called by hash later: stored first, whatever it then does
   bool keeps_scripts = false;  // these two: see keyspace::Context
@@ -27,7 +27,7 @@ class StepRunner {
     const Rerun* rerun = nullptr;
     Watches watches;
     bool traced = false;
-    bool lists_duds = false;
+    bool lists_no_effects = false;
   };
 
   explicit StepRunner(cache::Txn& txn) : txn_(txn) {}
@@ -36,9 +36,9 @@ class StepRunner {
   void begin(const Options& options) {
     rerun_ = options.rerun;
     watches_ = options.watches;
-    lists_duds_ = options.lists_duds;
+    lists_no_effects_ = options.lists_no_effects;
     ran_through_ = true;
-    duds_.clear();
+    no_effects_.clear();
     trace_.reset();
     if (options.traced) trace_.emplace();
   }
@@ -52,14 +52,14 @@ class StepRunner {
   // Tells the outcome what has been noted. That stays valid until the next request begins.
   void report(Outcome& outcome) {
     if (trace_) outcome.trace = &*trace_;
-    outcome.duds = duds_;
+    outcome.no_effects = no_effects_;
     outcome.failed = !ran_through_;
   }
 
  private:
   bool run_weighed(const Request& request, uint32_t number, commands::Scope& scope, resp::Reply& reply);
-  void note_dud(const Request& request, uint32_t step, Dud::Kind kind, const resp::Reply& reply,
-                resp::Reply::Mark start);
+  void note_no_effect(const Request& request, uint32_t step, NoEffect::Kind kind, const resp::Reply& reply,
+                      resp::Reply::Mark start);
   bool watches_hold(const Request& request, keyspace::Context& context) const;
   WatchTable::Verdict judge(const Request& request, keyspace::Context& context);
 
@@ -68,11 +68,11 @@ class StepRunner {
   const Rerun* rerun_ = nullptr;
   Watches watches_;
   WatchTable::Grounds grounds_;  // of the verdict on the running request
-  bool lists_duds_ = false;
+  bool lists_no_effects_ = false;
   bool ran_through_ = false;
   std::vector<uint32_t> step_ends_;
   std::vector<uint32_t> refused_steps_;
-  std::vector<Dud> duds_;
+  std::vector<NoEffect> no_effects_;
   std::optional<commands::ScriptTrace> trace_;  // of the latest run, if it was traced
 };
 

@@ -111,7 +111,7 @@ bool Turns::go_on(const OpenCall& call, Turn& turn) {
 }
 
 void Turns::announce(const OpenCall& call, Turn& turn) {
-  if (owner_.next_is_restless()) return void(owner_.say(Still{call.version}));
+  if (owner_.next_needs_quiet_survey()) return void(owner_.say(Still{call.version}));
   std::optional<Bytes> footprint = owner_.choose_heavy();
   turn.taken = !footprint;
   owner_.say(footprint ? Word(List{call.version, *std::move(footprint)}) : Pass{});
@@ -119,8 +119,8 @@ void Turns::announce(const OpenCall& call, Turn& turn) {
 
 // One that takes too long goes on by itself, and its write gets another turn.
 void Turns::survey(const OpenCall& call, Turn& turn) {
-  if (!std::exchange(turn.surveying, true)) owner_.survey_restless();
-  std::optional<Bytes> footprint = owner_.footprint_of_restless();
+  if (!std::exchange(turn.surveying, true)) owner_.begin_quiet_survey();
+  std::optional<Bytes> footprint = owner_.footprint_of_quiet_survey();
   turn.taken = footprint || !is_still();
   if (!turn.taken) return alarm_->after(kSurveyPollPeriod);
   owner_.say(footprint ? Word(List{call.version, *std::move(footprint)}) : Pass{});

@@ -27,9 +27,9 @@ class Turns {
     virtual bool say(const Word& word) = 0;  // false if this node may not propose
     virtual feed::Incarnation incarnation() const = 0;
     virtual std::optional<Bytes> choose_heavy() = 0;  // the write for the coming turn: its footprint
-    virtual bool next_is_restless() = 0;              // then, instead, these two are called while all hold still
-    virtual void survey_restless() = 0;
-    virtual std::optional<Bytes> footprint_of_restless() = 0;  // once it is known
+    virtual bool next_needs_quiet_survey() = 0;       // then, instead, these two are called while all hold still
+    virtual void begin_quiet_survey() = 0;
+    virtual std::optional<Bytes> footprint_of_quiet_survey() = 0;  // once it is known
     // Logs that write and returns true, if it can. Asked again and again during this node's turn.
     virtual bool take_turn() = 0;
   };

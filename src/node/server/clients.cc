@@ -255,7 +255,8 @@ void Clients::on_applied(uint64_t ticket, View reply, const machine::Outcome& ou
   const uint64_t number = holder.number;
   if (connection == nullptr || threads.writes.pass_reply(*connection, holder, reply, outcome)) return;
   threads.fetch(*connection);
-  if (outcome.bounced && connection->awaits(number)) threads.writes.drop_leftovers(*connection);  // they are refused with it
+  if (outcome.bounced && connection->awaits(number))
+    threads.writes.drop_leftovers(*connection);  // they are refused with it
   backend.publish();
   connection->on_applied(number, reply, outcome);
 }

@@ -38,10 +38,10 @@ void Home::hurry(Connection& connection) {
 void Home::enqueue(Connection& connection, Wait reason) {
   if (connection.WaitHook::is_linked()) return;  // it was woken while it ran
   switch (reason) {
-    case Wait::kNextTurn:
+    case Wait::kQuickSlice:
       yielded_alarm_->next_turn();
       return deferred_.push_back(connection);
-    case Wait::kTurn:
+    case Wait::kSlice:
       yielded_alarm_->next_turn();
       return yielded_.push_back(connection);
     case Wait::kBarrier:

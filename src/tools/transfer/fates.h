@@ -11,8 +11,8 @@ class Fates {
   struct Record {
     keyspace::Version version = 0;
     machine::Precedent::Fate fate = machine::Precedent::Fate::kRan;
-    std::vector<machine::Dud> duds;
-    FIELDS(version, fate, duds)
+    std::vector<machine::NoEffect> no_effects;
+    FIELDS(version, fate, no_effects)
   };
 
   void open(io::Disk& disk, View directory);  // throws

@@ -118,7 +118,7 @@ machine::Rerun Hindsight::rerun_of(machine::OperationId operation_id, keyspace::
   if (!is_known(operation_id)) return rerun;
   rerun.is_exact = true;
   rerun.refused_steps = {};
-  if (const Fates::Record* record = fates_.find(version)) rerun.duds = record->duds;
+  if (const Fates::Record* record = fates_.find(version)) rerun.no_effects = record->no_effects;
   return rerun;
 }
 
@@ -128,9 +128,10 @@ void Hindsight::on_outcome(machine::OperationId operation_id, const Attempt& att
   if (is_known(operation_id)) {
     if (outcome.bounced) return fates_.add({attempt.version, Fate::kBounced});
     // A try that had to wait is an idle write, which may make a consumer. But it must use up no number of ONCE.
-    if (outcome.turned_down || (outcome.blocked && (outcome.once || outcome.duds.empty())) || outcome.repeated)
+    if (outcome.turned_down || (outcome.blocked && (outcome.once || outcome.no_effects.empty())) || outcome.repeated)
       return fates_.add({attempt.version, Fate::kTurnedDown});
-    if (!outcome.duds.empty()) fates_.add({attempt.version, Fate::kRan, {outcome.duds.begin(), outcome.duds.end()}});
+    if (!outcome.no_effects.empty())
+      fates_.add({attempt.version, Fate::kRan, {outcome.no_effects.begin(), outcome.no_effects.end()}});
     return;
   }
   if (outcome.bounced) return;
@@ -144,15 +145,16 @@ void Hindsight::check_effect(machine::OperationId operation_id, const machine::O
   if (operation_id > first_unsure_) ++guessed_;
   if (!is_known(operation_id)) return;
   const Fates::Record* record = fates_.find(outcome.version);
-  using machine::Dud;
-  const std::span<const Dud> at_first = record != nullptr ? record->duds : std::span<const Dud>();
-  const auto is_undone = [&](const Dud& dud) {
-    const auto first = std::ranges::find(at_first, dud.step, &Dud::step);
-    if (first != at_first.end() && first->kind != Dud::Kind::kPartial) return false;
-    if (dud.kind != Dud::Kind::kPartial) return true;
-    return first == at_first.end() ? !dud.unmet.empty() : !std::ranges::includes(first->unmet, dud.unmet);
+  using machine::NoEffect;
+  const std::span<const NoEffect> at_first = record != nullptr ? record->no_effects : std::span<const NoEffect>();
+  const auto is_undone = [&](const NoEffect& no_effect) {
+    const auto first = std::ranges::find(at_first, no_effect.step, &NoEffect::step);
+    if (first != at_first.end() && first->kind != NoEffect::Kind::kPartial) return false;
+    if (no_effect.kind != NoEffect::Kind::kPartial) return true;
+    return first == at_first.end() ? !no_effect.unmet.empty() : !std::ranges::includes(first->unmet, no_effect.unmet);
   };
-  if (std::ranges::any_of(outcome.duds, is_undone) && ++undone_ <= kNamedMax) first_undone_.push_back(operation_id);
+  if (std::ranges::any_of(outcome.no_effects, is_undone) && ++undone_ <= kNamedMax)
+    first_undone_.push_back(operation_id);
 }
 
 void Hindsight::end_rehearsal() {

@@ -41,7 +41,7 @@ class Hindsight final : public machine::Precedent {
                    Visitor<void(const machine::ScriptCalls&)> visit) const override {
     visit(calls_);
   }
-  bool wants_duds(machine::OperationId operation_id) const override { return is_known(operation_id); }
+  bool wants_no_effects(machine::OperationId operation_id) const override { return is_known(operation_id); }
   void on_left_out(machine::OperationId operation_id, const Attempt& attempt, Fate fate) override {
     if (rehearsal_ && is_known(operation_id)) fates_.add({attempt.version, fate});
   }

@@ -182,7 +182,7 @@ Runner::End Executor::run_with(Runner& runner, QueuedOperation& first, const Ope
   how.watches = {&state_.watches, first.origin};
   how.sweep_pass = current_.sweep_pass;
   how.traced = first.is_owed_reply() && first.own->traced;
-  how.lists_duds = replay_.wants_duds(first);
+  how.lists_no_effects = replay_.wants_no_effects(first);
   if (request.terms && how.rerun == nullptr && needs_checkpoint()) how.allowance.units = 0;
   if (!suspended()) {
     how.patience = kUnslicedWork;

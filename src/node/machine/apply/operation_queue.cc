@@ -21,7 +21,7 @@ void OperationQueue::add(feed::Entry entry, Outbox* outbox) {
   for (const feed::Proposal& proposal : entry.proposals) {
     const bool accepted = roster_.accept(proposal);
     if (!accepted && !strikes(repeats_count_)) continue;
-    const auto own = outbox != nullptr && accepted ? outbox->of(proposal) : std::span<Outbox::Submission>();
+    const auto own = outbox != nullptr && accepted ? outbox->of(proposal) : std::span<Submission>();
     size_t number = 0;
     for (Decoder in(proposal.payload); !in.empty(); ++number) {
       operations_.push_back({.bytes = in.string(),

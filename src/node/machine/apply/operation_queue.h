@@ -13,7 +13,7 @@ namespace lockstep::machine {
 struct QueuedOperation {
   View bytes;
   feed::Incarnation origin = 0;
-  Outbox::Submission* own = nullptr;  // if this node has sent it
+  Submission* own = nullptr;  // if this node has sent it
   OperationId id;
   keyspace::Version version = 0;
   UnixMs time = 0;

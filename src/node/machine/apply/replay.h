@@ -24,7 +24,9 @@ class Replay {
 
   bool was_turned_down() const { return fate_ == Precedent::Fate::kTurnedDown; }
   const Rerun* rerun() const { return fate_ == Precedent::Fate::kRan ? &rerun_ : nullptr; }
-  bool wants_duds(const QueuedOperation& queued) const { return is_under_way() && precedent_->wants_duds(queued.id); }
+  bool wants_no_effects(const QueuedOperation& queued) const {
+    return is_under_way() && precedent_->wants_no_effects(queued.id);
+  }
   // Whether a pop has found anything shows only in its reply.
   bool needs_reply(const Request& request) const { return is_under_way() && has_pop(request); }
   void on_outcome(const QueuedOperation& queued, const Request& request, const Outcome& outcome) {

@@ -188,7 +188,7 @@ Flow publish(Call& call) {
   if (job.count.run(census, step, steps)) return call.pass_on(job.count.receivers());
   if (++job.turns == CountJob::kTurnsMax)
     refuse("ERR matching this channel against the subscribers' patterns takes too long, so nothing was published");
-  return call.connection.waited() < kWriteWaitMax ? call.connection.wait(Wait::kTurn)
+  return call.connection.waited() < kWriteWaitMax ? call.connection.wait(Wait::kSlice)
                                                   : call.connection.refuse(machine::Refusal::kTryAgain);
 }
 

@@ -77,7 +77,7 @@ template <bool TellsPoint>
 Flow watch(Call& call) {
   if (is_routed(call.session.port) && !call.connection.require_loop()) return Flow::kLater;
   check_watch(call);
-  if (!TellsPoint && call.connection.bars_watch()) return call.connection.turn_away();
+  if (!TellsPoint && call.connection.bars_watch()) return call.connection.refuse_barred();
   WatchKeeper& keeper = call.clients.watch_keeper;
   if (!TellsPoint && !keeper.has_room(call.connection))
     return call.connection.refuse(machine::Refusal::kTryAgain, "too many connections are watching keys");

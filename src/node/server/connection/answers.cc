@@ -8,7 +8,7 @@ namespace {
 using machine::Refusal;
 
 constexpr Duration kSlowWrite = 20ms;  // as the metrics count it
-constexpr View kNoTurn =
+constexpr View kNotAdmitted =
     "this command is waiting for its turn, for its data to be read, or for room for its reply; send it again";
 constexpr View kWriteInDoubt =
     "INDOUBT the write was sent to the log and its fate is unknown: it takes effect once or not at all";
@@ -26,7 +26,8 @@ bool is_headway(View reply, const machine::Outcome* outcome) {
 void Pipeline::on_applied(uint64_t number, View reply, const machine::Outcome& outcome, const Point& point) {
   give_up_logged_before(number);  // they were skipped
   if (InFlight* request = unanswered_.find(number))
-    outcome.bounced ? refuse_from(*request, Refusal::kTryAgain, kNoTurn) : complete(*request, reply, outcome, point);
+    outcome.bounced ? refuse_from(*request, Refusal::kTryAgain, kNotAdmitted)
+                    : complete(*request, reply, outcome, point);
   go_on_after_replies();
 }
 
@@ -35,7 +36,7 @@ void Pipeline::on_lost(uint64_t number) {
   go_on_after_replies();
 }
 
-void Pipeline::on_turned_away(Refusal cause) {
+void Pipeline::on_all_refused(Refusal cause) {
   if (!unanswered_.in_log().empty()) refuse_from(*unanswered_.in_log().front(), cause, {});
   go_on_after_replies();
 }
@@ -145,7 +146,7 @@ void Pipeline::fail(Started& request, View error) {
     first_.needed_bytes = 0;
     wake();
   }
-  // What has asked for the time is refused in its turn.
+  // What has asked for the time is refused when it is next dispatched.
   settle(request, request.is_logged && static_cast<InFlight&>(request).tells_time ? View() : error);
 }
 

@@ -34,7 +34,7 @@ Connection::Connection(Clients& clients, std::unique_ptr<io::Socket> socket)
 void Connection::on_data(View bytes) {
   if (phase_ != Phase::kOpen) return;
   receive(bytes, bytes.size() >= Budget::kLeastBytes / 4 && bytes.size() == appetite());
-  if (waits_for() != Wait::kTurn && waits_for() != Wait::kNextTurn) return advance();
+  if (waits_for() != Wait::kSlice && waits_for() != Wait::kQuickSlice) return advance();
   keep_input();
   account();
 }
@@ -117,14 +117,14 @@ bool Connection::can_spool() const { return home().is_loop(); }
 
 void Connection::run_requests() {
   if (inbox().rest().empty() && !has_due_read()) return;
-  if (home().turn_is_over()) return void(wait(was_quick_ ? Wait::kNextTurn : Wait::kTurn));
+  if (home().turn_is_over()) return void(wait(was_quick_ ? Wait::kQuickSlice : Wait::kSlice));
   const Instant started = now();
   const bool may_start = run_due_reads(cornered_);
   for (unsigned count = 1; may_start && !inbox().rest().empty(); ++count) {
     if (phase_ == Phase::kDead || (phase_ == Phase::kClosing && !has_answer() && !leaving_)) break;
     if (!may_produce() || !run_next() || inbox().rest().empty()) break;
     if (count == kSliceRequests || now() - started > kSlice) {
-      wait(Wait::kTurn);
+      wait(Wait::kSlice);
       break;
     }
     if (count % kRequestsPerLeaseCheck == 0) recheck_lease();
@@ -241,7 +241,7 @@ bool Connection::finished() const {
   if (phase_ == Phase::kDead) return true;
   if (phase_ == Phase::kOpen && !hung_up_ && !clients().draining()) return false;
   if (in_flight() > 0 || replies_.unsent() > 0) return false;
-  if (waits_for() == Wait::kNextTurn || waits_for() == Wait::kTurn) return false;
+  if (waits_for() == Wait::kQuickSlice || waits_for() == Wait::kSlice) return false;
   if (phase_ == Phase::kClosing) return !leaving_ || inbox().rest().empty() || waits_for() == Wait::kInput;
   if (hung_up_) return waits_for() == Wait::kInput;
   return inbox().rest().empty() && !session().in_multi() && !session().is_watching();  // EXEC would go on unguarded
@@ -316,7 +316,7 @@ void Connection::sweep(Instant now, Duration period, bool serving) {
   if (!cornered) replies_.end_packing();
   if (std::exchange(cornered_, cornered) != cornered) return wake();
   if (waits_for() == Wait::kInput && paused_ && !inbox().rest().empty() && has_waited(kWriteWaitMax)) abandon_upload();
-  if ((waits_for() == Wait::kTurn || waits_for() == Wait::kNextTurn) && is_pressed()) return home().hurry(*this);
+  if ((waits_for() == Wait::kSlice || waits_for() == Wait::kQuickSlice) && is_pressed()) return home().hurry(*this);
   const bool timed = waits_for() >= Wait::kDisk && waits_for() <= Wait::kProgress;
   if ((timed && has_waited(kWriteWaitMax)) || (waits_for() >= Wait::kDisk && !serving)) return wake();
   was_jammed_ = (was_jammed_ && replies_.is_unread()) || is_jammed();

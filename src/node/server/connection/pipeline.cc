@@ -2,7 +2,8 @@
 //
 // Writes go to the log without waiting for each other. A read behind them is tried at once (trials.cc). If it proves
 // short, the requests behind it may *pass* it: they start, and it is answered once the writes ahead of it have been
-// applied (reruns.cc). Any other read waits for its turn, and all behind it waits too, where it can still be refused.
+// applied (reruns.cc). Any other read waits until it is first, and all behind it waits too, where it can still be
+// refused.
 #include "node/server/connection/pipeline.h"
 
 #include "node/commands/arguments.h"
@@ -86,7 +87,7 @@ std::optional<Flow> Pipeline::hold_back(const Intent& intent) {
   if (!unanswered_.empty() && unanswered_.first().place <= refused_behind_read_) return wait(Wait::kReplies);
   const std::optional<Refusal> cause = home_->write_refusal();
   if (cause && *cause != Refusal::kTryAgain) return refuse(*cause);
-  if (intent.writes && refusals_.bars_writes()) return turn_away();
+  if (intent.writes && refusals_.bars_writes()) return refuse_barred();
   // What is in flight is no younger. So it is answered in time, and that may yet be headway.
   if (now() - clock_start() >= kWriteWaitMax)
     return unanswered_.empty() ? refuse(Refusal::kTryAgain) : wait(Wait::kReplies);
@@ -174,7 +175,7 @@ Flow Pipeline::submit(const machine::Request& request, const Intent& intent) {
   return Flow::kDone;
 }
 
-Flow Pipeline::turn_away() {
+Flow Pipeline::refuse_barred() {
   // Its library would connect again in silence, and go on to EXEC where nothing is watched.
   if (session_.is_watching()) return refuse(Refusal::kTryAgain, kBarredWhileWatching);
   if (!refusals_.may_close(clients_.sweeps())) return refuse(Refusal::kTryAgain, kBarred);

@@ -3,8 +3,8 @@
 //
 // Requests are started strictly in order. The first one in the inbox either gets going or stays there, and is
 // dispatched again when what it waits for has changed. requests.cc takes them one by one, pipeline.cc holds the rules
-// on what may run when, reads.cc runs a read in its turn, trials.cc ahead of it, reruns.cc answers one that lies
-// between two writes, and answers.cc takes what comes back from the log.
+// on what may run when, reads.cc runs a read that is first, trials.cc one that is not yet, reruns.cc answers one that
+// lies between two writes, and answers.cc takes what comes back from the log.
 #pragma once
 
 #include "node/server/buffers/reply_buffer.h"
@@ -30,11 +30,11 @@ enum class Flow : uint8_t { kDone, kLater };
 // What keeps a connection from going on.
 enum class Wait : uint8_t {
   kInput,
-  kNextTurn,  // others have used up this one, and it is known to be quick
-  kTurn,      // it has had its share of this one, or may well take more
-  kDrain,     // the client has to read first
-  kPause,     // CLIENT PAUSE
-  kReplies,   // to what it has in the log
+  kQuickSlice,  // a time slice, since others have used up this turn of the loop. It is known to need little
+  kSlice,       // likewise, but it has just had one, or may well need all of it
+  kDrain,       // the client has to read first
+  kPause,       // CLIENT PAUSE
+  kReplies,     // to what it has in the log
   kDisk,
   kBarrier,
   kRoom,         // in the log
@@ -81,7 +81,7 @@ class Pipeline {
   // It was a write, and has been answered. So the command may have taken effect, and nothing may refuse it any more.
   bool has_written() const { return first_.answer && first_.asked_write; }
   bool bars_writes() const { return refusals_.bars_writes(); }  // the next one closes it
-  Flow turn_away();  // one that bars writes: closes it, or refuses if it is too soon for that
+  Flow refuse_barred();  // one that bars writes: closes it, or refuses if it is too soon for that
   bool bars_watch() { return bars_writes() && !read_refusal(); }  // its transaction could not run here
   bool follows_write() const { return refusals_.follows_write(); }
   bool has_job() const { return first_.job != nullptr; }
@@ -131,7 +131,7 @@ class Pipeline {
   void release_room(uint64_t number);
   std::optional<uint64_t> promise_room(uint64_t number, size_t needed);
 
-  void on_turned_away(machine::Refusal cause);  // none of what it has in flight has reached the log, or ever will
+  void on_all_refused(machine::Refusal cause);  // none of what it has in flight has reached the log, or ever will
   uint64_t barrier() const { return barrier_; }
   size_t needed_bytes() const { return first_.needed_bytes; }
 

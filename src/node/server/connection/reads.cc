@@ -2,8 +2,8 @@
 //
 // A long reply comes in parts, and its read may yet fail: writes take its state, or it meets a deadline. So the parts
 // gather in a *draft*, in memory or in the spool, and none leaves before the last has come. Nor does such a read then
-// keep its turn and its state for as long as its client takes. A read that writes have overtaken begins again on a
-// checkpoint. So does one whose draft has no room: it is rehearsed there, and then leaves as it is made.
+// keep others waiting and hold its state for as long as its client takes. A read that writes have overtaken begins
+// again on a checkpoint. So does one whose draft has no room: it is rehearsed there, and then leaves as it is made.
 #include "node/server/clients.h"
 #include "node/server/connection/pipeline.h"
 
@@ -103,7 +103,7 @@ Flow Pipeline::begin_again(Read cause, const machine::Request& request) {
       return refuse(Refusal::kTryAgain, "writes needed the disk space that this read held");
     first_.waiter.footing = std::max(first_.waiter.footing, Footing::kCheckpoint);
   }
-  return wait(Wait::kTurn);
+  return wait(Wait::kSlice);
 }
 
 // Or else it reads nothing until it has sent more, and what it is owed can go to the spool.

@@ -8,7 +8,7 @@ namespace {
 
 using Found = resp::RequestParser::Found;
 
-constexpr Duration kWriteTurnWaitMax = kWriteWaitMax / 3 * 2;
+constexpr Duration kWriteSliceWaitMax = kWriteWaitMax / 3 * 2;
 
 }  // namespace
 
@@ -86,7 +86,7 @@ void Pipeline::note_headway(Instant now) {
 bool Pipeline::is_pressed() {
   if (inbox_.rest().empty() || !session_.logged_in) return false;
   const Duration age = now() - clock_start();
-  if (age < kWriteTurnWaitMax) return false;
+  if (age < kWriteSliceWaitMax) return false;
   return preview_.write_may_follow() || (age >= kReplyMax && !preview_.begins_with_slow_local());
 }
 
@@ -124,7 +124,8 @@ bool Pipeline::run_next() {
   if (first_.waiter.hold && first_.waiter.hold->is_huge()) restart_clock();  // it takes as long as it needs
   was_let_in_ = was_let_in_ || session_.logged_in;
   const bool is_covered = refusals_.covering(inbox_.offset()).has_value();
-  const bool is_only_queued = !unanswered_.empty() && first_.trial && first_.trial->verdict == TriedRead::Verdict::kShort;
+  const bool is_only_queued =
+      !unanswered_.empty() && first_.trial && first_.trial->verdict == TriedRead::Verdict::kShort;
   const bool hands_over = first_.answer && replies_.unsent() + first_.answer->reply.size() > kUnsentBytes;
   if (hands_over) replies_.start_queue();
   const Flow flow = first_.mid_reply ? continue_reply() : dispatch(connection_, command, home_->arguments.views);

@@ -130,7 +130,7 @@ bool Pipeline::run_due_reads(bool is_cornered) {
     // On a client thread, the latest state may already have the write behind it.
     const bool needs_point = read.awaits_point || (!home_->is_loop() && !read.waiter.snapshot);
     if (needs_point && !unanswered_.in_log().empty()) return true;
-    const Flow flow = home_->loop.now() - start > kSlice ? wait(Wait::kTurn)
+    const Flow flow = home_->loop.now() - start > kSlice ? wait(Wait::kSlice)
                       : read.awaits_point                ? make_point()
                                                          : rerun(read, is_cornered);
     if (flow == Flow::kLater) return false;

@@ -1,4 +1,4 @@
-// How a connection runs reads before their turn, so that neither their disk reads nor the writes behind them wait.
+// How a connection runs reads ahead of time, so that neither their disk reads nor the writes behind them wait.
 #include "node/machine/operation.h"
 #include "node/server/clients.h"
 #include "node/server/connection/pipeline.h"
@@ -21,7 +21,7 @@ constexpr size_t kReadsBehindModestMax = 64;
 
 }  // namespace
 
-// For the replies that are made ahead of their turn.
+// For the replies that are made ahead of time.
 size_t Pipeline::window_bytes() const {
   const Budget& budget = clients_.memory.budget();
   return std::min(budget.allowance(), budget.total() / kWindowShare);
@@ -82,11 +82,11 @@ void Pipeline::run_trial(machine::Request request, Tally& tally, std::unique_ptr
 // Trials keep memory, in the cache too, so they are only for a connection that will soon go on.
 void Pipeline::look_ahead() {
   const bool goes_on_soon = wait_ == Wait::kReplies || wait_ == Wait::kDisk || wait_ == Wait::kBarrier ||
-                            wait_ == Wait::kRoom || wait_ == Wait::kTurn;
+                            wait_ == Wait::kRoom || wait_ == Wait::kSlice;
   // The slow log would show them out of order.
   if (!goes_on_soon || !session_.logged_in || clients_.diagnostics.notes_fast_commands() || read_refusal())
     return preview_.drop_trials();
-  if (wait_ == Wait::kTurn) return;
+  if (wait_ == Wait::kSlice) return;
   uint64_t units = 0;
   const auto warm_keys = [this](auto hashes) { warm(hashes); };
   preview_.try_reads(warm_keys, [&](const machine::Step& step, std::unique_ptr<TriedRead>& trial) {
@@ -112,7 +112,7 @@ bool Pipeline::has_short_trial(const machine::Request& request) const {
          trial->protocol == request.protocol && trial->privilege == request.privilege;
 }
 
-// For a read whose turn has come. Returns whether its trial's reply stands, and has been given.
+// For a read that has nothing unanswered ahead of it. Returns whether its trial's reply stands, and has been given.
 bool Pipeline::use_trial(const machine::Request& request) {
   const bool is_short = has_short_trial(request) && !first_.asking;
   const std::unique_ptr<TriedRead> trial = std::move(first_.trial);

@@ -1,5 +1,5 @@
-// A read that is run before its turn. This *trial* fetches its cold records and shows what it costs, and its reply
-// stands if nothing that it has seen has changed when its turn comes.
+// A read that is run ahead of time. This *trial* fetches its cold records and shows what it costs, and its reply
+// stands if nothing that it has seen has changed when it is due.
 #pragma once
 
 #include "node/machine/backend.h"

@@ -102,8 +102,7 @@ void ClientThread::submit(Connection& connection, const machine::Request& reques
                                 .protocol = request.protocol,
                                 .follows_reads = request.follows_reads,
                                 .is_plain = machine::is_plain(request)};
-  if (connection.placement.exchange.add_request(header, operation_))
-    to_loop.add(Notice{connection.session().id});
+  if (connection.placement.exchange.add_request(header, operation_)) to_loop.add(Notice{connection.session().id});
   operation_.size() > kUnsentBytes ? Bytes().swap(operation_) : operation_.clear();
 }
 

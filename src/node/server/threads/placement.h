@@ -38,9 +38,9 @@ struct Placement {
   // Only the loop uses these.
   alignas(64) ClientThread* thread = nullptr;  // from when the loop hands it over until the loop has it back
   ClientThread* last_thread = nullptr;
-  bool has_leftovers = false;             // it was fetched, so requests may still be in the exchange
-  size_t tickets = 0;                     // of its requests that the backend has
-  uint64_t last_replied = 0;  // the numbers of the last requests that WriteRelay has answered and announced
+  bool has_leftovers = false;  // it was fetched, so requests may still be in the exchange
+  size_t tickets = 0;          // of its requests that the backend has
+  uint64_t last_replied = 0;   // the numbers of the last requests that WriteRelay has answered and announced
   uint64_t last_announced = 0;
   std::vector<Exchange::Reply> gathered;  // and not yet put into the exchange
 

@@ -65,7 +65,7 @@ bool WriteRelay::refuse_if_hopeless(Connection& connection) {
   if (cause == Refusal::kTryAgain) return false;
   clients_.threads.fetch(connection);
   drop_leftovers(connection);
-  connection.on_turned_away(cause);
+  connection.on_all_refused(cause);
   return true;
 }
 
@@ -132,7 +132,8 @@ void WriteRelay::before_apply(Connection& connection, uint64_t ticket, const Tic
   }
 }
 
-void WriteRelay::announce(Connection& connection, const Tickets::Holder& request, const machine::SnapshotPtr& snapshot) {
+void WriteRelay::announce(Connection& connection, const Tickets::Holder& request,
+                          const machine::SnapshotPtr& snapshot) {
   connection.placement.last_announced = request.number;
   gathered_for(connection, request.connection).emplace_back(request.number, snapshot);
 }
