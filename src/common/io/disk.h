@@ -42,6 +42,8 @@ class AsyncReader {
   virtual void read(File& file, uint64_t offset, size_t bytes, Done done) = 0;
   // On a busy loop, reads may wait a moment for others. Those issued up to the end of this turn do not.
   virtual void hurry() {}
+  // Those issued so far go to the disk at once, so that it works while the caller does. No `done` is called from here.
+  virtual void submit() {}
 };
 
 class Disk {

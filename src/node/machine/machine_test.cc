@@ -133,7 +133,26 @@ TEST(Machine, AKeyThatIsInMemoryWhenItsWriteIsPreparedStaysUntilThatIsApplied) {
     log.write(commands);
     rig.play(log);
   }
-  EXPECT_EQ(rig.machine->applier().counters().stalls - stalls_before, kEntries);  // at the first cold key of each
+  EXPECT_EQ(rig.machine->applier().counters().stalls - stalls_before, 0);
+  EXPECT_GT(rig.machine->usage().disk_reads, 1000);
+}
+
+TEST(Machine, TheDiskReadsOfNewEntriesBeginBeforeTheWritesAheadOfThemAreApplied) {
+  WrittenLog log;
+  log.write(for_keys(10, "INCR"));
+  sim::World world(1);
+  MachineRig rig(world, {});
+  rig.play(log);
+  rig.go_cold();
+  log.write({split("INCR k0")});
+  rig.play(log);
+
+  const uint64_t misses_before = rig.machine->cache().counters().misses;
+  std::vector<uint64_t> misses;
+  rig.on_entry = [&] { misses.push_back(rig.machine->cache().counters().misses - misses_before); };
+  for (const Bytes key : {"k0", "k1", "k2"}) log.write({{"INCR", key}});
+  rig.play(log);
+  EXPECT_EQ(misses, (std::vector<uint64_t>{2, 2, 2}));
 }
 
 TEST(Machine, TheDiskReadsOfEachWideWriteInABacklogOverlap) {

@@ -29,6 +29,11 @@ constexpr uint64_t kPlanGoesOn = uint64_t{1} << 34;  // in its count of records
 constexpr size_t kArgsKept = 4096;
 constexpr size_t kLargeBytes = 4 * kKiB;
 
+void empty_for_reuse(auto& list) {
+  list.erase(list.begin(), list.end());  // `clear` would free the memory of an inlined vector
+  if (list.capacity() > kArgsKept) list.shrink_to_fit();
+}
+
 Terms::Plan decode_plan(Decoder& in) {
   Terms::Plan plan{in.varint(), in.fixed<uint32_t>(), in.string()};
   if ((plan.records & kPlanGoesOn) == 0) return plan;
@@ -212,11 +217,10 @@ bool Operation::decode(View bytes) {
   detail = in.rest();
   if (kind != Kind::kRequest) return true;
 
-  if (args_.capacity() > kArgsKept) *this = {};
-  args_.clear();
-  steps_.clear();
-  counts_.clear();
-  watches_.clear();
+  empty_for_reuse(args_);
+  empty_for_reuse(steps_);
+  empty_for_reuse(counts_);
+  empty_for_reuse(watches_);
   const auto who = in.fixed<uint8_t>();
   request.database = who & 0x0f;
   request.privilege = static_cast<commands::Privilege>((who & ~(kHasRules | kHasMore)) >> 4);
@@ -262,10 +266,11 @@ bool Operation::decode(View bytes) {
 }
 
 bool Operation::keep_removals_of_libraries() {
-  std::erase_if(steps_, [](const Step& step) {
+  const auto others = std::ranges::remove_if(steps_, [](const Step& step) {
     const View name = step.command->name;
     return name != "function|flush" && name != "function|delete" && name != "function|restore";
   });
+  steps_.erase(others.begin(), others.end());
   request = {.steps = steps_, .transaction = true, .privilege = request.privilege, .terms = request.terms};
   return !steps_.empty();
 }

@@ -1,6 +1,8 @@
 // What a proposal holds: a run of operations, each with its length in front. docs/formats/operations.md has the bytes.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <vector>
 
 #include "node/machine/request.h"
@@ -47,6 +49,10 @@ bool is_plain(const Request& request);  // so Admission needs to know nothing of
 // Reused from one operation to the next, so that decoding allocates nothing.
 class Operation {
  public:
+  Operation() = default;
+  Operation(const Operation&) = delete;  // its request points into it
+  Operation& operator=(const Operation&) = delete;
+
   // One operation, without its length. Safe on any input; the views point into it.
   [[nodiscard]] bool decode(View bytes);
 
@@ -59,9 +65,9 @@ class Operation {
   View detail;
 
  private:
-  std::vector<View> args_;
-  std::vector<Step> steps_;
-  std::vector<size_t> counts_;
+  absl::InlinedVector<View, 5> args_;
+  absl::InlinedVector<Step, 1> steps_;
+  absl::InlinedVector<size_t, 2> counts_;
   std::vector<keyspace::Watch> watches_;
 };
 

@@ -270,6 +270,7 @@ std::vector<machine::Figure> Node::figures() const {
                      {"lockstep", "dry_runs", applier.counters().dry_runs, true},
                      {"lockstep", "rehearsals", applier.counters().rehearsals, true},
                      {"lockstep", "apply_stalls", applier.counters().stalls, true},
+                     {"lockstep", "apply_wait_us", static_cast<uint64_t>(applier.counters().waited / 1us), true},
                      {"lockstep", "sliced_writes", applier.counters().sliced, true},
                      {"lockstep", "pinned_reads", machine.long_reads_begun(), true},
                      {"lockstep", "apply_suspensions", applier.counters().suspensions, true},

@@ -52,6 +52,7 @@ class Gate::Reader final : public io::AsyncReader {
     });
   }
   void hurry() override { inner_->hurry(); }
+  void submit() override { inner_->submit(); }
 
  private:
   Gate& gate_;

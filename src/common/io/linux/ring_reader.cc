@@ -62,6 +62,12 @@ class RingReader final : public AsyncReader, EventLoop::Sender {
     if (!waiting_.empty()) loop_.send_later(*this);
   }
 
+  void submit() override {
+    if (waiting_.empty()) return;
+    next_batch_ = {};
+    send_gathered();
+  }
+
  private:
   struct Read {
     const SystemFile* file = nullptr;

@@ -73,6 +73,7 @@ void Applier::pump() {
 bool Applier::apply_until(Instant deadline, bool is_behind) {
   for (int steps = 1; may_go_on(); ++steps) {
     if (!in_entry_) begin_entry();
+    if (steps == 1 && !suspended()) preparer_.prepare_arrivals(deadline, executor_.has_begun());
     const Progress progress = queue_.first_entry_is_applied() ? Progress::kDone : apply_first();
     if (!Executor::is_done(progress)) return prepare_while_waiting(deadline);
     if (queue_.first_entry_is_applied()) end_entry();
@@ -163,8 +164,10 @@ Progress Applier::apply_first() {
 }
 
 void Applier::note_wait_over() {
-  if (waiting_since_ && env_.loop.now() - *std::exchange(waiting_since_, std::nullopt) > kLongWait)
-    late_until_ = queue_.last_version();
+  if (!waiting_since_) return;
+  const Duration wait = env_.loop.now() - *std::exchange(waiting_since_, std::nullopt);
+  counters_.waited += wait;
+  if (wait > kLongWait) late_until_ = queue_.last_version();
   preparer_.on_first_ready();
 }
 

@@ -13,6 +13,7 @@ struct ApplyCounters {
   uint64_t suspensions = 0;
   uint64_t sliced = 0;
   Duration busy{0};
+  Duration waited{0};  // in the middle of an operation: for the disk, or between two of its slices
 };
 
 }  // namespace lockstep::machine

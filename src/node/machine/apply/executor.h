@@ -43,6 +43,7 @@ class Executor {
   std::optional<size_t> finish(QueuedOperation& first);
 
   void begin_entry();
+  bool has_begun() const { return current_.has_begun; }
   bool suspended() const { return lane_.running(); }  // between two slices of a long operation
   bool full() const { return !state_.catalog.capacity.holds(cache_.total()); }
   // Whether the latest entry has changed as much as the disk can hold twice.

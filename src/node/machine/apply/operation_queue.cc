@@ -3,6 +3,7 @@
 #include "common/base/check.h"
 #include "common/base/codec.h"
 #include "common/base/planted.h"
+#include "common/base/prefetch.h"
 
 namespace lockstep::machine {
 namespace {
@@ -56,6 +57,7 @@ Operation* OperationQueue::decode_anew(QueuedOperation& queued) {
   if (!unused_.back()->decode(queued.bytes)) return nullptr;
   queued.decoded = std::move(unused_.back());
   unused_.pop_back();
+  if (unused_.size() > 1) prefetch_bytes(unused_[unused_.size() - 2].get(), sizeof(Operation));
   return queued.decoded.get();
 }
 

@@ -28,10 +28,22 @@ Preparer::Preparer(const DryRun::Ground& ground, OperationQueue& queue, CrashSus
       suspects_(suspects),
       counters_(counters) {}
 
-bool Preparer::prepare_ahead(Instant deadline) {
+// Where all is in memory, going far ahead would only look up each key twice. A lone operation gains nothing either.
+void Preparer::prepare_arrivals(Instant deadline, bool has_begun) {
+  if (state_.version >= expects_misses_until_ || queue_.size() < 2) return;
+  const uint64_t misses = cache_.counters().misses;
+  prepare_after(state_.version + (has_begun ? 1 : 0), deadline);
+  if (cache_.counters().misses == misses) return;
+  expects_misses_until_ = queue_.last_version() + kPreparedAheadMax;
+  cache_.submit_reads();
+}
+
+bool Preparer::prepare_ahead(Instant deadline) { return prepare_after(state_.version + 1, deadline); }
+
+bool Preparer::prepare_after(keyspace::Version passed, Instant deadline) {
   const keyspace::Version first = state_.version + 1;
   const keyspace::Version last = std::min(queue_.last_version(), state_.version + kPreparedAheadMax);
-  prepared_ = std::max(prepared_, first);
+  prepared_ = std::max(prepared_, passed);
   for (int steps = 1; !to_revisit_.empty() || (prepared_ < last && !cache_.much_is_held()); ++steps) {
     if (to_revisit_.empty()) {
       QueuedOperation& queued = queue_.at(++prepared_);
@@ -112,6 +124,7 @@ void Preparer::on_entry_applied() {
 void Preparer::on_stall(bool is_suspended) {
   ++counters_.stalls;
   stalled_at_ = loop_.now();
+  expects_misses_until_ = queue_.last_version() + kPreparedAheadMax;
   if (is_suspended) return;
   revisit_nearest();
   QueuedOperation& stalled = queue_.front();

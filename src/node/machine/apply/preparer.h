@@ -1,10 +1,10 @@
 // The prepare stage: it gets queued operations ready, so that apply seldom waits for memory or for the disk. It changes
 // no outcome.
 //
-// Each operation is decoded, and its keys are looked up together with its neighbours'. While the first one waits for
-// the disk, the stage goes far ahead and starts the reads of the others' cold keys. The kinds of request that have
-// lately needed more than their keys (a tree's pages, a script's other keys) are also run dry. An operation is prepared
-// again when its reads land, so a chain of reads runs ahead too.
+// Each operation is decoded, and its keys are looked up together with its neighbours'. If writes have lately met cold
+// records, the stage goes far ahead of apply, and starts the reads of cold keys as soon as their entry arrives. The
+// kinds of request that have lately needed more than their keys (a tree's pages, a script's other keys) are also run
+// dry. An operation is prepared again when its reads land, so a chain of reads runs ahead too.
 //
 // A dry run sees the data as it is now, so it goes astray where an operation queued before it will change the way: the
 // second increment of a score, or the second pop of a queue of jobs. When such stalls begin to add up, the queued
@@ -25,6 +25,8 @@ class Preparer {
 
   void prefetch() { keys_.prefetch(); }  // before each attempt at the first operation
   bool prepare_ahead(Instant deadline);  // returns whether it ran out of time
+  // Before a slice of apply, so that the disk works during it. The first operation is included unless it `has_begun`.
+  void prepare_arrivals(Instant deadline, bool has_begun);
   void rehearse_if_due();
   void start_afresh();  // and drop what has been asked for
 
@@ -40,6 +42,7 @@ class Preparer {
   size_t memory_bytes() const { return keys_.memory_bytes(); }
 
  private:
+  bool prepare_after(keyspace::Version passed, Instant deadline);
   void prepare(QueuedOperation& queued, bool has_keys);
   bool may_prepare(const QueuedOperation& queued) const;
   bool run_dry(QueuedOperation& queued, const Operation& operation);  // returns whether it found anything new to read
@@ -59,6 +62,7 @@ class Preparer {
   Depths depths_;
   keyspace::Version prepared_ = 0;  // the last operation that has had its first visit
   std::deque<keyspace::Version> to_revisit_;
+  keyspace::Version expects_misses_until_ = 0;
 
   std::optional<Instant> stalled_at_;
   Duration mean_stall_{0};

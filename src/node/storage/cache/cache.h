@@ -96,6 +96,8 @@ class Cache final : private store::Store::Reader {
   // Whether holds keep so much that what is read ahead now might be gone before its turn.
   bool much_is_held() const { return held_bytes_ > held_bytes_max() / 2 || load_bytes_ > load_bytes_max() / 2; }
 
+  void submit_reads() { store_.submit_reads(); }  // not inside a transaction
+
   // The record as this cache knows it, without counting as a use. Null if it is cold.
   const Item* peek(const store::Key& key) const;
   // Brings into the processor's cache what using these records will need, and notes which are in memory. Those are then

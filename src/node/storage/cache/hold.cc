@@ -53,7 +53,9 @@ void Hold::let_go(Kept except) {
 }
 
 void Hold::make_urgent() {
-  if (!std::exchange(urgent_, true) && !loads_.empty() && loads_[0] != nullptr) cache_.load_queue_.issue(*loads_[0]);
+  if (std::exchange(urgent_, true) || missing_ == 0) return;
+  if (!loads_.empty() && loads_[0] != nullptr) cache_.load_queue_.issue(*loads_[0]);
+  cache_.store_.hurry_reads();
 }
 
 void Hold::forsake(Load*& load) {

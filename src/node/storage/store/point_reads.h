@@ -28,6 +28,10 @@ class PointReads {
 
   void read(const Key& key);  // the name stays valid until it is answered
   void hurry() { reader_->hurry(); }
+  void submit() {
+    dispatch();
+    reader_->submit();
+  }
   uint64_t disk_reads() const { return disk_reads_; }
 
  private:

@@ -163,6 +163,8 @@ class Store {
   virtual bool may_hold(const Key& key) = 0;  // from memory alone; false for nearly every absent key
   virtual void read(const Key& key) = 0;      // the name stays valid until `on_read`. Thousands may be under way
   virtual void hurry_reads() {}               // see io::AsyncReader::hurry
+  // See io::AsyncReader::submit. Reads that need no disk may be answered inside the call.
+  virtual void submit_reads() {}
   // For a PointReads on another thread, which may call this. They hold every write that is done. Null if it has no
   // files.
   virtual std::shared_ptr<const Runs> latest_runs() const { return nullptr; }
