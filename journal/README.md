@@ -28,6 +28,7 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [What others taught us about replicated logs](log-literature.md)
 - [Old and empty disks](recovery.md)
 - [A zone is lost, and then one replica restarts](exclusion-of-a-lost-replica.md)
+- [Scaling down by a signal](scaling-down-by-a-signal.md)
 - [Failover, and the cost of a write](failover.md)
 - [Log time](log-time.md)
 - [A leader that limps or falls silent](limping.md)

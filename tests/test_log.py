@@ -77,6 +77,21 @@ def test_a_rebuild_keeps_all_that_the_nodes_have(cluster, survivors):
     cluster.agreed_digest()
 
 
+def test_writes_go_on_after_scaling_from_seven_nodes_to_three_by_sigterm(make_cluster):
+    cluster = make_cluster(logs=1, nodes=7, log_flags=["--retain", "4mb"])
+    for node in cluster.nodes[3:]:
+        assert node.stop() == 0
+    for number in range(60):  # more than the log can hold
+        value = random.Random(number).randbytes(1 << 20)
+        wait_until(lambda: cluster.client().ask("SET", number % 4, value) == "OK", "room in the log")
+    assert len(cluster.status()["nodes"]) < 7
+    for node in cluster.nodes[3:]:
+        node.start()
+    cluster.wait_until_serving()
+    cluster.agreed_digest()
+    assert cluster.client(6)("GET", 3) == value
+
+
 def test_recover_ends_the_wait_for_a_replica_and_a_node_that_are_lost(make_cluster):
     cluster = make_cluster()
     wait_until(lambda: states(cluster, "logs") == ["follower", "follower", "leader"])

@@ -32,6 +32,11 @@ struct Recover {
   raft::Term term;  // as the operator saw it
   FIELDS(cluster, term)
 };
+// From a data node that was told to stop, to every replica, since any may lead when its absence comes to matter.
+struct NodeStops {
+  feed::Incarnation incarnation = 0;
+  FIELDS(incarnation)
+};
 // The rest are for the leader, and are answered once they are committed.
 struct RemoveNode {
   raft::Address address;
@@ -47,7 +52,7 @@ struct MoveLeader {
   raft::Address address;
   FIELDS(address)
 };
-using AdminRequest = std::variant<Inquire, Form, Restart, RemoveNode, ChangeReplica, MoveLeader, Recover>;
+using AdminRequest = std::variant<Inquire, Form, Restart, RemoveNode, ChangeReplica, MoveLeader, Recover, NodeStops>;
 
 // Since this process began.
 struct Counters {

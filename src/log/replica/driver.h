@@ -20,6 +20,7 @@ class Driver final : private NodeService::Host {
          Counters& counters, Instant started, Task damaged);
 
   void on_synced(size_t writes);
+  void on_node_stops(feed::Incarnation node) { census_.hear_of_stop(node, core_.log().latest()); }
   void describe(Standing& standing, bool with_nodes);
   // Each takes the next step, and gives Unavailable until the change is committed; so the asker repeats it.
   Status recover(const Recover& request);

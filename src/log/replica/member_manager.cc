@@ -91,6 +91,7 @@ void MemberManager::work() {
     watch_base();
     if (core_.log().controls_settled() && !nodes_remember_replicas())
       outlook_.checkpoint_wanted = std::max(outlook_.checkpoint_wanted, core_.log().replicas_changed_at());
+    remove_stopped();
     drop_absent();
     outlook_.members = core_.log().latest().seats.size();
     outlook_.depth_enough = depth_enough();
@@ -178,7 +179,8 @@ void MemberManager::watch_space() {
   outlook_.full = full;
   // A node may have restarted since it was asked, so the request moves on only when it was met or is far behind.
   const bool met = outlook_.checkpoint_wanted <= trimmable;
-  if (is_far_behind(trimmable) && (met || is_far_behind(outlook_.checkpoint_wanted)))
+  is_half_full_ = is_far_behind(trimmable);
+  if (is_half_full_ && (met || is_far_behind(outlook_.checkpoint_wanted)))
     outlook_.checkpoint_wanted = core_.log().commit();
 }
 
@@ -285,6 +287,33 @@ bool MemberManager::a_replica_is_lost() const {
   });
 }
 
+// Whoever stops a node and leaves it stopped has made the cluster smaller, as by `remove-node`. Until that is plain it
+// may only be restarting, so it goes sooner only if the log would fill for lack of it.
+void MemberManager::remove_stopped() {
+  const raft::Membership& members = core_.log().latest();
+  size_t awaited = 0;
+  size_t running = 0;
+  std::multimap<Duration, raft::Address, std::greater<>> stopped;  // by their silence
+  for (const auto& [address, seat] : members.seats) {
+    if (!core_.log().trims_by(seat)) continue;
+    const bool runs = census_.recent(seat, now()) != nullptr;
+    ++awaited;
+    running += runs ? 1 : 0;
+    if (!runs && census_.was_stopped(address, seat)) stopped.emplace(silence_of(seat), address);
+  }
+  // After a stop of all nodes, the others get their time again from when the first ones are back.
+  if (running < kCopiesMin) too_few_ran_at_ = now();
+  for (const auto& [silence, address] : stopped) {
+    const bool holds_up_trimming = running < raft::majority_of(awaited) || 2 * running < members.crew.size();
+    const Duration absence = std::min(silence, now() - too_few_ran_at_);
+    const Duration patience = holds_up_trimming && is_half_full_ ? Census::kUnreachableAfter : options_.drop_absent_after;
+    if (absence <= patience || !check_removal(address).ok()) return;
+    log_info("removing the data node {}, which was stopped and has not come back", address);
+    leader().append(raft::Remove{address, true});
+    --awaited;
+  }
+}
+
 // One of the crew goes only while half run, or the log would trim on the checkpoints of a minority, whose disks may be
 // lost. The seats of those who have been succeeded go early if they keep the running nodes from being a majority.
 //
@@ -310,7 +339,8 @@ void MemberManager::drop_absent() {
     const bool succeeded = seat.holder && !members.in_crew(address);
     const bool may_go = succeeded || !has_held_copy(seat) || 2 * running >= crew;
     const bool early = succeeded && 2 * running < holders && silence_of(seat) > kSucceededAfter;
-    if (early || (may_go && silence_of(seat) > patience)) absent.push_back(address);
+    const bool will_be_removed = !urgent && core_.log().trims_by(seat) && census_.was_stopped(address, seat);
+    if (early || (may_go && !will_be_removed && silence_of(seat) > patience)) absent.push_back(address);
   }
   for (const raft::Address& address : absent) {
     if (!check_removal(address).ok()) break;

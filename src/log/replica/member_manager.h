@@ -46,6 +46,7 @@ class MemberManager {
   void note_silences();
   void muster_crew();
   bool a_replica_is_lost() const;
+  void remove_stopped();
   void drop_absent();
   void find_trimmable();
   void watch_base();
@@ -59,6 +60,8 @@ class MemberManager {
   Instant began_;
   Instant review_at_;
   Instant trimming_paused_until_;
+  Instant too_few_ran_at_;      // to let any node go
+  bool is_half_full_ = false;  // of entries that cannot be trimmed
   struct Asked {
     Instant first;
     Instant last;

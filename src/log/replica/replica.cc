@@ -186,6 +186,10 @@ class LogReplica final : public Replica {
             [&](const Form& order) { return outcome(form(order, true)); },
             [&](const Restart& order) { return outcome(restart(order)); },
             [&](const Recover& order) { return outcome(driver_ ? driver_->recover(order) : empty); },
+            [&](const NodeStops& news) {
+              if (driver_) driver_->on_node_stops(news.incarnation);
+              return outcome({});
+            },
             [&](const RemoveNode& order) { return outcome(driver_ ? driver_->remove_node(order) : empty); },
             [&](const ChangeReplica& order) { return outcome(driver_ ? driver_->change_replica(order) : empty); },
             [&](const MoveLeader& order) { return outcome(driver_ ? driver_->move_leader(order) : empty); },

@@ -84,7 +84,15 @@ Status Node::start() {
   return {};
 }
 
+// The log lets a node go that was stopped and stays away, but must go on counting one that has only fallen silent.
 void Node::stop(Task done) {
+  if (!log_ || incarnation_ == 0) return save_and_stop(std::move(done));
+  stop_notice_.emplace(env_.loop, endpoint_, log_->replicas());
+  stop_notice_->tell_all(log::NodeStops{incarnation_},
+                         [this, done = std::move(done)]() mutable { save_and_stop(std::move(done)); });
+}
+
+void Node::save_and_stop(Task done) {
   on_stopped_ = std::move(done);
   if (!usable()) return finish_stopping();
   copy_->machine().checkpoint([this](const auto& /*snapshot*/) { finish_stopping(); });

@@ -155,6 +155,7 @@ class Node final : public machine::Backend,
   store::Options store_options() const;
   Status adopt_copy(std::shared_ptr<Gate> gate, FileJobs::Opened store);
   void abandon_dump(View cause);
+  void save_and_stop(Task done);
   void finish_stopping();
   void work_on_files(Callback<Status()> job, Task done);
   void join();
@@ -240,6 +241,7 @@ class Node final : public machine::Backend,
   bool refused_ = false;              // to go on: it is too small, or was told to skip what it may not
   bool offered_as_newcomer_ = false;  // by the last checkpoint that a peer offered
   std::optional<Resignation> resignation_;
+  std::optional<log::Admin> stop_notice_;
   std::unique_ptr<io::Worker> tail_worker_ = env_.loop.worker("tail", io::Urgency::kPrompt);
   size_t tails_leaving_ = 0;           // whose files are still there
   std::optional<catchup::Tail> tail_;  // while it exists, entries go through it
