@@ -165,6 +165,15 @@ that epoch, and the order used it again. With real processes, the returning repl
 A fixed step, as `rebuild` had, fails in the same way if the forgotten recovery was ordered too. So both commands now add 100, and one for each second since the last entry that is kept.
 `OneThatReturnsAfterAnOrderGivesUpWhatASnapshotLacked` fails on all of 200 seeds without the step. Two forgotten orders within 100 s, or a clock that is far behind, could still defeat it.
 
+**The order is remembered.** A review of that step (by a model) found it sound, but not enough. A log takes every entry below its base for one of its own, unless a rebuild gave it up, and an order left no such record.
+So a node of the lost zone was refused only until the log had been trimmed past its copy. After that it was let in, fetched what had changed since its position, and kept the writes that had been given up.
+With real processes, a strict read there found a key that the other nodes lacked. The first entry of an ordered recovery now counts among the rebuilds, though the members keep their seats.
+`test_a_node_with_writes_that_recover_gave_up_is_refused_even_once_the_log_is_trimmed` shows it. A replica of 0.4.0 does not make that record.
+
+**The order also admits nodes.** After a reboot a node cannot show that its earlier process has ended, so it waited for a running member or for the lost replica, even once the log had a leader.
+The operator had to remove that replica as well. Admitting such nodes unasked would be wrong: if they are clones, their originals can bear witness for a log that lacks them.
+But the operator's word, that each is on the directory on which it last ran, rules that out. So for 10 s the order admits new starts of members, and it can also be given to a leader.
+
 **`status`** names that command only where it would be taken, and advises `remove-node` for a silent node only while there is a leader.
 
 **Tests.** `lost_zone_test.cc` has three zones 30 to 80 ms apart, under load. One is killed, loses power, is paused or is cut off. Then the other replicas restart on sound, old or empty disks, or the zone returns around the drop, or the fault moves on.

@@ -1,5 +1,7 @@
 """Forming the log, changing its members under load, and rebuilding it."""
 
+import random
+
 import pytest
 
 from harness import lockstep, wait_until
@@ -108,6 +110,35 @@ def test_recover_ends_the_wait_for_a_replica_and_a_node_that_are_lost(make_clust
     lockstep("recover", "--yes", *cluster.admin_flags, check=True)
     wait_until(lambda: states(cluster, "nodes").count("serving") == 2)
     wait_until(lambda: cluster.client(0)("STRICT", "EXISTS", "before") == 1)
+
+
+def test_a_node_with_writes_that_recover_gave_up_is_refused_even_once_the_log_is_trimmed(make_cluster):
+    cluster = make_cluster(log_flags=["--retain", "4mb"])
+    lost, kept = cluster.nodes[2], [*cluster.logs[:2], *cluster.nodes[:2]]
+    for member in reversed(cluster.members):
+        assert member.stop() == 0
+    snapshots = [member.copy_disk() for member in kept]
+    for member in cluster.members:
+        member.start()
+    cluster.wait_until_serving()
+    wait_until(lambda: lost.client().ask("SET", "given up", 1) == "OK")
+    for member in reversed(cluster.members):
+        assert member.stop() == 0
+    for member, snapshot in zip(kept, snapshots):
+        member.roll_back(snapshot)
+        member.start()
+
+    def serves_after_an_order() -> bool:
+        lockstep("recover", "--yes", *cluster.admin_flags)
+        return states(cluster, "nodes").count("serving") == 2
+
+    wait_until(serves_after_an_order)
+    past_the_lost_writes = cluster.status()["commit"] + 100
+    value = random.Random(0).randbytes(100_000)
+    while cluster.status()["first"] < past_the_lost_writes:
+        wait_until(lambda: all(cluster.client().ask("SET", "filler", value) == "OK" for _ in range(20)))
+    lost.start()
+    assert lost.wait() == 3
 
 
 def test_status_does_not_advise_removing_a_node_that_waits_for_a_leader(make_cluster):

@@ -26,6 +26,7 @@ Leader::Leader(State& state, const std::map<Address, Incarnation>& voters)
     : state_(state), backlog_after_(state.log.last().position) {
   Lead lead;
   for (const auto& [address, incarnation] : voters) lead.voters.push_back(incarnation);
+  if (!voters.empty() && state_.disks_vouched_until != Instant()) lead.voters.push_back(Lead::kOperator);
   state_.clock.begin_leading(state_.replicas());
   state_.clock.advance(state_.replicas());
   match_peers_to_replicas();

@@ -20,7 +20,9 @@ void discharge(Membership& membership, const Address& address) {
 
 void Membership::apply(Stamp stamp, const Control& control) {
   std::visit(Cases{
-                 [](const Lead&) {},
+                 [&](const Lead& lead) {
+                   if (std::ranges::count(lead.voters, Lead::kOperator) > 0) rebuilds.push_back(stamp);
+                 },
                  [](const Rejoin&) {},
                  [&](const SetReplicas& change) { replicas = change.replicas; },
                  [&](const Join& join) {

@@ -7,6 +7,9 @@ namespace lockstep::raft {
 
 // A leader's first entry. After a recovery, each of the voters is trusted once it stores this.
 struct Lead {
+  // Stands among the voters of a recovery that an operator has ordered. No replica has it, so 0.4.0 passes over it.
+  static constexpr Incarnation kOperator = 0;
+
   std::vector<Incarnation> voters;
   FIELDS(voters)
 };
@@ -75,7 +78,7 @@ struct Seat {
 struct Membership {
   std::vector<Address> replicas;
   std::map<Address, Seat, std::less<>> seats;
-  std::vector<Stamp> rebuilds;
+  std::vector<Stamp> rebuilds;  // and ordered recoveries: where entries that nodes had seen may have been given up
   std::vector<uint64_t>
       removed;  // the nonces of the last nodes that an operator removed. They are stored and sent apart
   // The nodes that make up the cluster's size, by which no minority may have the only copies. One that is dropped stays

@@ -25,8 +25,8 @@ struct Restart {
   raft::Rebuild order;
   FIELDS(cluster, epoch, base, order)
 };
-// Says that the replicas in touch are on the directories on which they last ran, so this one may lead a recovery
-// without the absent members.
+// Says that the members in touch are on the directories on which they last ran. So this replica may lead a recovery
+// without the absent ones, and as the leader may admit the nodes whose machines have restarted.
 struct Recover {
   ClusterId cluster = 0;
   raft::Term term;  // as the operator saw it

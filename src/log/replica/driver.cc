@@ -9,8 +9,9 @@ namespace {
 
 constexpr Duration kStrandedAfter = 200ms;
 constexpr Duration kRecoveryOrderLasts = 5s;
-constexpr Duration kLearnerKeptFor = 10s;  // after the last request to add it
-constexpr Duration kSparingFor = 5min;     // finding out whether it is still needed costs half a second of stalls
+constexpr Duration kNodesRegisterWithin = 5s;  // of there being a leader
+constexpr Duration kLearnerKeptFor = 10s;      // after the last request to add it
+constexpr Duration kSparingFor = 5min;         // finding out whether it is still needed costs half a second of stalls
 constexpr Duration kDiskHangsAfter = 3s;
 constexpr Duration kPauseMin = 1s;
 constexpr int kRestsPerCheck = 9;  // so that checking old entries takes a tenth of the disk's time
@@ -95,6 +96,7 @@ void Driver::work() {
   core_.advance();
   follow_role();
   if (sequencer_) set_pace();
+  if (sequencer_ && core_.state().now.steady < nodes_vouched_until_) sequencer_->member_manager().vouch_for_restarts();
   if (sequencer_) sequencer_->work();
   yield_to_leader_zone();
   raft::Effects effects = core_.flush();
@@ -272,10 +274,12 @@ Status Driver::restart(const Restart& request) {
 Status Driver::recover(const Recover& request) {
   wake();
   const raft::State& state = core_.state();
-  if (request.cluster != storage_.cluster() || request.term != state.term() || !core_.leader_address().empty())
-    return log_has_changed();
+  const bool follows = core_.leader() == nullptr && !core_.leader_address().empty();
+  if (request.cluster != storage_.cluster() || request.term != state.term() || follows) return log_has_changed();
   log_warning("recovering without the absent members, on an operator's order");
-  core_.vouch_for_disks_until(std::max(state.now.steady, state.recover_from) + kRecoveryOrderLasts);
+  const Instant until = std::max(state.now.steady, state.recover_from) + kRecoveryOrderLasts;
+  if (core_.leader() == nullptr) core_.vouch_for_disks_until(until);
+  nodes_vouched_until_ = until + kNodesRegisterWithin;
   return {};
 }
 

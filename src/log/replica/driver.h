@@ -76,6 +76,7 @@ class Driver final : private NodeService::Host {
   Position checked_through_ = 0;
   Position unread_through_;
   Instant timer_at_;
+  Instant nodes_vouched_until_;  // by an operator, as being on their own directories
   Instant worked_at_;
   Instant running_since_;  // without a pause
   bool disk_hangs_ = false;

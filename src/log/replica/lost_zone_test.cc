@@ -191,6 +191,25 @@ TEST_P(LostZone, OneThatReturnsAfterAnOrderGivesUpWhatASnapshotLacked) {
   expect_all_to_serve_again();
 }
 
+// To the log, a directory whose machine has restarted looks like a copy on another machine.
+TEST_P(LostZone, OneOrderAlsoAdmitsNodesWhoseMachinesHaveAllRestarted) {
+  spread();
+  lose(lost);
+  world().run_for(world().rng().chance(0.5) ? 10s : 3s);
+  for (size_t i = 0; i < kNodes; ++i) {
+    if (i % kZones != lost) cluster().node_machine(i).power_off();
+  }
+  if (world().rng().chance(0.5)) replica((lost + 1) % kZones).restart();
+  for (size_t i = 0; i < kNodes; ++i) {
+    if (i % kZones != lost) cluster().replace_node(i, cluster().node_machine(i).disk().copy());
+  }
+  ASSERT_FALSE(others_serve_within(10s));
+  EXPECT_THAT(report(), HasSubstr("`lockstep recover`"));
+  EXPECT_EQ(recover(), Status());
+  EXPECT_TRUE(others_serve_within(15s)) << report();
+  expect_all_to_serve_again();
+}
+
 TEST_P(LostZone, NoOrderMakesAnEmptyDiskCount) {
   spread();
   lose(lost);

@@ -100,11 +100,19 @@ void MemberManager::work() {
   watch_space();
 }
 
+void MemberManager::vouch_for_restarts() {
+  if (unadmitted_ == UINT64_MAX) return;
+  for (const auto& [address, seat] : core_.log().committed().seats) {
+    if (seat.usurper) last_vouched_start_ = std::max(last_vouched_start_, seat.incarnation);
+  }
+}
+
 // A recovery needs at least one witness that has joined, and so it cannot overlook the very first members.
 void MemberManager::admit() {
   if (unadmitted_ == UINT64_MAX) return;
-  const Position through =
-      core_.log().has_admitted() ? std::max(core_.state().shown, leader().stored_everywhere()) : core_.log().commit();
+  const Position through = core_.log().has_admitted()
+                               ? std::max({core_.state().shown, leader().stored_everywhere(), last_vouched_start_})
+                               : core_.log().commit();
   if (through < unadmitted_) return;
   leader().append(raft::Admit{through});
   unadmitted_ = UINT64_MAX;
@@ -306,7 +314,8 @@ void MemberManager::remove_stopped() {
   for (const auto& [silence, address] : stopped) {
     const bool holds_up_trimming = running < raft::majority_of(awaited) || 2 * running < members.crew.size();
     const Duration absence = std::min(silence, now() - too_few_ran_at_);
-    const Duration patience = holds_up_trimming && is_half_full_ ? Census::kUnreachableAfter : options_.drop_absent_after;
+    const Duration patience =
+        holds_up_trimming && is_half_full_ ? Census::kUnreachableAfter : options_.drop_absent_after;
     if (absence <= patience || !check_removal(address).ok()) return;
     log_info("removing the data node {}, which was stopped and has not come back", address);
     leader().append(raft::Remove{address, true});

@@ -20,6 +20,9 @@ class MemberManager {
   // A node takes the answer to a barrier that carried its checkpoint to mean that it counts for trimming
   // (feed/trim_gate.h). This cuts a confirmation down to the rounds of which that is true.
   raft::Confirmation vouch_for(raft::Confirmation confirmed);
+  // An operator says that the members which have started again are on their own directories. Their earlier starts have
+  // then ended, and can bear witness for no log that lacks the new ones.
+  void vouch_for_restarts();
   void work();
   const feed::Outlook& outlook() const { return outlook_; }
   size_t leader_fanout() const;
@@ -60,7 +63,7 @@ class MemberManager {
   Instant began_;
   Instant review_at_;
   Instant trimming_paused_until_;
-  Instant too_few_ran_at_;      // to let any node go
+  Instant too_few_ran_at_;     // to let any node go
   bool is_half_full_ = false;  // of entries that cannot be trimmed
   struct Asked {
     Instant first;
@@ -68,6 +71,7 @@ class MemberManager {
   };
   std::map<raft::Address, Asked> removals_;
   Position unadmitted_ = UINT64_MAX;  // the first such seat, at the latest
+  Position last_vouched_start_ = 0;
   std::map<feed::Incarnation, Instant> unheard_since_;
   bool base_is_exposed_ = false;  // a rebuild or a restore took it from one node, and too few have it yet
   Instant all_join_by_;           // after that

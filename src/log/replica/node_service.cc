@@ -87,7 +87,9 @@ bool NodeService::dismiss_stranger(Guest& guest) {
   const feed::Caller& caller = guest.caller;
   const raft::Log& log = core_.log();
   const auto& rebuilds = log.latest().rebuilds;
-  if (caller.incarnation != 0 && !rebuilds.empty() && caller.seen.term < rebuilds.back().term) {
+  const raft::Seat* seat = log.latest().find_seat(caller.address);
+  const bool has_kept_seat = seat != nullptr && seat->incarnation == caller.incarnation && seat->nonce == caller.nonce;
+  if (caller.incarnation != 0 && !has_kept_seat && !rebuilds.empty() && caller.seen.term < rebuilds.back().term) {
     guest.send(feed::Dismissed{});
     return true;
   }

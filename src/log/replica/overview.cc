@@ -246,7 +246,9 @@ void Overview::explain_nodes(std::vector<Bytes>& problems) const {
   note(best_->dropped.value_or(std::vector<Bytes>()),
        "dropped as absent, but still counted: the log fills once over half of the nodes are away. Restart, or if gone "
        "for good run `lockstep remove-node`.");
-  note(unadmitted, "waiting to be admitted, which takes a running data node or else every replica.");
+  note(unadmitted,
+       fmt::format("waiting to be admitted, which takes a running data node or else every replica.{}",
+                   leader_ != nullptr ? " For members whose machines have restarted, see `lockstep recover`." : ""));
   note(by_state["unreachable"], leader_ != nullptr
                                     ? "not heard from. Restart, or if gone for good run `lockstep remove-node`."
                                     : "not heard from.");

@@ -9,8 +9,24 @@ namespace {
 
 constexpr Duration kPatience = 3s;
 
+constexpr View kNodesCondition =
+    "Data nodes that have restarted must be on the directories on which they last ran, not on copies whose originals "
+    "may still be running.\n";
+
+Result<RecoveryPlan> plan_admission(const Standing& leader) {
+  std::vector<raft::Address> waiting;
+  for (const NodeStanding& node : leader.nodes) {
+    if (node.holder && !node.admitted) waiting.push_back(node.member.peer_address);
+  }
+  if (waiting.empty()) return failure("the log has a leader, so there is nothing to recover");
+  return RecoveryPlan{leader.address,
+                      {leader.cluster, leader.term},
+                      fmt::format("These data nodes are admitted without the absent replicas: {}.\n{}",
+                                  fmt::join(waiting, ", "), kNodesCondition)};
+}
+
 Result<RecoveryPlan> plan_from(const Survey& survey) {
-  if (leader_in(survey) != nullptr) return failure("the log has a leader, so there is nothing to recover");
+  if (const Standing* leader = leader_in(survey)) return plan_admission(*leader);
   const Survey::value_type* chosen = nullptr;
   for (const auto& asked : survey) {
     const Result<Standing>& standing = asked.second;
@@ -35,8 +51,8 @@ Result<RecoveryPlan> plan_from(const Survey& survey) {
       {best.cluster, best.term},
       fmt::format("The log of {} goes on from position {}, without {}.\n"
                   "Nothing is lost if each running replica is on the directory on which it last ran. If one was put "
-                  "back from a snapshot or a copy, writes that only absent members have are lost.\n",
-                  best.address, best.last.position, fmt::join(best.awaited->replicas, ", "))};
+                  "back from a snapshot or a copy, writes that only absent members have are lost.\n{}",
+                  best.address, best.last.position, fmt::join(best.awaited->replicas, ", "), kNodesCondition)};
 }
 
 }  // namespace

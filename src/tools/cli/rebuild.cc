@@ -42,7 +42,7 @@ class Order : public Verb {
 
 class Recover final : public Order {
  public:
-  Result<int> run() override { return give<log::RecoveryPlan>(log::plan_recovery, "The log has a leader again."); }
+  Result<int> run() override { return give<log::RecoveryPlan>(log::plan_recovery, "The cluster goes on."); }
 };
 
 class Rebuild final : public Order {
@@ -57,8 +57,8 @@ class Rebuild final : public Order {
 
 const Registration<Recover> kRecover(
     {.name = "recover",
-     .summary = "Let a majority of the replicas go on without the absent members for which it waits after a restart. "
-                "Each must be on the directory on which it last ran.",
+     .summary = "Let the cluster go on without the absent members for which it waits after a restart. "
+                "Each running member must be on the directory on which it last ran.",
      .example = "lockstep recover --log 10.0.0.1:7000,10.0.0.2:7000,10.0.0.3:7000 --secret-file secret"});
 const Registration<Rebuild> kRebuild(
     {.name = "rebuild",
