@@ -119,3 +119,33 @@ The window is the writes that ran unanswered, for each kill, divided by the rate
 | Lockstep | 159 | 2.2 | 2.9 |
 
 Where a write is synced, the window is its time less 0.7 ms on both servers. So we add nothing but the replication, and only faster writes, or `ONCE`, narrow it.
+
+## The matching Valkey
+
+That comparison was not of the matching event. A lone Valkey has no failover, and loses everything with its machine. The Valkey that keeps our promise has replicas, syncs each write, and is asked `WAITAOF 1 1` after it.
+
+`tests/libraries/unanswered.py` ran all five side by side on three cores of a busy machine: 40 clients at 1,250 writes a second, a RAM disk with 1 ms added to each sync, and three runs of 150 kills. With replicas, the most advanced one was taken as the successor.
+
+| server | done but unconfirmed, in each run | confirmed but lost | a write's median, ms |
+| --- | --- | --- | --- |
+| Lockstep | 369, 397, 362 | 0, 0, 0 | 2.3 to 2.4 |
+| Valkey with two replicas, `appendfsync always` and `WAITAOF` | 840, 776, 1,143 | 0, 0, 0 | 6.2 to 8.0 |
+| the same without `WAITAOF` | 3, 3, 1 | 2, 3, 16 | 2.0 to 2.3 |
+| the same with `appendfsync everysec` | 10, 16, 9 | 0, 0, 0 | 0.2 to 0.3 |
+| a lone Valkey, `appendfsync always`, restarted | 215, 230, 238 | 0, 0, 0 | 1.9 |
+
+So we leave under half as many writes in doubt as the matching Valkey, and far more than one that does not wait. That one sends a write to its replicas together with the reply, so its window is microseconds wide, and can lie on the side of loss.
+Over loopback, and with only a process killed, it seldom does.
+
+The count for `WAITAOF` holds for a program that repeats whatever was not confirmed, as redis-py does with a pipeline. The write's own reply comes earlier. A library that resends only unanswered commands would repeat just the `WAITAOF`, which on a new connection confirms nothing.
+
+**No server can close the window.** The other nodes must have a write before its reply leaves, and cannot know whether it did leave. And a resent `INCR` has the same bytes as the program's next one.
+
+| idea | why not |
+| --- | --- |
+| Answer a repeat of a dead node's last writes from that address with the first reply | A program that had its reply, and sends the same `INCR` again, would lose that one in silence |
+| Log which replies TCP has delivered, and do so only for the rest | That news is a round late too. It moves the window from doubled writes to lost ones, and widens it by the delay of the acknowledgement |
+| Answer such a repeat with `INDOUBT` | Nothing is silent then, but new writes are dropped. We do it only for a watched transaction, whose program begins again anyway |
+| Let a write count only once its reply has been delivered | Confirmed writes would be lost, as on the Valkey that does not wait |
+
+Only the client can tell a resend, and `ONCE` is how it does.
