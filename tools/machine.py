@@ -34,6 +34,7 @@ def make_parser(description: str, commands: tuple[str, ...]) -> argparse.Argumen
     add("--nodes", type=int, default=12, help="data nodes")
     add("--cores", type=core_list, default=[], help="pin the member to these, such as 0-1")
     add("--beside", type=core_list, default=[], help="each node's machine makes its own load, on these cores")
+    add("--zone", default="", help="this machine's")
     add("--secret-file", help="the members' secret; give clients' passwords and TLS in --server-args and to the bench")
     add("command", choices=commands)
     add("bench", nargs="*", help=argparse.SUPPRESS)
@@ -74,6 +75,7 @@ def make_member(options: argparse.Namespace, *flags: str) -> Member:
         command = node_command(options.binary, directory, f"0.0.0.0:{port}", f"0.0.0.0:{port + 1}", replicas, memory_mb)
         command += options.server_args
     command += ["--advertise", options.hosts[options.index], *secret_flags(options), *flags]
+    command += ["--zone", options.zone] if options.zone else []
     return Member(directory, command, options.cores, memory_mb if options.capped else 0)
 
 
