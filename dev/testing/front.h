@@ -62,6 +62,8 @@ class Front {
     void skip_operations() { submitter_->on_gap(); }  // only says so
     void warm(View key);                              // ends the wait for a cold key
     uint64_t figure(View name) const;
+    // Whether the request at this place in a stalled log could be sent again, had it bounced.
+    bool may_resend(size_t index) { return submitter_->promise_room(front_.log_.at(index).ticket, 0).has_value(); }
     // Ends what is at this place in a stalled log, out of turn.
     void answer(size_t index, View reply, const machine::Outcome& outcome = {});
 

@@ -93,7 +93,7 @@ void Pipeline::refuse_from(InFlight& request, Refusal cause, View text) {
     if (at->writes) refusals_.on_write_without_effect();
     watched = watched || at->watched;
   }
-  Started* next = &unanswered_.first_refused_with(request);
+  Started* next = &unanswered_.begin_refusal(request);
   while (next != nullptr) {
     Started& refused = *std::exchange(next, unanswered_.after(*next));
     refused.is_in_doubt = false;

@@ -125,8 +125,8 @@ std::optional<size_t> Pipeline::room_for_reply(size_t needed) {
 std::optional<uint64_t> Pipeline::promise_room(uint64_t number, size_t needed) {
   InFlight* request = unanswered_.find(number);
   if (request == nullptr) return 0;
-  // The writes ahead of such a read are sent again with larger allowances, so it has become unbounded.
-  if (unanswered_.has_read_behind_modest_before(*request)) return std::nullopt;
+  // A modest write is sent again with a larger allowance, so a read behind it has become unbounded.
+  if (unanswered_.must_await_reads(*request)) return std::nullopt;
   return promise_room(*request, needed);
 }
 

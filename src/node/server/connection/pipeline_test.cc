@@ -112,6 +112,34 @@ TEST_F(Pipelines, AReadThatIsGivenUpIsRefusedIfTheWriteBehindItIs) {
   }
 }
 
+TEST_F(Pipelines, AReadThatIsGivenUpAfterTheWriteBehindItWasRefusedIsRefusedToo) {
+  front_.stall_log();
+  client_.send("INCR n; GET a; DEL x");
+  front_.world.run_for(10ms);
+  node_.confirms = false;
+  node_.cold = {"a"};
+  node_.answer(0, ":1\r\n");
+  node_.answer(1, {}, {.bounced = true});
+  EXPECT_EQ(codes(3, 1990ms), "1 NOTRUN NOTRUN");
+}
+
+TEST_F(Pipelines, AWriteIsSentAgainOnlyAfterAReadBehindAScriptUnlessThatReadNeedsIt) {
+  const Bytes script = "EVAL return(1) 1 k";
+  for (const bool is_strict : {false, true}) {
+    client_(script + "; GET k; DEL x");
+    front_.stall_log();
+    client_.send(script);
+    front_.world.run_for(10ms);
+    client_.send(is_strict ? "STRICT GET a; GET k; DEL x" : "GET a; GET k; DEL x");
+    front_.world.run_for(10ms);
+    EXPECT_EQ(node_.may_resend(1), is_strict);
+    node_.answer(0, ":1\r\n");
+    EXPECT_TRUE(node_.may_resend(1));
+    front_.stall_log(false);
+    EXPECT_EQ(codes(4), "1 nil nil 0");
+  }
+}
+
 TEST_F(Pipelines, AReadBetweenWritesOutlastsABriefLossOfTheLease) {
   client_("DEL n");
   front_.stall_log();

@@ -47,7 +47,8 @@ void Unanswered::add(std::unique_ptr<TriedRead> read) {
   set_tried_units(tried_units_ + added.units);
 }
 
-Started& Unanswered::first_refused_with(Started& request) const {
+Started& Unanswered::begin_refusal(Started& request) {
+  last_write_place_ = irrevocable_place_;
   for (Started* next = &first(); next != &request; next = after(*next)) {
     if (awaits_fate(*next)) return *next;
   }
@@ -88,9 +89,16 @@ std::unique_ptr<Started> Unanswered::take_first() {
   return request;
 }
 
-bool Unanswered::has_read_behind_modest_before(const Started& request) const {
+bool Unanswered::must_await_reads(const InFlight& request) const {
+  const InFlight* previous = find(request.number - 1);
   for (const Started* next = &first(); next != &request && reads_behind_modest_ > 0; next = after(*next)) {
-    if (!next->is_logged && !next->is_settled && static_cast<const TriedRead*>(next)->follows_modest) return true;
+    // Those between the two may in turn be waiting for this request, and all behind them with them.
+    const bool is_adjacent = previous == nullptr || previous->place < next->place;
+    if (is_adjacent && awaits_fate(*next)) return false;
+    if (next->is_logged || next->is_settled) continue;
+    const auto& read = static_cast<const TriedRead&>(*next);
+    if (is_adjacent && read.awaits_point) return false;
+    if (read.follows_modest) return true;
   }
   return false;
 }

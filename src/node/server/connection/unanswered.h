@@ -23,7 +23,7 @@ class Unanswered {
   // A read may be in doubt only if a write behind it has run, or may have. Should that write be refused instead, the
   // read is refused with it. So its reply stays here until that is known.
   bool awaits_fate(const Started& request) const { return request.is_in_doubt && irrevocable_place_ < request.place; }
-  Started& first_refused_with(Started& request) const;
+  Started& begin_refusal(Started& request);  // of all that is in the log. Returns the first that is refused with it
   void note_irrevocable(const InFlight& write) { irrevocable_place_ = write.place; }  // it has run, or is in doubt
 
   InFlight& add(std::unique_ptr<InFlight> request);
@@ -38,7 +38,7 @@ class Unanswered {
     return from_end < in_log().size() ? in_log()[in_log().size() - 1 - from_end] : nullptr;
   }
   size_t reads_behind_modest() const { return reads_behind_modest_; }
-  bool has_read_behind_modest_before(const Started& request) const;
+  bool must_await_reads(const InFlight& request) const;  // some of those, before it is sent again
   PendingWrites& pending_writes() { return pending_writes_; }
   PendingWrites::Bound bound_of(const machine::Request& request, const TriedRead& read);  // which is to be added next
 
