@@ -21,8 +21,9 @@ enum class Urgency : uint8_t {
   kBackground,  // likewise, and has a low priority
 };
 
-// A long job calls this every few microseconds. While the loop is busy, it makes a worker that is not prompt rest for
-// most of the time, in short turns: a burst of work that takes a whole core would make clients queue.
+// A long job calls this every few microseconds. While the loop or one of its threads is busy, it makes a worker that is
+// not prompt rest for most of the time, in short turns: a burst of work that takes a whole core would make clients
+// queue.
 void give_way();
 
 // A task that can be scheduled again and again. Destroying it cancels it, also from inside its own task.

@@ -52,8 +52,9 @@ void EventLoop::Watch::control(int operation, uint32_t events) {
   if (rank_ == Rank::kPrompt) CHECK(epoll_ctl(*loop_.prompt_epoll_, operation, descriptor_, &event) == 0);
 }
 
-EventLoop::EventLoop(size_t cores)
+EventLoop::EventLoop(size_t cores, EventLoop* starter)
     : cores_(cores),
+      starter_(starter),
       epoll_(epoll_create1(EPOLL_CLOEXEC)),
       prompt_epoll_(epoll_create1(EPOLL_CLOEXEC)),
       timer_(timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC | TFD_NONBLOCK)),
@@ -195,7 +196,11 @@ void EventLoop::weigh_load(Instant now) {
   constexpr Duration kPeriod = 10ms;
   if (now - weighed_at_ < kPeriod) return;
   const Duration idle = idle_time();
-  if (2 * (idle - idle_then_) < now - weighed_at_) busy_until_.store(now + (5 * kPeriod), std::memory_order_relaxed);
+  if (2 * (idle - idle_then_) < now - weighed_at_) {
+    const Instant until = now + (5 * kPeriod);
+    busy_until_.store(until, std::memory_order_relaxed);
+    if (starter_ != nullptr) starter_->threads_busy_until_.store(until, std::memory_order_relaxed);
+  }
   weighed_at_ = now;
   idle_then_ = idle;
 }

@@ -47,7 +47,7 @@ class EventLoop final : public Loop {
     virtual void send_gathered() = 0;
   };
 
-  explicit EventLoop(size_t cores = 1);
+  explicit EventLoop(size_t cores = 1, EventLoop* starter = nullptr);
 
   Instant now() override;
   UnixMs wall_ms() override;
@@ -75,6 +75,8 @@ class EventLoop final : public Loop {
     return {input_.data(), bytes};
   }
   bool busy(Instant now) const { return now < busy_until_.load(std::memory_order_relaxed); }  // from any thread
+  // The same for it or any thread that it has started.
+  bool any_busy(Instant now) const { return busy(now) || now < threads_busy_until_.load(std::memory_order_relaxed); }
 
  private:
   static constexpr size_t kEventsPerTurn = 32;  // so replies leave while others wait to be read
@@ -93,6 +95,7 @@ class EventLoop final : public Loop {
   void run_posted();
 
   const size_t cores_;
+  EventLoop* const starter_;  // of its thread, if that is another loop
   Descriptor epoll_;
   Descriptor prompt_epoll_;  // also has the prompt watches, and is asked when the first has more than a turn takes
   Descriptor timer_;
@@ -109,6 +112,7 @@ class EventLoop final : public Loop {
   Instant weighed_at_ = now();
   Duration idle_then_{0};
   std::atomic<Instant> busy_until_{};
+  std::atomic<Instant> threads_busy_until_{};
   std::optional<int> exit_status_;
 
   mutable std::mutex mutex_;

@@ -8,8 +8,8 @@ namespace {
 
 class LoopThread final : public Thread {
  public:
-  explicit LoopThread(const Bytes& name)
-      : thread_([this, name] {
+  LoopThread(EventLoop& starter, const Bytes& name)
+      : loop_(1, &starter), thread_([this, name] {
           pthread_setname_np(pthread_self(), name.c_str());
           loop_.run();
         }) {}
@@ -32,6 +32,6 @@ class LoopThread final : public Thread {
 
 }  // namespace
 
-std::unique_ptr<Thread> EventLoop::start_thread(View name) { return std::make_unique<LoopThread>(Bytes(name)); }
+std::unique_ptr<Thread> EventLoop::start_thread(View name) { return std::make_unique<LoopThread>(*this, Bytes(name)); }
 
 }  // namespace lockstep::io

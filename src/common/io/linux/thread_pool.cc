@@ -24,7 +24,7 @@ void give_way() {
   const ThreadPool* pool = running.pool;
   if (pool == nullptr || running.job < pool->hurried_jobs_) return;
   const Instant now = pool->loop_.now();
-  if (now - running.rested_at < kStint || !pool->loop_.busy(now)) return;
+  if (now - running.rested_at < kStint || !pool->loop_.any_busy(now)) return;
   std::this_thread::sleep_for(kRest);
   running.rested_at = pool->loop_.now();
 }

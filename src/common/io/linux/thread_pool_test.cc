@@ -14,11 +14,13 @@ int64_t sleeps_of_this_thread() {
 
 // How often a job sleeps while it calls `give_way` for a tenth of a second. Time in which a thread was kept from
 // running does not count: a spinning loop then ceases to be busy, and an idle one that starts late is busy for a while.
-int64_t sleeps(Urgency urgency, bool loop_is_busy, bool hurried) {
+int64_t sleeps(Urgency urgency, bool loop_is_busy, bool hurried, bool spins_on_thread = false) {
   EventLoop loop;
-  std::unique_ptr<Alarm> spin;
-  spin = loop.alarm([&] { spin->next_turn(); });
-  if (loop_is_busy) spin->next_turn();
+  std::function<void()> spin;
+  const std::unique_ptr<Thread> thread = loop.start_thread("clients");
+  auto& spinner = spins_on_thread ? static_cast<EventLoop&>(thread->loop()) : loop;
+  spin = [&] { spinner.post(spin); };
+  if (loop_is_busy) spin();
   const std::unique_ptr<Worker> worker = loop.worker("job", urgency);
   int64_t count = 0;
   std::atomic<bool> started = false;
@@ -29,7 +31,7 @@ int64_t sleeps(Urgency urgency, bool loop_is_busy, bool hurried) {
           const Instant began = loop.now();
           const int64_t before = sleeps_of_this_thread();
           give_way();
-          if (loop.busy(began) != loop_is_busy) continue;
+          if (loop_is_busy ? !spinner.busy(began) : loop.any_busy(began)) continue;
           count += sleeps_of_this_thread() - before;
           spent += std::min<Duration>(loop.now() - began, 1ms);
         }
@@ -43,6 +45,7 @@ int64_t sleeps(Urgency urgency, bool loop_is_busy, bool hurried) {
 
 TEST(ThreadPool, AJobGivesWayOnlyToABusyLoopAndUntilItIsHurried) {
   EXPECT_GT(sleeps(Urgency::kSteady, true, false), 0);
+  EXPECT_GT(sleeps(Urgency::kSteady, true, false, true), 0);
   EXPECT_EQ(sleeps(Urgency::kSteady, false, false), 0);
   EXPECT_EQ(sleeps(Urgency::kSteady, true, true), 0);
   EXPECT_EQ(sleeps(Urgency::kPrompt, true, false), 0);
