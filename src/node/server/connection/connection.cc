@@ -21,6 +21,8 @@ constexpr Duration kSocketCost = 8us;  // of a receive and a send, roughly
 constexpr uint8_t kStillSweepsMax = 5;
 constexpr size_t kThreadInputBytesMax = 512 * kKiB;
 
+constexpr size_t kBytesWorthMoving = 16 * kKiB;
+
 }  // namespace
 
 Connection::Connection(Clients& clients, std::unique_ptr<io::Socket> socket)
@@ -71,6 +73,13 @@ bool Connection::needs_loop() const {
   return phase_ != Phase::kOpen || hung_up_ || waits_for() == Wait::kPause || waits_for() >= Wait::kRoom ||
          still_sweeps_ == kStillSweepsMax || inbox().rest().size() > kThreadInputBytesMax ||
          (paused_ && waits_for() == Wait::kInput) || (account_.is_counted() && clients().memory.budget().crowded());
+}
+
+// Receiving a large write costs more than two moves, so one that has waited here for room goes back at once. Otherwise
+// a full log would gather all such connections on the loop, which would then keep it full.
+void Connection::note_need_of_loop() {
+  const bool awaits_room = waits_for() == Wait::kRoom || waits_for() == Wait::kProgress;
+  if (!awaits_room || write_bytes() < kBytesWorthMoving) placement.stay.on_need(session().commands);
 }
 
 bool Connection::can_leave_loop() const {

@@ -58,7 +58,7 @@ class Connection final : public WaitHook,
 
   Placement placement;
   bool needs_loop() const;
-  void note_need_of_loop() { placement.stay.on_need(session().commands); }
+  void note_need_of_loop();
   bool can_leave_loop() const;
   void leave_home();
   void enter(Home& home);

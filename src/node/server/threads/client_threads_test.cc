@@ -45,6 +45,19 @@ TEST_F(Threads, AWatchGuardsATransactionThatNeverLeavesItsThread) {
   EXPECT_EQ(node_.figure("connections_returned"), 0);
 }
 
+TEST_F(Threads, OnlyALargeWriteTakesItsConnectionStraightBackAfterAWaitForRoom) {
+  front_.world.chaos().force("a connection leaves the loop at once", 0);
+  for (const size_t bytes : {20 * kKiB, 5 * kKiB}) {
+    node_.crowded_from = 0;
+    client_("SET k small");  // by which the thread learns that the log is crowded
+    EXPECT_EQ(client_.receive(client_.send("SET k " + Bytes(bytes, 'v')), 50ms), "");
+    EXPECT_EQ(node_.figure("connections_on_threads"), 0);
+    node_.crowded_from = SIZE_MAX;
+    EXPECT_EQ(client_.receive(), "OK");
+    EXPECT_EQ(node_.figure("connections_on_threads"), bytes > 16 * kKiB ? 1 : 0);
+  }
+}
+
 TEST_F(Threads, AReadDoesNotWaitForTheLoop) {
   client_("SET k v");
   keep_loop_busy(1s);
