@@ -61,10 +61,12 @@ EventLoop::EventLoop(size_t cores, EventLoop* starter)
       doorbell_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
       timer_watch_(
           *this, *timer_, [this](uint32_t) { armed_for_ = Instant::max(); }, Watch::Rank::kCrowd),
-      doorbell_watch_(*this, *doorbell_, [](uint32_t) {}, Watch::Rank::kCrowd) {
+      doorbell_watch_(*this, *doorbell_, [this](uint32_t) { help_with_sends(); }, Watch::Rank::kCrowd),
+      shared_sends_(starter != nullptr ? starter->shared_sends_ : std::make_shared<SharedSends>()) {
   // Edge-triggered, so neither ever has to be read. They only end a sleep: every turn looks at alarms and posts.
   timer_watch_.set(EPOLLIN | EPOLLET);
   doorbell_watch_.set(EPOLLIN | EPOLLET);
+  shared_sends_->add_helper(*this);
 }
 
 Instant EventLoop::now() { return read_clock(); }
@@ -103,6 +105,14 @@ void EventLoop::post(Task task) {
     posted_.push_back(std::move(task));
   }
   if (asleep) eventfd_write(*doorbell_, 1);
+}
+
+bool EventLoop::wake_if_asleep() {
+  std::unique_lock lock(mutex_);
+  if (!std::exchange(needs_doorbell_, false)) return false;
+  lock.unlock();
+  eventfd_write(*doorbell_, 1);
+  return true;
 }
 
 Duration EventLoop::idle_time() const {
@@ -176,12 +186,13 @@ int EventLoop::look_for_events() {
   if (free) arm_timer();
   const Instant began = now();
   weigh_load(began);
-  const bool may_sleep = leave_turn(free ? std::optional(began) : std::nullopt);
+  const bool may_sleep = leave_turn(free && !shared_sends_->wants_help() ? std::optional(began) : std::nullopt);
   int count = ask_epoll(may_sleep);
   if (enter_turn()) {  // the holder may have destroyed watches, so those events are void, the timer's too
     armed_for_ = Instant::max();
     count = exit_status_ ? -1 : ask_epoll(false);
   }
+  if (free && count == 0) help_with_sends();
   return count == kEventsPerTurn ? add_prompt_events() : count;
 }
 
@@ -231,7 +242,31 @@ void EventLoop::turn() {
   schedule_.run_timers();
   schedule_.run_deferred();
   send(senders_, SIZE_MAX);
+  share_sends();
   send(crowd_of_senders_, kCrowdSendsPerTurn);
+}
+
+void EventLoop::share_sends() {
+  for (size_t count = 0; Sender& sender : crowd_of_senders_) {
+    if (++count > kCrowdSendsPerTurn) break;
+    if (const std::optional<Send> due = sender.due_send()) {
+      sends_.push_back(*due);
+      sending_.push_back(&sender);
+    }
+  }
+  shared_sends_->make_all(sends_);
+  for (size_t index = 0; index < sends_.size(); ++index) sending_[index]->on_sent(sends_[index]);
+  sends_.clear();
+  sending_.clear();
+}
+
+// This counts as idle time, since the thread could take on more work of its own.
+void EventLoop::help_with_sends() {
+  if (!shared_sends_->wants_help()) return;
+  const Instant began = now();
+  shared_sends_->help();
+  const std::lock_guard lock(mutex_);
+  idle_ += now() - began;
 }
 
 // Those that join meanwhile are for the next turn.

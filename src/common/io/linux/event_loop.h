@@ -11,11 +11,12 @@
 #include <vector>
 
 #include "common/io/linux/descriptor.h"
+#include "common/io/linux/shared_sends.h"
 #include "common/io/schedule.h"
 
 namespace lockstep::io {
 
-class EventLoop final : public Loop {
+class EventLoop final : public Loop, SharedSends::Helper {
  public:
   // Calls `ready` with epoll's event bits in every turn in which the descriptor is ready. It may be destroyed there,
   // and must be destroyed before the descriptor is closed.
@@ -45,9 +46,14 @@ class EventLoop final : public Loop {
    public:
     virtual ~Sender() = default;
     virtual void send_gathered() = 0;
+    // Before that, one of a crowd may be asked for the system call that it would make, and be given its outcome.
+    // Neither of these may run a callback.
+    virtual std::optional<Send> due_send() const { return std::nullopt; }
+    virtual void on_sent(const Send& /*send*/) {}
   };
 
   explicit EventLoop(size_t cores = 1, EventLoop* starter = nullptr);
+  ~EventLoop() override { shared_sends_->remove_helper(*this); }
 
   Instant now() override;
   UnixMs wall_ms() override;
@@ -85,6 +91,9 @@ class EventLoop final : public Loop {
 
   void turn();
   static void send(Chain<Sender>& senders, size_t count_max);
+  void share_sends();
+  void help_with_sends();
+  bool wake_if_asleep() override;
   void arm_timer();
   int look_for_events();
   void weigh_load(Instant now);
@@ -108,6 +117,9 @@ class EventLoop final : public Loop {
   Instant armed_for_ = Instant::max();
   Chain<Sender> senders_;
   Chain<Sender> crowd_of_senders_;
+  const std::shared_ptr<SharedSends> shared_sends_;  // with its starter, and the threads that it starts
+  std::vector<Send> sends_;                          // of this turn
+  std::vector<Sender*> sending_;                     // whose they are
   Bytes input_;
   Instant weighed_at_ = now();
   Duration idle_then_{0};

@@ -79,20 +79,28 @@ bool PolledSocket::peer_has_finished() const {
 }
 
 void PolledSocket::flush() {
-  if (unsent() == 0 || failed_ || error_ != 0) return output_.drop();
-  if (blocked_ || !descriptor_) return;
-  const View bytes = output_.unsent();
-  const ssize_t result = send(*descriptor_, bytes.data(), bytes.size(), MSG_NOSIGNAL);
-  if (result < 0 && errno != EAGAIN) {
-    error_ = errno;
+  if (unsent() == 0 || is_broken()) return output_.drop();
+  if (std::optional<Send> send = due_send()) {
+    send->make();
+    on_sent(*send);
+  }
+}
+
+std::optional<Send> PolledSocket::due_send() const {
+  if (unsent() == 0 || is_broken() || blocked_ || !descriptor_) return std::nullopt;
+  return Send{*descriptor_, output_.unsent()};
+}
+
+void PolledSocket::on_sent(const Send& send) {
+  if (send.error != 0) {
+    error_ = send.error;
     output_.drop();
     if (handler_ != nullptr) send_later();
     return;
   }
-  const size_t length = std::max<ssize_t>(result, 0);
-  blocked_ = length < bytes.size();
-  sent_ += length;
-  output_.consume(length);
+  blocked_ = send.sent < send.bytes.size();
+  sent_ += send.sent;
+  output_.consume(send.sent);
   if (blocked_) update_watch();
 }
 

@@ -38,10 +38,13 @@ class PolledSocket final : public Socket, EventLoop::Sender {
   EventLoop::Watch::Rank rank() const;
   void send_later() { loop_->send_later(*this, rank()); }
   void send_gathered() override;
+  std::optional<Send> due_send() const override;
+  void on_sent(const Send& send) override;
   void on_ready(uint32_t events);
   void receive();
   void fail(const Status& cause);
   void update_watch();
+  bool is_broken() const { return failed_ || error_ != 0; }
   bool reading() const { return !paused_ && !peer_finished_; }
 
   EventLoop* loop_;  // null while it is between two

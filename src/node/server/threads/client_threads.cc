@@ -3,6 +3,15 @@
 #include "node/server/clients.h"
 
 namespace lockstep::server {
+namespace {
+
+// Threads that have no connections still share the sends of those that cannot leave the loop, such as subscribers. So
+// many are started once the loop is this busy and has this many.
+constexpr size_t kHelpingThreads = 7;
+constexpr double kLoopLoadForHelp = 0.5;
+constexpr size_t kLoopConnectionsForHelp = 16;
+
+}  // namespace
 
 ClientThreads::Hold::Hold(ClientThreads& threads) : threads_(threads) {
   if (threads_.holds_++ > 0) return;
@@ -168,6 +177,7 @@ void ClientThreads::review() {
     loads[number] = std::clamp(1 - ((idle - std::exchange(idle_times_[number], idle)) / period), 0.0, 1.0);
   }
   balancer_.review(loads);
+  if (loads[0] > kLoopLoadForHelp && clients_.connection_count() >= handed_over_ + kLoopConnectionsForHelp) started(std::min(kHelpingThreads, threads_max_ - 1));
   publish_conditions();
 }
 
