@@ -11,9 +11,12 @@
 #include "common/base/hash.h"
 #include "common/io/directory_id.h"
 #include "common/io/linux/thread_pool.h"
+#include "common/io/linux/time_slice.h"
 
 namespace lockstep::io {
 namespace {
+
+constexpr Duration kTimeSlice = 300us;  // about one turn
 
 std::atomic<Duration> clock_steps_back;  // in all
 
@@ -52,21 +55,20 @@ void EventLoop::Watch::control(int operation, uint32_t events) {
   if (rank_ == Rank::kPrompt) CHECK(epoll_ctl(*loop_.prompt_epoll_, operation, descriptor_, &event) == 0);
 }
 
-EventLoop::EventLoop(size_t cores, EventLoop* starter)
+EventLoop::EventLoop(size_t cores, std::shared_ptr<Group> group)
     : cores_(cores),
-      starter_(starter),
+      group_(std::move(group)),
       epoll_(epoll_create1(EPOLL_CLOEXEC)),
       prompt_epoll_(epoll_create1(EPOLL_CLOEXEC)),
       timer_(timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC | TFD_NONBLOCK)),
       doorbell_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
       timer_watch_(
           *this, *timer_, [this](uint32_t) { armed_for_ = Instant::max(); }, Watch::Rank::kCrowd),
-      doorbell_watch_(*this, *doorbell_, [this](uint32_t) { help_with_sends(); }, Watch::Rank::kCrowd),
-      shared_sends_(starter != nullptr ? starter->shared_sends_ : std::make_shared<SharedSends>()) {
+      doorbell_watch_(*this, *doorbell_, [this](uint32_t) { help_with_sends(); }, Watch::Rank::kCrowd) {
   // Edge-triggered, so neither ever has to be read. They only end a sleep: every turn looks at alarms and posts.
   timer_watch_.set(EPOLLIN | EPOLLET);
   doorbell_watch_.set(EPOLLIN | EPOLLET);
-  shared_sends_->add_helper(*this);
+  group_->sends.add_helper(*this);
 }
 
 Instant EventLoop::now() { return read_clock(); }
@@ -92,7 +94,13 @@ void EventLoop::stop(int status) {
   if (exit_status_.value_or(0) == 0) exit_status_ = status;  // a success in the same turn hides no failure
 }
 
+void EventLoop::free_new_thread() {
+  group_->cores.allow_all();
+  ask_for_time_slice(0us);
+}
+
 int EventLoop::run() {
+  ask_for_time_slice(kTimeSlice);
   while (!exit_status_) turn();
   return *std::exchange(exit_status_, std::nullopt);
 }
@@ -186,7 +194,7 @@ int EventLoop::look_for_events() {
   if (free) arm_timer();
   const Instant began = now();
   weigh_load(began);
-  const bool may_sleep = leave_turn(free && !shared_sends_->wants_help() ? std::optional(began) : std::nullopt);
+  const bool may_sleep = leave_turn(free && !group_->sends.wants_help() ? std::optional(began) : std::nullopt);
   int count = ask_epoll(may_sleep);
   if (enter_turn()) {  // the holder may have destroyed watches, so those events are void, the timer's too
     armed_for_ = Instant::max();
@@ -206,11 +214,13 @@ int EventLoop::ask_epoll(bool may_sleep) {
 void EventLoop::weigh_load(Instant now) {
   constexpr Duration kPeriod = 10ms;
   if (now - weighed_at_ < kPeriod) return;
+  group_->cores.avoid_claims_of_others(now);
   const Duration idle = idle_time();
   if (2 * (idle - idle_then_) < now - weighed_at_) {
     const Instant until = now + (5 * kPeriod);
     busy_until_.store(until, std::memory_order_relaxed);
-    if (starter_ != nullptr) starter_->threads_busy_until_.store(until, std::memory_order_relaxed);
+    group_->busy_until.store(until, std::memory_order_relaxed);
+    group_->cores.claim_until(until);
   }
   weighed_at_ = now;
   idle_then_ = idle;
@@ -254,7 +264,7 @@ void EventLoop::share_sends() {
       sending_.push_back(&sender);
     }
   }
-  shared_sends_->make_all(sends_);
+  group_->sends.make_all(sends_);
   for (size_t index = 0; index < sends_.size(); ++index) sending_[index]->on_sent(sends_[index]);
   sends_.clear();
   sending_.clear();
@@ -262,9 +272,9 @@ void EventLoop::share_sends() {
 
 // This counts as idle time, since the thread could take on more work of its own.
 void EventLoop::help_with_sends() {
-  if (!shared_sends_->wants_help()) return;
+  if (!group_->sends.wants_help()) return;
   const Instant began = now();
-  shared_sends_->help();
+  group_->sends.help();
   const std::lock_guard lock(mutex_);
   idle_ += now() - began;
 }

@@ -10,6 +10,7 @@
 #include <span>
 #include <vector>
 
+#include "common/io/linux/core_claims.h"
 #include "common/io/linux/descriptor.h"
 #include "common/io/linux/shared_sends.h"
 #include "common/io/schedule.h"
@@ -52,8 +53,15 @@ class EventLoop final : public Loop, SharedSends::Helper {
     virtual void on_sent(const Send& /*send*/) {}
   };
 
-  explicit EventLoop(size_t cores = 1, EventLoop* starter = nullptr);
-  ~EventLoop() override { shared_sends_->remove_helper(*this); }
+  // What a loop shares with those of the threads that it starts.
+  struct Group {
+    SharedSends sends;
+    CoreClaims cores;
+    std::atomic<Instant> busy_until;  // any of them
+  };
+
+  explicit EventLoop(size_t cores = 1, std::shared_ptr<Group> group = std::make_shared<Group>());
+  ~EventLoop() override { group_->sends.remove_helper(*this); }
 
   Instant now() override;
   UnixMs wall_ms() override;
@@ -81,8 +89,8 @@ class EventLoop final : public Loop, SharedSends::Helper {
     return {input_.data(), bytes};
   }
   bool busy(Instant now) const { return now < busy_until_.load(std::memory_order_relaxed); }  // from any thread
-  // The same for it or any thread that it has started.
-  bool any_busy(Instant now) const { return busy(now) || now < threads_busy_until_.load(std::memory_order_relaxed); }
+  bool any_busy(Instant now) const { return now < group_->busy_until.load(std::memory_order_relaxed); }
+  void free_new_thread();  // on one that this loop has started, from what it has inherited of the loop's scheduling
 
  private:
   static constexpr size_t kEventsPerTurn = 32;  // so replies leave while others wait to be read
@@ -104,7 +112,7 @@ class EventLoop final : public Loop, SharedSends::Helper {
   void run_posted();
 
   const size_t cores_;
-  EventLoop* const starter_;  // of its thread, if that is another loop
+  const std::shared_ptr<Group> group_;
   Descriptor epoll_;
   Descriptor prompt_epoll_;  // also has the prompt watches, and is asked when the first has more than a turn takes
   Descriptor timer_;
@@ -117,14 +125,12 @@ class EventLoop final : public Loop, SharedSends::Helper {
   Instant armed_for_ = Instant::max();
   Chain<Sender> senders_;
   Chain<Sender> crowd_of_senders_;
-  const std::shared_ptr<SharedSends> shared_sends_;  // with its starter, and the threads that it starts
   std::vector<Send> sends_;                          // of this turn
   std::vector<Sender*> sending_;                     // whose they are
   Bytes input_;
   Instant weighed_at_ = now();
   Duration idle_then_{0};
   std::atomic<Instant> busy_until_{};
-  std::atomic<Instant> threads_busy_until_{};
   std::optional<int> exit_status_;
 
   mutable std::mutex mutex_;

@@ -8,9 +8,10 @@ namespace {
 
 class LoopThread final : public Thread {
  public:
-  LoopThread(EventLoop& starter, const Bytes& name)
-      : loop_(1, &starter), thread_([this, name] {
+  LoopThread(const std::shared_ptr<EventLoop::Group>& group, const Bytes& name)
+      : loop_(1, group), thread_([this, group, name] {
           pthread_setname_np(pthread_self(), name.c_str());
+          group->cores.allow_all();
           loop_.run();
         }) {}
   ~LoopThread() override {
@@ -32,6 +33,6 @@ class LoopThread final : public Thread {
 
 }  // namespace
 
-std::unique_ptr<Thread> EventLoop::start_thread(View name) { return std::make_unique<LoopThread>(*this, Bytes(name)); }
+std::unique_ptr<Thread> EventLoop::start_thread(View name) { return std::make_unique<LoopThread>(group_, Bytes(name)); }
 
 }  // namespace lockstep::io

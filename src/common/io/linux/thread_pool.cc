@@ -53,6 +53,7 @@ void ThreadPool::run(Task job, Task done) {
 
 void ThreadPool::serve() {
   pthread_setname_np(pthread_self(), name_.c_str());
+  loop_.free_new_thread();
   if (urgency_ == Urgency::kBackground) {
     setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, gettid()) + kBackgroundNiceness);
   }
