@@ -1,12 +1,14 @@
 """On two cores or more, client threads serve connections beside the loop. `make thread-test` runs these under TSan."""
 
 import json
+import os
 import random
 import ssl
 import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import ExitStack, suppress
+from pathlib import Path
 
 import pytest
 
@@ -160,6 +162,30 @@ def test_connections_may_be_closed_while_they_read(node):
                 assert client("GET", "key") == b"value"
 
     read_beside(node, write, check, 200)
+
+
+@pytest.mark.skipif(len(os.sched_getaffinity(0)) < 3, reason="it needs a core to spare")
+def test_spare_threads_help_a_crowd_of_subscribers_to_every_message_in_order(node):
+    def client_threads():
+        with suppress(FileNotFoundError, ProcessLookupError):  # a thread has just ended
+            return [path.read_text() for path in Path(f"/proc/{node.pid}/task").glob("*/comm")].count("clients\n")
+        return 0
+
+    def publish_some():
+        messages = [b"%d" % random.getrandbits(64) for _ in range(5)]
+        for message in messages:  # the count keeps the loop busier than Python's reading could
+            client("EVAL", "for i = 1, 20000 do end redis.call('PUBLISH', 'news', ARGV[1])", 0, message)
+            client.pipeline([("EVAL", "for i = 1, 20000 do end", 0)] * 200)
+        for subscriber in subscribers:
+            assert [subscriber.read()[2] for _ in messages] == messages
+        return client_threads() > 1
+
+    with ExitStack() as stack:
+        client, *subscribers = (stack.enter_context(node.client()) for _ in range(100))
+        for subscriber in subscribers:
+            subscriber("SUBSCRIBE", "news")
+        wait_until(publish_some, "further threads to start")
+        publish_some()
 
 
 def test_every_read_is_counted(node):
