@@ -173,9 +173,9 @@ def test_spare_threads_help_a_crowd_of_subscribers_to_every_message_in_order(nod
 
     def publish_some():
         messages = [b"%d" % random.getrandbits(64) for _ in range(5)]
-        for message in messages:  # the count keeps the loop busier than Python's reading could
-            client("EVAL", "for i = 1, 20000 do end redis.call('PUBLISH', 'news', ARGV[1])", 0, message)
-            client.pipeline([("EVAL", "for i = 1, 20000 do end", 0)] * 200)
+        for message in messages:
+            client("PUBLISH", "news", message)
+            client.pipeline([("EVAL", "for i = 1, 50000 do end", 0)] * 200)  # so that the loop is busy
         for subscriber in subscribers:
             assert [subscriber.read()[2] for _ in messages] == messages
         return client_threads() > 1

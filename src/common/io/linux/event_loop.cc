@@ -257,7 +257,7 @@ void EventLoop::turn() {
 }
 
 void EventLoop::share_sends() {
-  for (size_t count = 0; Sender& sender : crowd_of_senders_) {
+  for (size_t count = 0; Sender & sender : crowd_of_senders_) {
     if (++count > kCrowdSendsPerTurn) break;
     if (const std::optional<Send> due = sender.due_send()) {
       sends_.push_back(*due);

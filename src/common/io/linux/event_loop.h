@@ -125,8 +125,8 @@ class EventLoop final : public Loop, SharedSends::Helper {
   Instant armed_for_ = Instant::max();
   Chain<Sender> senders_;
   Chain<Sender> crowd_of_senders_;
-  std::vector<Send> sends_;                          // of this turn
-  std::vector<Sender*> sending_;                     // whose they are
+  std::vector<Send> sends_;       // of this turn
+  std::vector<Sender*> sending_;  // whose they are
   Bytes input_;
   Instant weighed_at_ = now();
   Duration idle_then_{0};

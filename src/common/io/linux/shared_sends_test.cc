@@ -69,7 +69,7 @@ TEST(SharedSends, TheOwnerLearnsOfErrorsAndFullBuffers) {
   EagerHelper helper(shared);
   Batch batch(32);
   const Bytes much(16 * kMiB, 'x');
-  batch.far[0] = {};
+  batch.far[0] = Descriptor();
   batch.sends[1].bytes = much;
   batch.sends[2] = batch.sends[1];
   shared.make_all(batch.sends);

@@ -3,6 +3,10 @@
 #include <gtest/gtest.h>
 #include <sys/resource.h>
 
+#include <fstream>
+
+#include "common/io/linux/time_slice.h"
+
 namespace lockstep::io {
 namespace {
 
@@ -41,6 +45,29 @@ int64_t sleeps(Urgency urgency, bool loop_is_busy, bool hurried, bool spins_on_t
   started = true;
   loop.run();
   return count;
+}
+
+std::string time_slice_of_this_thread() {
+  std::ifstream figures("/proc/thread-self/sched");
+  std::string line;
+  while (std::getline(figures, line) && !line.starts_with("se.slice")) line.clear();
+  return line;
+}
+
+TEST(ThreadPool, OnlyTheLoopHasAShortTimeSlice) {
+  ask_for_time_slice(50ms);
+  const std::string long_one = time_slice_of_this_thread();
+  ask_for_time_slice(0us);
+  const std::string usual = time_slice_of_this_thread();
+  if (usual == long_one) GTEST_SKIP() << "this kernel does not let threads choose";
+
+  EventLoop loop;
+  const std::unique_ptr<Worker> worker = loop.worker("job", Urgency::kBackground);
+  loop.post([&] {
+    EXPECT_NE(time_slice_of_this_thread(), usual);
+    worker->run([&] { EXPECT_EQ(time_slice_of_this_thread(), usual); }, [&] { loop.stop(0); });
+  });
+  loop.run();
 }
 
 TEST(ThreadPool, AJobGivesWayOnlyToABusyLoopAndUntilItIsHurried) {

@@ -177,7 +177,8 @@ void ClientThreads::review() {
     loads[number] = std::clamp(1 - ((idle - std::exchange(idle_times_[number], idle)) / period), 0.0, 1.0);
   }
   balancer_.review(loads);
-  if (loads[0] > kLoopLoadForHelp && clients_.connection_count() >= handed_over_ + kLoopConnectionsForHelp) started(std::min(kHelpingThreads, threads_max_ - 1));
+  if (loads[0] > kLoopLoadForHelp && clients_.connection_count() >= handed_over_ + kLoopConnectionsForHelp)
+    started(std::min(kHelpingThreads, threads_max_ - 1));
   publish_conditions();
 }
 
