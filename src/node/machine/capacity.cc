@@ -34,6 +34,10 @@ void measure_capacity(Checkpoint& state) {
   }
 }
 
+void follow_members(Checkpoint& state, size_t members_before) {
+  if (state.catalog.behaviour < 3 || state.roster.seats().size() < members_before) measure_capacity(state);
+}
+
 bool wants_memory(const Checkpoint& state, feed::Incarnation member, uint64_t memory_bytes) {
   const feed::Member* own = member_to_note(state, member);
   if (own == nullptr) return false;
@@ -43,11 +47,15 @@ bool wants_memory(const Checkpoint& state, feed::Incarnation member, uint64_t me
 
 void note_memory(Checkpoint& state, feed::Incarnation member, View detail) {
   const feed::Member* own = member_to_note(state, member);
-  if (const std::optional<uint64_t> bytes = deserialize<uint64_t>(detail); own != nullptr && bytes) {
-    state.catalog.since2.memory_bytes[own->peer_address] = *bytes;
-    state.catalog.since3.disk_bytes.erase(own->peer_address);
-  }
-  measure_capacity(state);
+  const std::optional<uint64_t> bytes = deserialize<uint64_t>(detail);
+  if (own == nullptr || !bytes) return measure_capacity(state);
+  auto& disks = state.catalog.since3.disk_bytes;
+  const bool is_new = state.catalog.since2.memory_bytes.insert_or_assign(own->peer_address, *bytes).second;
+  disks.erase(own->peer_address);
+  // Disks are listed only once they have been measured under behaviour 3. One more member then only lowers the limits.
+  if (!is_new || disks.empty()) return measure_capacity(state);
+  state.catalog.capacity.fit_memory(*bytes);
+  state.catalog.capacity.fit_disk(disks[own->peer_address] = own->disk_bytes);
 }
 
 }  // namespace lockstep::machine

@@ -6,7 +6,9 @@
 
 namespace lockstep::machine {
 
-void measure_capacity(Checkpoint& state);  // after the members have changed
+void measure_capacity(Checkpoint& state);
+// Keeps a measured capacity right after one change of the members, mostly without going through them all.
+void follow_members(Checkpoint& state, size_t members_before);
 
 // Whether a node with that much memory would lower the limits in force.
 inline bool is_smaller_than_all(const Checkpoint& state, uint64_t memory_bytes) {

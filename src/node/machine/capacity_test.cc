@@ -143,5 +143,30 @@ TEST(Capacity, FollowsTheSmallestMemoryThroughRestartsAndCheckpoints) {
   EXPECT_EQ(state.catalog.capacity.index_bytes, 500 * kMiB);
 }
 
+TEST(Capacity, IsTheSameKeptUpAsMeasuredAnew) {
+  for (uint64_t seed = 1; seed <= 50; ++seed) {
+    Rng rng(seed);
+    Checkpoint state;
+    state.catalog.behaviour = 2;
+    for (int step = 0; step < 200; ++step) {
+      const Bytes address = std::to_string(rng.below(8));
+      const Bytes member = serialize(feed::Member{.disk_bytes = (1 + rng.below(9)) * kGiB});
+      const size_t members = state.roster.seats().size();
+      const raft::Control change =
+          rng.below(3) == 0 ? raft::Control(raft::Remove{address}) : raft::Control(raft::Join{address, 1, member});
+      if (rng.below(2) == 0) {
+        if (rng.below(20) == 0) state.catalog.behaviour = 3;
+        note_memory(state, state.position - rng.below(3), serialize((1 + rng.below(9)) * 64 * kMiB));
+      } else if (state.roster.observe({.position = ++state.position, .control = serialize(change)})) {
+        follow_members(state, members);
+      }
+      Checkpoint anew = state;
+      measure_capacity(anew);
+      ASSERT_EQ(state.encode(), anew.encode()) << seed;
+      ASSERT_EQ(bytes_of(state.catalog.capacity), bytes_of(anew.catalog.capacity)) << seed;
+    }
+  }
+}
+
 }  // namespace
 }  // namespace lockstep::machine

@@ -108,8 +108,8 @@ void Applier::begin_entry() {
   in_entry_ = true;
   state_.time = entry.time;
   if (state_.catalog.behaviour >= 4) state_.watches.on_time(entry.time);
-  if (state_.roster.observe(entry)) {
-    measure_capacity(state_);
+  if (const size_t members = state_.roster.seats().size(); state_.roster.observe(entry)) {
+    follow_members(state_, members);
     state_.allowances.keep_members(state_.roster);
     state_.watches.keep_members(state_.roster);
   }
