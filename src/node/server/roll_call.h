@@ -10,7 +10,7 @@ namespace lockstep::server {
 
 class RollCall {
  public:
-  // `answer` is to post this node's answer to the question at that position. Those of one turn get one.
+  // `answer` is to post this node's answer to the question at that position. It counts for earlier ones too.
   RollCall(io::Loop& loop, machine::Backend& backend, Callback<void(Position)> answer);
 
   struct Round {
@@ -30,6 +30,7 @@ class RollCall {
   io::Loop& loop_;
   machine::Backend& backend_;
   std::unique_ptr<io::Alarm> alarm_;
+  Instant next_answer_at_;
   Round latest_;
   Round latest_own_;
   Instant claimed_at_;

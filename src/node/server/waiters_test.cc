@@ -334,5 +334,24 @@ TEST_F(ThreeNodes, WaitCountsOnlyNodesThatAnswer) {
   EXPECT_EQ(other_("SET a 2; WAIT 1 0; WAIT 2 1500"), "OK; 1; 1");
 }
 
+TEST(Wait, CostsTheLogFewAnswersHoweverManyNodesAreAsked) {
+  constexpr size_t kNodes = 200;
+  testing::Front front(kNodes);
+  const auto submitted = [&] {
+    uint64_t sum = 0;
+    for (size_t node = 1; node < kNodes; ++node) sum += front.node(node).submitted;
+    return sum;
+  };
+  auto& client = front.connect(0);
+  EXPECT_EQ(client("WAIT 199 0"), "199");
+  const uint64_t before = submitted();
+  int waits = 0;
+  for (const Duration end = front.world.now() + 200ms; front.world.now() < end; ++waits)
+    EXPECT_NE(client("WAIT 1 0"), "0");
+  EXPECT_GT(waits, 40);
+  EXPECT_LT(submitted() - before, 2500);
+  EXPECT_EQ(client("WAIT 199 100"), "199");
+}
+
 }  // namespace
 }  // namespace lockstep::server
