@@ -167,6 +167,8 @@ class Backend {
   virtual ClusterId cluster() const = 0;
   virtual std::vector<feed::Member> members() const = 0;
   virtual size_t member_count() const { return members().size(); }
+  using MembersStamp = std::pair<size_t, Position>;  // equal only for equal members
+  virtual MembersStamp members_stamp() const { return {0, shown()}; }
   virtual const keyspace::Settings& settings() const = 0;
   virtual const WatchTable* watch_table() const { return nullptr; }  // null while it has no copy
   virtual Duration expiry_lag() const { return {}; }  // how long keys may have been waiting for their sweep

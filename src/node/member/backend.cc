@@ -205,6 +205,12 @@ std::vector<feed::Member> Node::members() const {
   return members;
 }
 
+// Whoever joins has the highest incarnation, and whoever leaves lowers the count.
+Node::MembersStamp Node::members_stamp() const {
+  if (member_count() == 0) return {};
+  return {member_count(), copy_->machine().state().roster.seats().rbegin()->first};
+}
+
 const keyspace::Settings& Node::settings() const {
   static const keyspace::Settings kDefaults;
   return copy_ ? copy_->machine().state().catalog.settings : kDefaults;

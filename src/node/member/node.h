@@ -73,6 +73,7 @@ class Node final : public machine::Backend,
   }
   ClusterId cluster() const override { return cluster_; }
   std::vector<feed::Member> members() const override;
+  MembersStamp members_stamp() const override;
   size_t member_count() const override { return copy_ ? copy_->machine().state().roster.seats().size() : 0; }
   const keyspace::Settings& settings() const override;
   const machine::WatchTable* watch_table() const override;

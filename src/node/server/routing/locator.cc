@@ -66,7 +66,7 @@ bool Locator::on_barrier(uint64_t number) {
 }
 
 const std::vector<feed::Member>& Locator::members() {
-  if (std::exchange(members_at_, backend_.shown()) != backend_.shown()) {
+  if (const auto stamp = backend_.members_stamp(); std::exchange(members_stamp_, stamp) != stamp) {
     members_ = backend_.members();
     std::ranges::sort(members_, {}, &feed::Member::peer_address);
   }

@@ -65,7 +65,7 @@ class Locator {
   machine::Backend& backend_;
   Liveness& liveness_;
   std::vector<feed::Member> members_;  // by peer address
-  std::optional<Position> members_at_;
+  std::optional<machine::Backend::MembersStamp> members_stamp_;
   uint64_t barrier_awaited_ = 0;
   uint64_t barrier_passed_ = 0;
 };
