@@ -150,10 +150,19 @@ void Copy::on_strain(feed::Incarnation origin, View detail) {
 
 void Copy::on_entry_applied() {
   // First, since it changes replicated state, which any checkpoint of this position must hold.
-  if (std::exchange(audit_due_, false)) auditor_->audit(owner_.outbox_if_current() != nullptr);
+  if (std::exchange(audit_due_, false)) audit();
   digests_->on_entry_applied();
   donor_->on_entry_applied();
   owner_.on_entry_applied();
+}
+
+// While the log is slow, many nodes step in with the same audit. A checkpoint and a finding for each would slow it
+// more.
+void Copy::audit() {
+  const UnixMs now = machine_->state().time;
+  const bool is_repeat = now - audited_at_ < audit_interval_ / 2 / 1ms;
+  if (!is_repeat) audited_at_ = now;
+  auditor_->audit(!is_repeat && owner_.outbox_if_current() != nullptr);
 }
 
 Duration Copy::lag() const {

@@ -115,6 +115,7 @@ class Copy final : private machine::Machine::Listener {
   void on_strain(feed::Incarnation origin, View detail);
   void introduce();
   bool awaits_size_check();
+  void audit();
   bool awaits_older_members() const;
   void warn_of_outdated_members();
   void preload_if_slow();
@@ -130,6 +131,7 @@ class Copy final : private machine::Machine::Listener {
   uint64_t memory_bytes_;
   uint64_t disk_bytes_;
   Duration audit_interval_;
+  UnixMs audited_at_ = 0;
   std::unique_ptr<machine::Machine> machine_;
   std::unique_ptr<Auditor> auditor_;
   std::unique_ptr<Digests> digests_;

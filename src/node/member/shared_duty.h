@@ -18,8 +18,8 @@ class SharedDuty {
     const Instant due = loop_.now() + delay;
     if (proposed_ || (alarm_->pending() && due + kGrain >= due_)) return;
     due_ = due;
-    const Duration spread = std::min<Duration>(kGrace + kGracePerMember * members, kSpreadMax);
-    alarm_->after(mine_ ? delay : delay + kGrace + Duration(rng_.below(spread.count())));
+    spread_ = std::min<Duration>(kGracePerMember * members, kSpreadMax);
+    alarm_->after(mine_ ? delay : delay + kGrace + up_to(kGrace + spread_));
   }
 
   void done(bool by_this_node) {
@@ -33,7 +33,8 @@ class SharedDuty {
   void try_now() {
     if (proposed_) return;
     proposed_ = propose_();
-    if (!proposed_) alarm_->after(kGrace);
+    // All members become able at the same moment when an outage ends.
+    if (!proposed_) alarm_->after(mine_ ? kGrace : kGrace + up_to(spread_));
   }
 
  private:
@@ -42,11 +43,14 @@ class SharedDuty {
   static constexpr Duration kGracePerMember = 10ms;
   static constexpr Duration kSpreadMax = 5s;  // with many members, the first of them still comes early
 
+  Duration up_to(Duration most) { return Duration(rng_.below(most.count() + 1)); }
+
   io::Loop& loop_;
   Rng rng_;
   Callback<bool()> propose_;
   std::unique_ptr<io::Alarm> alarm_;
   Instant due_;
+  Duration spread_{0};
   bool mine_ = false;
   bool proposed_ = false;
 };

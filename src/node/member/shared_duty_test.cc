@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <list>
+
 #include "sim/world.h"
 
 namespace lockstep::node {
@@ -62,6 +64,20 @@ TEST_F(SharedDuties, ANodeThatCannotProposeTriesAgain) {
   serving = true;
   world.run_for(1s);
   EXPECT_EQ(proposals, 1);
+}
+
+TEST_F(SharedDuties, FewOfAThousandProposeWhenAnOutageEnds) {
+  constexpr size_t kMany = 1000;
+  serving = false;
+  std::list<SharedDuty> crowd;
+  for (size_t i = 0; i < kMany; ++i)
+    crowd.emplace_back(world.machine("node").env().loop, [this] { return serving && ++proposals > 0; })
+        .due_in(0s, kMany);
+  world.run_for(20s);
+  serving = true;
+  world.run_for(50ms);
+  EXPECT_GT(proposals, 0);
+  EXPECT_LT(proposals, 50);
 }
 
 }  // namespace

@@ -41,13 +41,19 @@ class Throttle {
     rises_ = sample.lag > last_.lag ? rises_ + 1 : 0;
     straining_ = sample.lag > (straining_ ? kLagEased : kLagStrained) && (straining_ || rises_ >= kRisesMin);
     last_ = sample;
-    return straining_;
+    // One strain a period keeps the others waiting. In a crowd, each node need only speak often enough to be counted.
+    if (!straining_ || (lagging_.size() > kCrowd && sample.now < told_at_ + kPeriodInCrowd &&
+                        sample.now <= others_strained_at_ + kPeriod))
+      return false;
+    told_at_ = sample.now;
+    return true;
   }
 
   void on_strain(Instant now, feed::Incarnation origin, bool own, size_t members) {
     // A node that lags reads the others' strains in bursts, so they count for longer there.
     lagging_[origin] = {now + kStrainLasts + last_.lag, true};
     if (own) return;
+    others_strained_at_ = now;
     const bool overloaded = is_overloaded(now, members);
     if (!overloaded) {
       if (budget_.left(now) < (now < strained_until_ ? 3 * kPeriod : kHoldMax)) return;
@@ -85,6 +91,8 @@ class Throttle {
   static constexpr Duration kLagStrained = 150ms;
   static constexpr Duration kLagEased = 100ms;
   static constexpr Duration kStrainLasts = 500ms;  // a hold eases some nodes sooner than others
+  static constexpr size_t kCrowd = 16;
+  static constexpr Duration kPeriodInCrowd = 300ms;
   static constexpr int kRisesMin = 3;
   static constexpr double kBusyShareMin = 0.4;
   static constexpr Duration kMemory = 250ms;
@@ -102,6 +110,8 @@ class Throttle {
   double busy_share_ = 0;
   int rises_ = 0;
   bool straining_ = false;
+  Instant told_at_;
+  Instant others_strained_at_;
   Instant strained_since_;  // another node, without a break
   Instant strained_until_;
   Instant held_since_;

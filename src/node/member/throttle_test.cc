@@ -31,6 +31,21 @@ TEST_F(Throttling, AGrowingLagIsToldUntilItHasEased) {
   EXPECT_FALSE(pass(90ms));
 }
 
+TEST_F(Throttling, InACrowdThatLagsEachTellsOfItOnlyOftenEnoughToBeCounted) {
+  for (const Duration lag : {160ms, 180ms, 200ms}) pass(lag);
+  const auto told_in_a_second = [&](size_t others) {
+    int told = 0;
+    for (Duration time{0}; time < 1s; time += Throttle::kPeriod) {
+      strain(others, 1000);
+      told += pass(200ms) ? 1 : 0;
+    }
+    return told;
+  };
+  EXPECT_EQ(told_in_a_second(11), 25);
+  EXPECT_EQ(told_in_a_second(999), 3);
+  EXPECT_EQ(told_in_a_second(0), 25);
+}
+
 TEST_F(Throttling, ALagThatShrinksHoldsNobodyBack) {
   for (Duration lag = 1s; lag > 0s; lag -= 50ms) EXPECT_FALSE(pass(lag));
 }
