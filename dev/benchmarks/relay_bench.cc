@@ -21,7 +21,10 @@ struct Options {
   bool costs = false;
   double quota_cores = 1;
   Bytes limping;
+  double stolen_share = 0;
+  double hiccup_share = 0;
   bool lose_leader = false;
+  int warm_up_s = 2;
   int seconds = 4;
   uint64_t seed = 1;
 };
@@ -33,6 +36,8 @@ constexpr Duration kStep = 1ms;
 constexpr Duration kLimpStall = 30ms;
 constexpr Duration kLimpEvery = 100ms;
 constexpr Duration kLimpSettlesIn = 5s;
+constexpr Duration kStolenSliceMax = 30ms;
+constexpr double kStolenTimeMax = 1.0 / 3;
 // Of small virtual machines whose packets pass through a tunnel (journal/relay-tree.md).
 constexpr sim::Processor::Costs kCosts{.turn = 5us, .send = 10us, .packet = 35us, .byte_ns = 3};
 constexpr Duration kApplyCost = 4us;
@@ -56,8 +61,9 @@ class Trial {
     world_.run_for(4s);
     lay_wires();
     if (options.costs) charge_costs();
+    steal_time();
     keep_writing();
-    world_.run_for(2s);
+    world_.run_for(options.warm_up_s * 1s);
     if (!options.limping.empty()) limp();
   }
 
@@ -71,7 +77,9 @@ class Trial {
     };
     const auto before = counts();
     const std::vector<Use> used_before = uses();
+    cluster_.ledger().visible_after_max = {};
     print_latency(write_times_in(options_.seconds * 1s));
+    fmt::print("the last node has a write at most {} ms after the first\n", cluster_.ledger().visible_after_max / 1ms);
     print_levels(used_before);
     const auto rate = [&](size_t i) { return static_cast<double>(counts().at(i) - before.at(i)) / options_.seconds; };
     fmt::print("the leader logs {:.1f} MB/s, sends {:.1f}, and has {:.0f} packets a second and {:.2f} cores\n",
@@ -147,6 +155,15 @@ class Trial {
     }
   }
 
+  void steal_time() {
+    for (size_t i = 0; i < machines_.size(); ++i) {
+      const bool robbed = i >= kZones && world_.rng().fraction() < options_.stolen_share;
+      if (robbed) robbed_nodes_.insert(i - kZones);
+      const double share = robbed ? kStolenTimeMax * std::pow(world_.rng().fraction(), 2) : options_.hiccup_share;
+      machines_[i]->loop().processor().lose_time(share, kStolenSliceMax);
+    }
+  }
+
   void keep_writing() {
     const Duration gap = Duration(1s) / options_.writes_per_s;
     world_.after(world_.between(0us, 2 * gap), [this] {
@@ -191,7 +208,8 @@ class Trial {
   Times take_write_times() {
     Times times;
     for (size_t i = 0; i < cluster_.nodes(); ++i) {
-      if (cluster_.node(i) != nullptr) times.push_back(cluster_.node(i)->take_write_times());
+      if (cluster_.node(i) != nullptr && !robbed_nodes_.contains(i))
+        times.push_back(cluster_.node(i)->take_write_times());
     }
     return times;
   }
@@ -222,6 +240,7 @@ class Trial {
   sim::World& world_ = cluster_.world();
   std::vector<sim::Machine*> machines_;  // the replicas first; they go round the zones
   std::map<Bytes, uint32_t> depths_;
+  std::set<size_t> robbed_nodes_;  // their own writes are left out
   Duration due_{};
   bool writing_ = true;
 };
@@ -235,6 +254,8 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape): std::te
   app.add_option("--nodes", options.nodes)->check(CLI::PositiveNumber);
   app.add_option("--rate", options.writes_per_s, "Writes a second, from all nodes.")->check(CLI::Range(1, 200'000));
   app.add_option("--bytes", options.write_bytes);
+  app.add_option("--warm-up", options.warm_up_s, "Seconds of writes before those measured.")
+      ->check(CLI::PositiveNumber);
   app.add_option("--seconds", options.seconds)->check(CLI::PositiveNumber);
   app.add_option("--zones-ms", options.zone_round_trip_ms, "Three zones, so far apart.");
   app.add_option("--hop-us", options.hop_us, "The least and the most that a packet takes within a zone.");
@@ -251,6 +272,11 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape): std::te
   // Gains the time that the tree takes to mend; no journal entry records a figure for this flag. Off, as the base case
   // has no faults. Turn it on when changing failover.
   app.add_flag("--lose-leader", options.lose_leader, "Then lose it with its zone, or else with a tenth of the nodes.");
+  app.add_option("--stolen", options.stolen_share,
+                 "The share of the nodes whose hosts take up to a third of their time.")
+      ->check(CLI::Range(0.0, 0.9));
+  app.add_option("--hiccups", options.hiccup_share, "The share of its time that every other machine loses.")
+      ->check(CLI::Range(0.0, 0.9));
   app.add_option("--seed", options.seed);
   CLI11_PARSE(app, argc, argv);
   lockstep::testing::quiet_logs();

@@ -22,6 +22,16 @@ void Processor::limp(Duration stall, Duration every) {
   limp_every_ = every;
 }
 
+void Processor::lose_time(double share, Duration slice_max) {
+  if (share <= 0) return;
+  const Duration slice = timeline_.draw({0us, slice_max});
+  const Duration gap = timeline_.draw({0us, times(slice_max, (1 - share) / share)});
+  timeline_.after(std::max(thaws_at_ - timeline_.now(), 0us) + gap, [this, share, slice, slice_max] {
+    freeze(slice);
+    lose_time(share, slice_max);
+  });
+}
+
 Duration Processor::thawed(Duration time) const {
   time = std::max(time, thaws_at_);
   return time + std::max(limp_stall_ - ((time - limp_from_) % limp_every_), 0us);

@@ -27,6 +27,8 @@ class Processor {
   const Costs& costs() const { return costs_; }
   void freeze(Duration length) { thaws_at_ = std::max(thaws_at_, timeline_.now() + length); }
   void limp(Duration stall, Duration every);  // from now on; a stall of 0 ends it
+  // From now on its host takes that share of the time, at random moments and for up to `slice_max` at once.
+  void lose_time(double share, Duration slice_max);
 
   void work(Duration time);              // on the loop
   void work_beside(Duration time);       // on another thread, which only uses up the quota
