@@ -13,6 +13,11 @@ constexpr size_t kEntriesBytesEnough = 256 * kKiB;
 constexpr size_t kLongMessageBytes = 2 * kMiB;
 constexpr size_t kAsksMax = 64;
 constexpr size_t kInsistingMax = 32;
+// A child limps if it holds up one message in a hundred, which sets its subtree's p99, and others do much better.
+constexpr uint64_t kStallsHarmless = 10;  // per mille
+constexpr uint64_t kTimesUsualStalls = 3;
+constexpr Duration kLimpsAfter = 500ms;  // when all begin to stall, one is the first
+constexpr Duration kOustedStaysFor = 2500ms;
 
 }  // namespace
 
@@ -24,6 +29,10 @@ void Branches::Child::on_message(View head, Slice bulk) {
   auto message = deserialize<ToParent>(head);
   if (!message || std::holds_alternative<Attach>(*message) == place.has_value()) return parent.drop(*this);
   if (auto* attach = std::get_if<Attach>(&*message)) return parent.place(*this, std::move(*attach));
+  if (const auto* told = std::get_if<Stalls>(&*message)) {
+    stalls = told->per_mille;
+    return;
+  }
   parent.on_up(*this, std::get<Up>(*message), std::move(bulk));
 }
 
@@ -58,7 +67,8 @@ void Branches::dismiss_up_only() {
 }
 
 bool Branches::is_kin(const Child& child, View zone) const {
-  if (!child.takes_entries() || (!child.paused && loop_.now() - child.heard > kLivelyFor)) return false;
+  if (!child.takes_entries() || child.ousted_at || (!child.paused && loop_.now() - child.heard > kLivelyFor))
+    return false;
   return is_local(zone) ? is_local(child.place->zone) : child.place->zone == zone;
 }
 
@@ -100,10 +110,10 @@ void Branches::place(Child& child, Attach attach) {
   const auto same = [&](const Child& other) {
     return other.place && other.place->address == attach.address && other.place->up_only == attach.up_only;
   };
-  const bool returning =
-      std::ranges::any_of(children_, [&](const Child& other) { return same(other) && !other.place->insist; });
+  const bool returning = std::ranges::any_of(
+      children_, [&](const Child& other) { return same(other) && !other.place->insist && !other.ousted_at; });
   const bool usable = upward_ != nullptr && !stranded_at_ && (!attach.up_only || depth_ <= 1) &&
-                      (attach.depth_below == 0 || (depth_ + 1 < attach.depth_below && !limping_));
+                      (attach.depth_below == 0 || (depth_ + 1 < attach.depth_below && !(limping_ && depth_ > 0)));
   const size_t insisting =
       std::ranges::count_if(children_, [](const Child& other) { return other.place && other.place->insist; });
   Child* lightest = nullptr;
@@ -118,6 +128,7 @@ void Branches::place(Child& child, Attach attach) {
     drop(*std::exchange(lightest, nullptr));
     fits = true;
   }
+  fits = fits || (usable && oust_for(attach));
   if (usable && (fits || (attach.insist && insisting < kInsistingMax))) {
     children_.remove_if(same);
     attach.insist &= !fits || fanout_ == 0;  // a leader that feeds nobody would send it away again
@@ -130,6 +141,35 @@ void Branches::place(Child& child, Attach attach) {
   if (below) lightest->place->weight += attach.weight;  // until it says so itself, so that a crowd spreads out
   child.channel.send(ToChild(Redirect{below ? lightest->place->address : Address()}));
   drop(child);
+}
+
+// A child that limps feeds nobody, so its place is wasted on it. But only a node that has a place may take it, or two
+// that limp would oust each other for ever.
+bool Branches::oust_for(const Attach& attach) {
+  const auto limping =
+      std::ranges::find_if(children_, [&](const Child& child) { return child.limps && is_kin(child, attach.zone); });
+  if (attach.depth_below == 0 || limping == children_.end()) return false;
+  limping->ousted_at = loop_.now();
+  return true;
+}
+
+// Siblings have like work. So one that stalls far more often has a worse machine, and if all stall, none limps.
+void Branches::judge_stalls() {
+  std::vector<uint32_t> known;
+  if (stalls_) known.push_back(*stalls_);
+  for (const Child& child : children_) {
+    if (child.stalls) known.push_back(*child.stalls);
+  }
+  if (known.empty()) return;
+  std::ranges::sort(known);
+  uint64_t limit = kTimesUsualStalls * known[(known.size() - 1) / 3];
+  if (limping_ && stalls_) limit = std::min(limit, *stalls_ / kTimesUsualStalls);  // the steady ones may have left
+  for (Child& child : children_) {
+    const bool exceeds = child.stalls > (limit + kStallsHarmless) / (child.limps ? 2 : 1);
+    if (!exceeds) child.steady_at = loop_.now();
+    const bool limps = loop_.now() - child.steady_at >= kLimpsAfter;
+    if (std::exchange(child.limps, limps) != limps) child.channel.send(ToChild(Verdict{limps}));
+  }
 }
 
 void Branches::on_up(Child& child, const Up& up, Slice runs) {
@@ -193,13 +233,12 @@ void Branches::set_failing(bool failing, bool stranded) {
   stranded_at_ = std::min(stranded_at_.value_or(Instant::max()), loop_.now() + (stranded ? 0us : stranded_after_));
 }
 
-void Branches::set_limping(bool limping) {
+void Branches::set_limping(bool limping, const Address& parent) {
   limping_ = limping;
   if (!limping || upward_ == nullptr || loop_.now() < warn_at_) return;
   warn_at_ = loop_.now() + kLimpingRepeatedEvery;
-  upward_->suspect();
   for (Child& child : children_) {
-    if (child.takes_entries()) child.channel.send(ToChild(Redirect{}));
+    if (child.place) child.channel.send(ToChild(Redirect{parent}));
   }
 }
 
@@ -260,7 +299,11 @@ void Branches::shed_excess() {
 void Branches::tick() {
   const Instant now = loop_.now();
   children_.remove_if([&](const Child& child) { return !child.paused && now - child.heard > kDropAfter; });
+  children_.remove_if([&](const Child& child) {
+    return child.ousted_at && (child.place->weight == 1 || now - *child.ousted_at > kOustedStaysFor);
+  });
   shed_excess();
+  judge_stalls();
   update_pauses();
   if (upward_ != nullptr) upward_->set_weight(weight());
   const bool stranded = stranded_at_ && now >= *stranded_at_;

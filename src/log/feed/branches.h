@@ -19,8 +19,10 @@ class Branches {
   // none. Proposals take `shortcut` instead, if there is one.
   void reroute(Upward* upward, uint32_t depth, size_t fanout, Upward* shortcut = nullptr);
   void set_failing(bool failing, bool stranded);  // the way up is there, but seems dead
-  // This process often stalls. Its children are asked to look for a better place, and none that has a place is taken.
-  void set_limping(bool limping);
+  // This process often stalls. Its children are asked to send less often, and to look for a better place, beginning at
+  // `parent`. A node then takes none that has a place.
+  void set_limping(bool limping, const Address& parent);
+  void set_stalls(uint32_t per_mille) { stalls_ = per_mille; }  // its own, which helps to judge the children's
   void on_uncongested();
   void answer(const Answer& answer);
   void publish(uint32_t epoch, Position through);
@@ -43,7 +45,7 @@ class Branches {
     void on_closed(const Status& /*cause*/) override { parent.drop(*this); }
     void on_piece() override;
     void on_drained() override { parent.stream(*this); }
-    std::pair<bool, uint32_t> burden() const { return {sluggish, place->weight}; }
+    std::pair<bool, uint32_t> burden() const { return {sluggish || limps, place->weight}; }
     bool takes_entries() const { return place && !place->up_only; }
 
     Branches& parent;
@@ -54,6 +56,10 @@ class Branches {
     bool paused = false;
     Instant resumed_at;
     bool sluggish = false;
+    std::optional<uint32_t> stalls;  // per mille
+    Instant steady_at = heard;
+    bool limps = false;
+    std::optional<Instant> ousted_at;  // another has its place, and it stays only while its children move
     struct Ask {
       uint64_t number;
       uint64_t ticket;  // by which the way up knows it
@@ -70,6 +76,8 @@ class Branches {
   void drop(Child& child);
   void update_pauses();
   void shed_excess();
+  void judge_stalls();
+  bool oust_for(const Attach& attach);
   void tick();
 
   io::Loop& loop_;
@@ -86,6 +94,7 @@ class Branches {
   uint32_t depth_ = 0;
   size_t fanout_ = 0;
   std::optional<Instant> stranded_at_;
+  std::optional<uint32_t> stalls_;
   bool limping_ = false;
   Instant warn_at_;
   const Child* long_sender_ = nullptr;  // one huge proposal is taken in at a time

@@ -20,13 +20,17 @@ namespace {
 
 constexpr Duration kIdleBarrierInterval = 250ms;
 constexpr Duration kBusyBarrierInterval = 100ms;  // while the node writes, or the parent is in doubt
+// The leader gets every node's reports, so in a large cluster not every barrier carries one.
+constexpr Duration kReportIntervalPerMember = 1ms;
+constexpr Duration kReportIntervalMax = 450ms;
 constexpr Duration kWatchInterval = 100ms;
 constexpr Duration kUnreachableAfter = 1200ms;  // longer than a failover
 constexpr Duration kStrandedAfter = 600ms;
 constexpr Duration kResendAfter = 2s;
 // Without a log for this long, a node checkpoints: if the log is gone for good, that is all that will be left.
 constexpr Duration kSaveAfter = 3s;
-constexpr Duration kLagAllowed = 200ms;  // and `kWatchInterval` more a level, so that the highest node moves first
+constexpr Duration kLagAllowed = 200ms;    // and `kWatchInterval` more a level, so that the highest node moves first
+constexpr Duration kOwnStallsShowIn = 1s;  // until then, they may be what makes its hop slow
 constexpr Duration kImproveSoonest = 1s;
 constexpr Duration kImproveLatest = 64s;
 // Unsettled proposals: all members' together, and one node's. Past its share a node takes no more writes.
@@ -170,6 +174,7 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
     uplink_ = std::move(uplink);
     uplink_->set_listener(*this);
     moved_at_ = self_.loop.now();
+    tried_grandparent_ = false;
     improve_at_ = std::max(improve_at_, moved_at_ + kImproveSoonest);
     on_route(*uplink_);
   }
@@ -261,7 +266,14 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
     uplink_->report(self_.vitals);
     ask(false);
     if (gate_.has_news()) gate_.on_reported(uplink_->ask(true));
-    reported_at_ = self_.loop.now();
+    reported_at_ = renewed_at_ = self_.loop.now();
+  }
+
+  void renew_lease(Instant now) {
+    const Duration interval = std::min<Duration>(outlook_.members * kReportIntervalPerMember, kReportIntervalMax);
+    if (now - reported_at_ >= interval) return ask_with_vitals();
+    ask(false);
+    renewed_at_ = now;
   }
 
   void want_checkpoint(Position position) {
@@ -321,7 +333,9 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
     self_.round_trip = uplink_->round_trip();
     const bool failing = uplink_->failing() || (unreachable_ && now - routed_at_ > 2 * kUnreachableAfter);
     branches_.set_failing(failing, uplink_->stranded());
-    branches_.set_limping(pulse_.limping());
+    uplink_->set_stalls(pulse_.stalls_per_mille());
+    branches_.set_stalls(pulse_.stalls_per_mille());
+    branches_.set_limping(uplink_->limps(), uplink_->parent());
     if (failing || lagging) {
       placer_.seek(uplink_->parent());
     } else if (placer_.seeking()) {
@@ -335,8 +349,8 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
     resend_if(stuck, now);
     const bool wary = settling || stuck || (uplink_->depth() > 1 && uplink_->lately_slow());
     const Duration interval = wary ? kBusyBarrierInterval : kIdleBarrierInterval;
-    if (now - reported_at_ >= interval) ask_with_vitals();
-    watch_->after(!wary && !lag_ && asks_.empty() ? reported_at_ + interval - now : kWatchInterval);
+    if (now - renewed_at_ >= interval) renew_lease(now);
+    watch_->after(!wary && !lag_ && asks_.empty() ? renewed_at_ + interval - now : kWatchInterval);
   }
 
   // A barrier overtakes entries, so it shows when the stream is late. Returns whether to blame the parent.
@@ -355,13 +369,19 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
 
   // Each try doubles the wait for the next, since the fault may be this node's own, or there may be no better place.
   void improve_place(Instant now) {
-    const bool too_deep = uplink_->depth() > outlook_.depth_enough;
-    const bool slow = uplink_->depth() > 1 && (uplink_->sluggish() || uplink_->parent_limps());
+    if (!uplink_->sluggish() || pulse_.limping()) hop_excused_at_ = now;
+    const bool hop_is_slow = now - hop_excused_at_ > (pulse_.stalls_per_mille() > 0 ? kOwnStallsShowIn : 0s);
+    // One that limps belongs at the bottom.
+    const bool too_deep = uplink_->depth() > outlook_.depth_enough + (uplink_->limps() ? 1 : 0);
+    const bool asked_to_move = uplink_->parent_limps() && !uplink_->limps();
+    const bool slow = uplink_->depth() > 1 && (hop_is_slow || asked_to_move);
     const bool receded = uplink_->depth() == 1 && uplink_->has_receded();  // nearer replicas make their offers first
     if (!too_deep && !slow && !receded && !placer_.insisted()) {
       if (now - moved_at_ > 2 * improve_wait_) improve_wait_ = kImproveSoonest;
       deep_enough_at_ = now + Duration(self_.rng.below(kImproveSoonest.count()));  // so that a crowd moves one by one
-    } else if (now >= improve_at_ && (slow || now >= deep_enough_at_)) {
+    } else if (asked_to_move && !placer_.active() && !std::exchange(tried_grandparent_, true)) {
+      placer_.improve(kDepthMax, uplink_->parent(), uplink_->grandparent());
+    } else if (!placer_.active() && now >= improve_at_ && (slow || now >= deep_enough_at_)) {
       improve_wait_ = std::min(improve_wait_ * 2, kImproveLatest);
       improve_at_ = now + (improve_wait_ / 2) + Duration(self_.rng.below(improve_wait_.count()));
       placer_.improve(receded ? 2 : too_deep && !slow ? uplink_->depth() : kDepthMax, uplink_->parent());
@@ -401,6 +421,7 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
   uint64_t asked_ = 0;
   std::optional<Instant> waiting_since_;  // for an answer
   Instant reported_at_;
+  Instant renewed_at_;
   bool unreachable_ = true;
   Outlook outlook_;
   bool clocks_disagree_ = false;
@@ -416,6 +437,8 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
   Instant moved_at_;
   Instant resend_at_;
   Instant improve_at_;
+  Instant hop_excused_at_;
+  bool tried_grandparent_ = false;
   Instant deep_enough_at_;
   Duration improve_wait_ = kImproveSoonest;
 };

@@ -10,6 +10,9 @@ constexpr size_t kRunBytesEnough = 64 * kKiB;
 // writes now take: each message costs system calls at every hop, and a longer wait would show.
 constexpr int kSendsPerRoundTrip = 5;
 constexpr Duration kOverlapAfterMin = 200us;
+// Among many members each has few writes, which would mostly wait in vain. So there the spacing holds only on average.
+constexpr uint32_t kManyMembers = 32;
+constexpr int kSendsSaved = 3;
 
 }  // namespace
 
@@ -65,8 +68,9 @@ void Outbox::flush() {
   const Duration least = std::clamp(entry_gap_ * 3 / 4, entry_spacing(members_, false), entry_spacing(members_, true));
   const Duration spacing =
       std::clamp(round_trip_ / kSendsPerRoundTrip, std::max(least, kOverlapAfterMin), kEntrySpacingMax);
-  const Instant due = runs_.empty() ? now : runs_.back().sealed_at + spacing;
+  const Instant due = runs_.empty() ? now : paced_at_ + spacing;
   if (now < due) return flush_->after(due - now);
+  paced_at_ = std::clamp(paced_at_ + spacing, now - ((members_ < kManyMembers ? 0 : kSendsSaved) * spacing), now);
   seal();
 }
 

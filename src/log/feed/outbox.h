@@ -51,6 +51,7 @@ class Outbox {
   uint32_t members_ = 1;
   std::deque<Run> runs_;
   size_t bytes_ = 0;
+  Instant paced_at_;  // of the last send, or earlier while sends are saved up
   Instant entries_at_;
   Duration entry_gap_{};   // a moving mean
   Duration round_trip_{};  // a moving mean, from sending to settling

@@ -31,10 +31,13 @@ Placer::Placer(Identity& self, Lobby& lobby, Callback<Attach()> describe,
 void Placer::seek(Address avoid) {
   if (seeking()) return;
   begin(0, std::move(avoid));
+  lobby_.set_open(true);
 }
 
-void Placer::improve(uint32_t depth_below, Address avoid) {
-  if (!active_) begin(depth_below, std::move(avoid));
+void Placer::improve(uint32_t depth_below, Address avoid, Address first) {
+  if (active_) return;
+  begin(depth_below, std::move(avoid));
+  first.empty() ? lobby_.set_open(true) : dial(std::move(first));
 }
 
 void Placer::begin(uint32_t depth_below, Address avoid) {
@@ -43,10 +46,10 @@ void Placer::begin(uint32_t depth_below, Address avoid) {
   depth_below_ = depth_below;
   avoid_ = std::move(avoid);
   failures_ = 0;
+  hops_ = 0;
   began_ = retry_at_ = self_.loop.now();
   if (!close_lobby_->pending()) at_full_leader_since_.reset();
   close_lobby_->cancel();
-  lobby_.set_open(true);
   step_->this_turn();
 }
 
@@ -72,13 +75,14 @@ void Placer::step() {
   if (!attempt_ && now >= retry_at_) {
     if (Address replica = choose(); !replica.empty()) {
       hops_ = 0;
+      chosen_ = replica;
       dial(std::move(replica));
     }
   }
   if (attempt_ || !lobby_.offers().empty() || !seeking()) step_->after(kStepInterval);
 }
 
-// The leader if it has much room, as it does only when it is needed; then any with room; then a follower.
+// The leader if it has much room, as it does only when it is needed; then any with room; then the followers in turn.
 Address Placer::choose() {
   const Bytes& zone = self_.caller.zone;
   const auto local = [&](const Offer& offer) { return zone.empty() || offer.zone == zone; };
@@ -95,7 +99,7 @@ Address Placer::choose() {
     } else if (!local(offer)) {
       score.first = offer.leader ? 1 : 0;  // a zone without a replica hangs from one place
     } else if (offer.room == 0) {
-      score = {2, offer.leader ? 0 : score.second + 1};
+      score = {2, offer.leader ? 0 : replica == chosen_ ? 1 : score.second + 2};
     } else if (offer.leader) {
       score.first = offer.room > 1 ? 5 : 3;
     } else {

@@ -12,8 +12,9 @@ class Placer final : private Uplink::Listener {
   // `describe` gives the request as of now. `placed` gets an attached uplink, and must give it a listener.
   Placer(Identity& self, Lobby& lobby, Callback<Attach()> describe, Callback<void(std::unique_ptr<Uplink>)> placed);
 
-  void seek(Address avoid);                           // until it succeeds
-  void improve(uint32_t depth_below, Address avoid);  // one try, without leaving the present parent
+  void seek(Address avoid);  // until it succeeds
+  // One try, without leaving the present parent. It begins at `first`, or at a replica if that is empty.
+  void improve(uint32_t depth_below, Address avoid, Address first = {});
   void stop();
   bool active() const { return active_; }
   bool seeking() const { return active_ && depth_below_ == 0; }
@@ -49,6 +50,7 @@ class Placer final : private Uplink::Listener {
   std::optional<Instant> at_full_leader_since_;  // if it has had no other place since then
   uint32_t depth_below_ = 0;
   Address avoid_;
+  Address chosen_;  // the replica at which the last try began
   int failures_ = 0;
   uint32_t hops_ = 0;
   Instant began_;

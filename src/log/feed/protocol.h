@@ -47,7 +47,12 @@ struct Up {
   Added<UnixMs> sent_by;  // the latest that the time can be. Only for a leader on another machine
   FIELDS(ask, urgent, sluggish, suspect, weight, vitals, registrations, sent_by)
 };
-using ToParent = std::variant<Attach, Up>;
+// How often the sender stalls (pulse.h), whenever that changes. Not for a parent of dialect 1.
+struct Stalls {
+  uint32_t per_mille = 0;
+  FIELDS(per_mille)
+};
+using ToParent = std::variant<Attach, Up, Stalls>;
 
 // Accepts a child. Sent again whenever the way to the leader has changed, since all that was on it may be lost.
 struct Route {
@@ -57,7 +62,7 @@ struct Route {
 };
 // Refuses a newcomer. To a child it means that the parent limps, and that the child should move if it can.
 struct Redirect {
-  Address address;  // empty if there is no place below either
+  Address address;  // where to ask instead. Empty if there is no place below either
   FIELDS(address)
 };
 // What the leader tells every node.
@@ -89,7 +94,12 @@ struct Entries {
   uint32_t epoch = 0;
   FIELDS(epoch)
 };
-using ToChild = std::variant<Route, Redirect, Answer, Waiting, Entries>;
+// Whether the child limps: it stalls far more often than its siblings. Only for one that has sent `Stalls`.
+struct Verdict {
+  bool limps = false;
+  FIELDS(limps)
+};
+using ToChild = std::variant<Route, Redirect, Answer, Waiting, Entries, Verdict>;
 
 constexpr uint32_t kDepthMax = 12;  // deeper means a cycle
 constexpr Duration kLimpingRepeatedEvery = 1s;

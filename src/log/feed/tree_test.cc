@@ -334,8 +334,26 @@ TEST(Tree, ChildrenLeaveARelayThatOftenFreezes) {
   }
 }
 
+TEST(Tree, RelaysThatLoseALittleTimeGiveTheirPlacesToSteadyNodes) {
+  for (uint64_t seed = 1; seed <= 3; ++seed) {
+    Tree tree({.nodes = 100}, seed);
+    const std::vector<Bytes> top = tree.machines_at(1);
+    const std::vector<Bytes> robbed(top.begin(), top.begin() + 3);
+    for (const Bytes& name : robbed) tree.world.machine(name).loop().processor().lose_time(0.06, 30ms);
+    tree.load(300, 100);
+    tree.world.run_for(15s);
+    EXPECT_THAT(tree.machines_at(1), ::testing::SizeIs(top.size())) << seed;
+    EXPECT_THAT(tree.machines_at(1), ::testing::Each(::testing::Not(::testing::AnyOfArray(robbed)))) << seed;
+    tree.take_slowest_write();
+    tree.world.run_for(2s);
+    for (const Bytes& name : robbed) tree.world.machine(name).program<testing::ToyNode>()->take_slowest_write();
+    EXPECT_LT(tree.take_slowest_write(), 8ms) << seed;
+  }
+}
+
 TEST(Tree, NobodyMovesWhenAllRelaysFreezeAlike) {
   Tree tree({.nodes = 60});
+  ASSERT_TRUE(tree.cluster.poll_until([&] { return tree.levels().size() == 2; }, 60s));
   tree.world.run_for(3s);
   for (size_t i = 0; i < 60; ++i) tree.cluster.node_machine(i).loop().processor().limp(30ms, 100ms);
   tree.load(1000, 100);

@@ -17,7 +17,8 @@ constexpr int kSlowHopsOfEight = 3;
 // With one ask in flight at a time, all strict readers come to wait together, and the node stands idle meanwhile.
 constexpr int kAsksPerRoundTrip = 3;
 constexpr Duration kAskSpacingMin = 100us;
-constexpr Duration kRelaySpacing = 2ms;  // bounds the messages that the leader gets, however many nodes write
+// Bounds the messages that the leader gets, however many nodes write. One that limps gets half as many.
+constexpr Duration kRelaySpacing = 1ms;
 constexpr size_t kRunBytesEnough = 256 * kKiB;
 constexpr size_t kBacklogBytesMax = 2 * kMiB;  // past it, the children are not read
 
@@ -55,7 +56,7 @@ void Uplink::submit(Slice runs, Source /*source*/) {
   gather(std::move(runs));
   if (run_bytes_ >= kRunBytesEnough) return flush();
   if (runs_due_->pending()) return;
-  const Duration wait = runs_sent_at_ + kRelaySpacing - loop_.now();
+  const Duration wait = runs_sent_at_ + ((parent_limps() ? 2 : 1) * kRelaySpacing) - loop_.now();
   wait > 0us ? runs_due_->after(wait) : runs_due_->this_turn();
 }
 
@@ -78,6 +79,11 @@ void Uplink::enroll(const Register& registration) {
 }
 
 void Uplink::suspect() { suspect_until_ = loop_.now() + kSuspectFor; }
+
+void Uplink::set_stalls(uint32_t per_mille) {
+  if (channel_.link().peer_dialect() >= 2 && std::exchange(stalls_told_, per_mille) != per_mille)
+    channel_.send(ToParent(Stalls{per_mille}));
+}
 
 Instant Uplink::ask_due() const {
   if (!ask_urgent_) return asked_at_ + raft::kPatientSpacing;
@@ -154,7 +160,9 @@ void Uplink::on_message(View head, Slice bulk) {
           [&](const Redirect& redirect) {
             if (!attached_) return listener_->on_lost(*this, redirect.address);
             limps_until_ = quiet_since_ + 2 * kLimpingRepeatedEvery;
+            grandparent_ = redirect.address;
           },
+          [&](const Verdict& verdict) { limps_ = verdict.limps; },
           [&](Answer answer) {
             answer.present = std::max(answer.time, std::exchange(present_, answer.ask == 0 ? answer.time : 0));
             answer.clocks_disagree = std::exchange(clocks_disagree_, answer.ask == 0 && answer.outlook.full);

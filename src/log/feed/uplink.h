@@ -57,6 +57,8 @@ class Uplink final : public Upward, private Channel::Handler {
   bool has_receded() const { return (long_hops_ & 0xf) == 0xf; }  // it takes far longer than it once did
   bool lately_slow() const { return slow_hops_ != 0; }
   bool parent_limps() const { return loop_.now() < limps_until_; }  // by its own word
+  const Address& grandparent() const { return grandparent_; }       // if a parent that limps has named it
+  bool limps() const { return limps_; }                             // this node does, by the parent's verdict
   bool stranded() const { return loop_.now() < stranded_until_; }
   bool receiving_long_message() const { return channel_.incoming_bytes() > 0; }
 
@@ -67,6 +69,7 @@ class Uplink final : public Upward, private Channel::Handler {
   void enroll(const Register& registration) override;
   void set_weight(uint32_t weight) override { weight_ = weight; }
   void suspect() override;
+  void set_stalls(uint32_t per_mille);
   bool congested() const override { return congested_; }
 
  private:
@@ -97,6 +100,9 @@ class Uplink final : public Upward, private Channel::Handler {
   Instant unheeded_since_;
   Instant suspect_until_;
   Instant limps_until_;
+  Address grandparent_;
+  bool limps_ = false;
+  std::optional<uint32_t> stalls_told_;
   Instant stranded_until_;
 
   std::vector<Slice> runs_;

@@ -190,6 +190,7 @@ void Driver::set_pace() {
     sparing_until_ = now + kSparingFor;
   }
   sequencer_->set_sparing(now < sparing_until_);
+  branches_.set_limping(now < sparing_until_, {});
 }
 
 bool Driver::could_lead(const raft::Leader::Peer& peer) const {

@@ -378,10 +378,8 @@ uint32_t MemberManager::depth_enough() const {
   size_t level = leader_fanout();
   for (const raft::Leader::Peer& peer : core_.leader()->peers()) level += peer.streaming ? feed::kFollowerFanout : 0;
   if (outlook_.members <= level || level == 0) return 1;
-  // Parents are chosen by weight alone, so leave a quarter of the places spare.
   uint32_t depth = 1;
-  for (size_t places = level; places * 3 < size_t{outlook_.members} * 4; places += level, ++depth)
-    level *= feed::kNodeFanout;
+  for (size_t places = level; places < outlook_.members; places += level, ++depth) level *= feed::kNodeFanout;
   return depth;
 }
 
