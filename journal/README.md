@@ -65,6 +65,8 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [A transaction in parts](transaction-parts.md)
 - [Snapshots for readers on many threads: a plan](snapshots-design.md)
 - [Snapshots that any thread can read](snapshots.md)
+- [Preparing writes off the loop](prepare.md)
+- [What applying one write costs](cost-of-apply.md)
 - [Client threads that own their connections](connections-on-threads.md)
 - [Cold reads on client threads](cold-reads-on-threads.md)
 - [Staying inside 256 MB](memory.md)

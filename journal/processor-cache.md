@@ -1,5 +1,7 @@
 # The processor's cache
 
+`Lookahead` has become part of [the prepare stage](cost-of-apply.md).
+
 ## The problem
 
 A node that is quick on an idle host takes twice as long beside busy neighbours, and the slowest node sets a cluster's rate. We made

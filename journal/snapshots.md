@@ -32,6 +32,8 @@ The other planted bugs are found by the test on fibers (no second probe, a free 
 
 ## What writes pay
 
+These costs have since [been lowered](cost-of-apply.md).
+
 `snapshot_bench`, on four cores of a machine with a load of 50: nanoseconds of the writer's processor time, three runs. Two readers spin on the same
 skewed keys, which is the worst case. The figures include decoding, and in the last two rows the rig's own work for a reply.
 
