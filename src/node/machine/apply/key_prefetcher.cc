@@ -25,7 +25,6 @@ bool all_cached(std::span<const Expected> keys) { return std::ranges::all_of(key
 void KeyPrefetcher::prefetch_batch() {
   forget_applied();
   prefetched_ = look_up_batch(prefetched_ + 1, Expected::Use::kWrite);
-  looked_up_ = std::max(looked_up_, prefetched_);
 }
 
 void KeyPrefetcher::forget_applied() {

@@ -100,8 +100,8 @@ class Cache final : private store::Store::Reader {
 
   // The record as this cache knows it, without counting as a use. Null if it is cold.
   const Item* peek(const store::Key& key) const;
-  // Brings into the processor's cache what using these records will need, and notes which are in memory. Those are then
-  // likely to stay until they are written. It is fastest with a few dozen.
+  // Brings into the processor's cache what using these records will need, and notes which are in memory. After a
+  // kLookup those are likely to stay until they are written. It is fastest with a few dozen.
   void warm(std::span<Expected> records, Expected::Use use);
   // Looks at so many records, and visits those that have proved to be in use, the likeliest to be used again first.
   // Returns false at the end. The cache may change between two calls, and some are then missed or met twice.

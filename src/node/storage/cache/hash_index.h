@@ -46,6 +46,10 @@ class HashIndex {
     const Cells cells = part_of(hash).cells();
     if (cells.size > 0) __builtin_prefetch(&cells.first[cells.home(tag_of(hash))]);
   }
+  void fetch_cell_to_write(uint64_t hash) const {
+    const Cells cells = part_of(hash).cells();
+    if (cells.size > 0) prefetch_to_write(&cells.first[cells.home(tag_of(hash))]);
+  }
   Item* fetch_item(uint64_t hash, size_t bytes = kUsualBytes) const {  // gives the likeliest one, if any
     Item* item = part_of(hash).cells().probe(hash, [](Cell /*cell*/) { return true; }).cell.seen_by(kLatest);
     if (item != nullptr) item->fetch(bytes);

@@ -65,7 +65,7 @@ class Heap {
     Item* take_recycled();
     void free_recycled();
     void fetch_next_cell() const {
-      if (recycled != nullptr) recycled->fetch(std::min<size_t>(cell_bytes, kFetchedBytesMax));
+      if (recycled != nullptr) prefetch_to_write(recycled, std::min<size_t>(cell_bytes, kFetchedBytesMax));
     }
   };
 

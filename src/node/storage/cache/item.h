@@ -55,6 +55,10 @@ struct Item {
   }
 
   uint8_t count_uses() { return std::atomic_ref(uses).load(std::memory_order_relaxed); }
+  // One that is in steady use will stay anyway, and a mark would take its cache line away from the readers.
+  void note_awaited() {
+    if (awaited == 0 && (credit == 0 || count_uses() == 0)) awaited = 1;
+  }
   uint8_t take_uses() {
     const uint8_t before = count_uses();
     std::atomic_ref(uses).store(0, std::memory_order_relaxed);

@@ -22,7 +22,7 @@ void Read::note_uses() {
 }
 
 void Read::note_awaited() {
-  for (const Slot& slot : opened_.slots()) slot.original->awaited = 1;
+  for (const Slot& slot : opened_.slots()) slot.original->note_awaited();
 }
 
 void Read::finish() {

@@ -11,6 +11,8 @@
 #include <cstdint>
 #include <vector>
 
+#include "common/base/prefetch.h"
+
 namespace lockstep::cache {
 
 class alignas(64) RecentChanges {
@@ -22,7 +24,7 @@ class alignas(64) RecentChanges {
     if (tag_of(last) != tag_of(hash)) place.others_version.store(last & kVersionBits, std::memory_order_relaxed);
     place.last.store(tag_of(hash) | version, std::memory_order_release);
   }
-  void fetch_place_of(uint64_t hash) const { __builtin_prefetch(&places_[hash % kPlaces], 1); }
+  void fetch_place_of(uint64_t hash) const { prefetch_to_write(&places_[hash % kPlaces]); }
   void note_all(uint64_t version) { all_version_.store(version, std::memory_order_relaxed); }
 
   bool any_since(uint64_t hash, uint64_t version) const {

@@ -31,16 +31,20 @@ void Cache::warm(std::span<Expected> records, Expected::Use use) {
     all[count++] = {&record, &state->table, nullptr};
   }
   const std::span lookups = std::span(all).first(count);
-  for (const Lookup& lookup : lookups) lookup.table->fetch_cell(lookup.record->hash);
+  const bool copies = use == Expected::Use::kWrite && !versions_.snapshots().empty();  // else most are edited in place
+  for (const auto& [record, table, item] : lookups)
+    copies ? table->fetch_cell_to_write(record->hash) : table->fetch_cell(record->hash);
   for (Lookup& lookup : lookups) lookup.item = lookup.table->fetch_item(lookup.record->hash, kHeadBytes);
   for (const auto& [record, table, item] : lookups) {
     if (item == nullptr || item->hash != record->hash) continue;
     record->is_cached = item->loading == 0;
-    item->awaited = 1;
-    if (use == Expected::Use::kLookup) continue;
+    if (use == Expected::Use::kLookup) {
+      item->note_awaited();
+      continue;
+    }
     item->fetch(sizeof(Item) + item->name_bytes + std::min<size_t>(item->value_bytes, kValueBytesMax));
     changed_.staying.fetch_place_of(item);
-    if (versions_.snapshots().empty()) continue;  // then it will mostly be edited in place
+    if (!copies) continue;
     queues_[item->queue].fetch_place_of(item);
     heap_.expect_copy(*item);
   }
