@@ -113,7 +113,7 @@ uint64_t Merger::table_bytes() const {
 // What the next minute's writes may use, while the store stays well under twice its live data and within its disk.
 uint64_t Merger::spare_bytes_max() const {
   const uint64_t all_max =
-      std::min((live_bytes_ / 4 * 7) + (2 * table_bytes_min(options_)), options_.disk_bytes / 4 * 3);
+      std::min((live_bytes_ / 4 * 7) + (2 * harmless_garbage_bytes()), options_.disk_bytes / 4 * 3);
   const uint64_t room = all_max - std::min(all_max, stack_.disk_bytes());
   return short_of_disk() ? 0 : std::min(room, 6 * recent_write_bytes_);
 }
@@ -224,13 +224,20 @@ void Merger::add_merge(uint64_t output_id, std::span<const RunWeight> inputs) {
   merges_.push_back(std::make_unique<Merge>(std::move(merge)));
 }
 
+// However little is live. Data that is all rewritten within a second would otherwise be copied several times a second,
+// just before it is replaced.
+uint64_t Merger::harmless_garbage_bytes() const {
+  const uint64_t last_second = recent_write_bytes_ / 10;
+  return std::max(std::min({last_second, options_.memory_bytes, options_.disk_bytes / 32}), table_bytes_min(options_));
+}
+
 uint64_t Merger::garbage_limit() const {
   const uint64_t least = std::max(live_bytes_ / 32, small_run_bytes(options_));
   if (short_of_disk()) return least;
   const bool quiet = is_quiet(recent_write_bytes_, garbage_bytes_);
   // Spills will turn into about as much garbage at the next checkpoint.
   const uint64_t share = (live_bytes_ / 2) - std::min(stack_.spilled_bytes(), live_bytes_ / 4);
-  const uint64_t tolerated = quiet ? live_bytes_ / 10 : std::max(share, table_bytes_min(options_));
+  const uint64_t tolerated = quiet ? live_bytes_ / 10 : std::max(share, harmless_garbage_bytes());
   const uint64_t usable = options_.disk_bytes / 5 * 4;
   const uint64_t room = usable - std::min(usable, live_bytes_);
   return std::max(least, std::min(tolerated, room / 2));
@@ -255,8 +262,7 @@ double Merger::pressure() const {
     return std::clamp((value - range.first) / (range.second - range.first), 0.0, 1.0);
   };
   const auto garbage = static_cast<double>(garbage_bytes_ + std::min(stack_.spilled_bytes(), live_bytes_ / 4));
-  const double share =
-      (garbage - static_cast<double>(table_bytes_min(options_))) / static_cast<double>(live_bytes_ + 1);
+  const double share = (garbage - static_cast<double>(harmless_garbage_bytes())) / static_cast<double>(live_bytes_ + 1);
   return std::max(way_through(share, kGarbageShares),
                   way_through(static_cast<double>(stack_.runs()->size()) / static_cast<double>(width()), kRunCounts));
 }

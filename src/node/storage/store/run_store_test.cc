@@ -246,6 +246,22 @@ TEST(RunStore, KeepsRewrittenValuesInUnderTwiceTheirSizeWithoutLongWaits) {
   }
 }
 
+TEST(RunStore, CopiesLessOfValuesThatAreAllRewrittenWithinASecond) {
+  constexpr uint64_t kValues = 100;
+  constexpr uint64_t kValueBytes = 20'000;
+  Node node(1, kGiB, 8 * kMiB);
+  const auto amplification = [&] {
+    constexpr int kRounds = 400;
+    const uint64_t before = node.store().usage().bytes_written;
+    for (int round = 0; round < kRounds; ++round) node.put(1, 10 * node.rng.below(kValues / 10), 10, kValueBytes);
+    return static_cast<double>(node.store().usage().bytes_written - before) / (kRounds * 10 * kValueBytes);
+  };
+  amplification();
+  EXPECT_LT(amplification(), 2.1);
+  node.world.run_for(180s);
+  EXPECT_LT(node.machine.disk().used_bytes(), kValues * kValueBytes * 5 / 4) << "and the space comes back";
+}
+
 TEST(RunStore, WritesOverItsOldFilesWhileBusy) {
   Node node(1);
   const auto rewrite = [&](int rounds) {
