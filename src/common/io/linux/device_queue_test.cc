@@ -5,7 +5,7 @@
 namespace lockstep::io {
 namespace {
 
-TEST(DeviceQueue, OneRingMayFillItButKeepsNoOtherFromItsShare) {
+TEST(DeviceQueue, OneReaderMayFillItButKeepsNoOtherFromItsShare) {
   DeviceQueue queue(200);
   EXPECT_EQ(queue.room(0), 200);
   queue.note_change(0, 200);
