@@ -4,12 +4,12 @@
 #include "common/io/disk.h"
 #include "common/io/linux/device_queue.h"
 #include "common/io/linux/event_loop.h"
-#include "common/io/linux/kernel_queue.h"
 
 namespace lockstep::io {
 
 // A node that cannot read its copy replaces it, so a read fails only if its error lasts.
 constexpr Duration kReadRetryPause = 10ms;
+bool is_worth_retrying(int error, int retries);  // after that many
 
 // Reads until `into` is full or the file ends. Returns the length, or an error number negated.
 ssize_t read_fully(int descriptor, uint64_t offset, std::span<char> into);
@@ -21,14 +21,19 @@ class SystemFile : public File {
 
   int number() const { return *descriptor_; }
   const Bytes& path() const { return path_; }
+  // Of a read into `buffer` that returned a length, or an error number negated.
+  Result<View> outcome_of_read(const char* buffer, ssize_t returned) const {
+    if (returned < 0) return system_error("read", path_, static_cast<int>(-returned));
+    return View(buffer, returned);
+  }
 
  private:
   Descriptor descriptor_;
   Bytes path_;
 };
 
-std::unique_ptr<AsyncReader> make_batching_reader(EventLoop& loop, DeviceQueue& device,
-                                                  std::unique_ptr<KernelQueue> queue);
+Status try_io_uring();  // says why it cannot be used, if it cannot
+std::unique_ptr<AsyncReader> make_ring_reader(EventLoop& loop, DeviceQueue& device);  // null then
 std::unique_ptr<AsyncReader> make_thread_reader(EventLoop& loop);
 
 }  // namespace lockstep::io

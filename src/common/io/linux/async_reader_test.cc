@@ -1,14 +1,11 @@
 #include "common/io/linux/async_reader.h"
 
-#include <fcntl.h>
 #include <gtest/gtest.h>
 #include <sys/mman.h>
 #include <sys/syscall.h>
-#include <sys/uio.h>
 
 #include <atomic>
 
-#include "common/io/aligned_buffer.h"
 #include "common/io/files.h"
 #include "testing/real.h"
 
@@ -30,10 +27,9 @@ extern "C" ssize_t pread(int fd, void* buf, size_t nbytes, off_t offset) {
 namespace lockstep::io {
 namespace {
 
-Result<size_t> read_async(System& system, File& file, uint64_t offset, std::span<char> into,
-                          std::unique_ptr<AsyncReader> reader = nullptr) {
-  if (!reader) reader = system.env().disk.reader(system.env().loop);
+Result<size_t> read_async(System& system, File& file, uint64_t offset, std::span<char> into) {
   std::optional<Result<size_t>> result;
+  const std::unique_ptr<AsyncReader> reader = system.env().disk.reader(system.env().loop);
   reader->read(file, offset, into.size(), [&](const Result<View>& bytes) {
     result = bytes.ok() ? Result<size_t>(bytes->copy(into.data(), into.size())) : bytes.status();
   });
@@ -43,8 +39,7 @@ Result<size_t> read_async(System& system, File& file, uint64_t offset, std::span
 
 TEST(ReadErrors, AreReportedOnlyIfTheyLast) {
   const testing::TemporaryDirectory directory;
-  const std::unique_ptr<System> system = make_system();
-  auto& loop = static_cast<EventLoop&>(system->env().loop);
+  const std::unique_ptr<System> system = make_system({.io_uring = false});
   const std::unique_ptr<File> file = *system->env().disk.create(directory.path() + "/file", Access::kBuffered);
   ASSERT_TRUE(file->write(0, "gold").ok());
   for (const bool is_async : {false, true}) {
@@ -52,8 +47,7 @@ TEST(ReadErrors, AreReportedOnlyIfTheyLast) {
       failure_code = code;
       failures_left = failures;
       Bytes bytes(4, '\0');
-      const bool ok =
-          (is_async ? read_async(*system, *file, 0, bytes, make_thread_reader(loop)) : file->read(0, bytes)).ok();
+      const bool ok = (is_async ? read_async(*system, *file, 0, bytes) : file->read(0, bytes)).ok();
       failures_left = 0;
       return ok && bytes == "gold";
     };
@@ -65,38 +59,11 @@ TEST(ReadErrors, AreReportedOnlyIfTheyLast) {
   }
 }
 
-TEST(WithoutIoUring, ADirectReadNeedsNoThreadAndABufferedOneStillGetsAllItsBytes) {
-  if (const Status status = make_aio_queue().status(); !status.ok()) GTEST_SKIP() << status;
-  const testing::TemporaryDirectory directory;
-  const std::unique_ptr<System> system = make_system({.io_uring = false});
-  const Bytes path = directory.path() + "/file";
-  const Bytes written(4 * kMiB, 'x');
-  const std::unique_ptr<File> buffered = *system->env().disk.create(path, Access::kBuffered);
-  ASSERT_TRUE(buffered->write(0, written).ok() && buffered->sync().ok());
-  posix_fadvise(static_cast<SystemFile&>(*buffered).number(), 2 * kMiB, 0, POSIX_FADV_DONTNEED);
-  Bytes bytes(written.size(), '\0');
-  EXPECT_EQ(read_async(*system, *buffered, 0, bytes).value(), written.size());
-  EXPECT_TRUE(bytes == written);
-
-  const std::unique_ptr<File> direct = *system->env().disk.open(path, Access::kDirect);
-  const AlignedBuffer block(kBlockBytes);
-  const iovec place{block.data(), block.size()};
-  if (preadv2(static_cast<SystemFile&>(*direct).number(), &place, 1, 0, RWF_NOWAIT) < 0)
-    GTEST_SKIP() << "all reads of this file system may block";
-  failure_code = EBADF;
-  failures_left = INT_MAX;  // for reads on threads
-  bool succeeded = false;   // the device's queue may be full at any one try
-  for (int tries = 0; tries < 200 && !succeeded; ++tries)
-    succeeded = read_async(*system, *direct, 0, block.first(kBlockBytes)).ok();
-  failures_left = 0;
-  EXPECT_TRUE(succeeded);
-}
-
 // A page of this process that maps an empty file cannot be read through /proc, until the file grows.
 class RingReadErrors : public ::testing::Test {
  protected:
   void SetUp() override {
-    if (const Status status = make_io_uring_queue().status(); !status.ok()) GTEST_SKIP() << status;
+    if (const Status status = try_io_uring(); !status.ok()) GTEST_SKIP() << status;
     Result<std::unique_ptr<File>> opened = system_->env().disk.open("/proc/self/mem", Access::kBuffered);
     if (!opened.ok()) GTEST_SKIP() << opened.status();
     memory_ = *std::move(opened);

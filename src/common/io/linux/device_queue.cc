@@ -28,7 +28,7 @@ void DeviceQueue::fit_to(int descriptor) {
 
 size_t DeviceQueue::room(size_t own_reads) const {
   const size_t depth = depth_.load(std::memory_order_relaxed);
-  const size_t share = std::max<size_t>(depth / (busy_readers_.load(std::memory_order_relaxed) + (own_reads == 0)), 1);
+  const size_t share = std::max<size_t>(depth / (busy_rings_.load(std::memory_order_relaxed) + (own_reads == 0)), 1);
   const size_t unused = depth - std::min(depth, reads_.load(std::memory_order_relaxed));
   return std::max(unused, share - std::min(share, own_reads));
 }
@@ -36,8 +36,8 @@ size_t DeviceQueue::room(size_t own_reads) const {
 void DeviceQueue::note_change(size_t own_reads_before, size_t own_reads_after) {
   if (own_reads_before == own_reads_after) return;
   reads_.fetch_add(own_reads_after - own_reads_before, std::memory_order_relaxed);
-  if (own_reads_before == 0) busy_readers_.fetch_add(1, std::memory_order_relaxed);
-  if (own_reads_after == 0) busy_readers_.fetch_sub(1, std::memory_order_relaxed);
+  if (own_reads_before == 0) busy_rings_.fetch_add(1, std::memory_order_relaxed);
+  if (own_reads_after == 0) busy_rings_.fetch_sub(1, std::memory_order_relaxed);
 }
 
 }  // namespace lockstep::io

@@ -5,7 +5,7 @@
 namespace lockstep::io {
 namespace {
 
-TEST(DeviceQueue, OneReaderMayFillItButKeepsNoOtherFromItsShare) {
+TEST(DeviceQueue, OneRingMayFillItButKeepsNoOtherFromItsShare) {
   DeviceQueue queue(200);
   EXPECT_EQ(queue.room(0), 200);
   queue.note_change(0, 200);

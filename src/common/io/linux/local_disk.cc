@@ -193,16 +193,13 @@ class LocalDisk final : public Disk {
 
   std::unique_ptr<AsyncReader> reader(Loop& loop) override {
     auto& real = dynamic_cast<EventLoop&>(loop);
-    auto queue = io_uring_ ? make_io_uring_queue() : failure("io_uring is turned off");
-    if (!queue.ok()) {
-      const Status cause = std::exchange(queue, make_aio_queue()).status();
-      if (!lacks_io_uring_.exchange(true) && warns_) {
-        log_warning("cold reads go through {} more processor time: {}",
-                    queue.ok() ? "Linux AIO, which takes a little" : "a pool of threads, which takes much",
-                    message_of(cause));
-      }
+    std::unique_ptr<AsyncReader> ring = io_uring_ ? make_ring_reader(real, device_) : nullptr;
+    if (ring) return ring;
+    if (!lacks_io_uring_.exchange(true) && warns_) {
+      log_warning("cold reads go through a pool of threads, which takes more processor time: {}",
+                  message_of(try_io_uring()));
     }
-    return queue.ok() ? make_batching_reader(real, device_, *std::move(queue)) : make_thread_reader(real);
+    return make_thread_reader(real);
   }
 
   Lacks lacks() const override { return {lacks_io_uring_, lacks_direct_io_}; }

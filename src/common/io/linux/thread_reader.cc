@@ -1,4 +1,4 @@
-// Asynchronous reads that no queue of the kernel takes: blocking reads on a pool of threads.
+// Asynchronous reads where io_uring is forbidden: blocking reads on a pool of threads.
 #include <thread>
 
 #include "common/io/aligned_buffer.h"
@@ -20,8 +20,7 @@ class ThreadReader final : public AsyncReader {
       read.returned = read_fully(read.file.number(), offset, read.buffer.first(bytes));
     };
     pool_.run(std::move(job), [read = std::move(read), done = std::move(done)]() mutable {
-      if (read->returned < 0) return done(system_error("read", read->file.path(), static_cast<int>(-read->returned)));
-      done(View(read->buffer.data(), read->returned));
+      done(read->file.outcome_of_read(read->buffer.data(), read->returned));
     });
   }
 
@@ -35,14 +34,14 @@ class ThreadReader final : public AsyncReader {
   ThreadPool pool_;
 };
 
+}  // namespace
+
 bool is_worth_retrying(int error, int retries) {
   constexpr int kRetriesInShortage = 5s / kReadRetryPause;  // of the kernel's memory, which says nothing of the disk
   constexpr int kRetriesOfDisk = 2;                         // each of which may take a failing disk seconds
   if (error == ENOMEM || error == EAGAIN || error == EINTR) return retries < kRetriesInShortage;
   return error == EIO && retries < kRetriesOfDisk;
 }
-
-}  // namespace
 
 ssize_t read_fully(int descriptor, uint64_t offset, std::span<char> into) {
   constexpr size_t kCallBytesMax = kGiB;  // below this, a file gives a short read only at its end
