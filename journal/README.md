@@ -15,6 +15,7 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [Every command family beside Valkey](families.md)
 - [Stalls: the tail belonged to the background](stalls.md)
 - [The loop's long turns](long-turns.md)
+- [What limits large values](large-values.md)
 - [Sockets: sharing system calls, not connections](sockets.md)
 - [Client threads](threads.md)
 - [The processor's cache](processor-cache.md)

@@ -49,3 +49,15 @@ Row `cold8` on a quiet machine, runs of 5 s by turns, in thousands a second. Its
 The first row is a state between two commits. Release 0.4.0 was not run on that machine.
 
 The simulator finds the planted bug `threads-keep-old-runs` within 4 seeds. It did not find, in 100 s, a thread that ignores the count of writes, since a record must be changed, spilled and evicted within one wait. A unit test forces that.
+
+## Without io_uring
+
+Containers usually forbid io_uring and allow Linux AIO, so a reader now takes either, with the same batches. A read that would block, fails or comes short is made again on the pool of threads.
+**No gain has been shown.** In two rounds at an offered 25,000 a second, on a machine and disk that others had filled, io_uring reached 18.7 and 20.9 thousand on 0.7 cores, AIO 6.9 and 15.1 on 0.7, and the pool 19.4 and 27.0 on 1.2 to 1.9.
+If a quiet machine agrees, AIO should go.
+
+## The board of 40 million
+
+Row `ranks` makes 0.39 to 0.46 disk reads an operation. By our estimate no cache of this size makes under about 0.27: a sixth of the operations are pages at any depth, and a tenth of the others name a cold member.
+We had guessed that reads were the cause. But on the quiet machine both cores were full at 36,500 a second, and of 54 µs an operation the sockets took 19, the cache 8, the trees 7 and disk reads 5.
+An increment is run dry 1.9 times besides its real run. The row still misses its goal.

@@ -13,3 +13,15 @@ On our busy machine that showed nothing, as row `p50` reached a quarter of its r
 | The ring's lock | In an earlier trace | [A ring for each thread](cold-reads-on-threads.md). Since then the loop's commonest ways to lose its core in a long turn are all preemptions, and none a wait |
 
 A fixed reserve for each kind of buffer would have been simpler to explain. But a checkpoint's arrays follow the number of changed records, and the allocator's freed pages belong to nobody, so we measure.
+
+**What the reserve gains.** In one run each of 50 s, at 20,000 a second on the busy machine, the loop purged 17 times without it, for up to 4.9 ms, and never with it. A third run had the reserve and a backlog of seconds, and purged once, for 8 ms.
+Its cost in disk reads was within the noise: 0.35 and 0.32 an operation against 0.33. Its effect on the p99 has not been measured by itself.
+
+## Background work on two cores
+
+Merges and checkpoints gave way only to a busy loop, but clients have left the loop. They now give way to any busy client thread too. That is reasoned, not timed.
+
+| also tried | result |
+| --- | --- |
+| apply's slices of at most 0.7 ms, `SCHED_BATCH` for workers, and the allocator's thread, all together | Turns of over 2 ms of processor time fell from 1,720 to 389 in 20 s, in one pair of runs with a backlog. Only the last was kept, as we have no latencies for the others. A slice is twice the time since the last, and idle time counts, which is worth mending |
+| in a bare program: rests, `SCHED_BATCH`, `SCHED_IDLE`, yielding, and short slices for either side | Nothing to go by. The p99 was worst with no background work at all, probably since a busy host is slow to wake an idle core |
