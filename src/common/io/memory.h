@@ -11,4 +11,23 @@ size_t resident_bytes(size_t wanted_bytes);
 // True once for each megabyte or so that this thread allocates, whatever for. It costs a few instructions.
 bool allocated_much();
 
+// Resident memory that is aligned to its size, and is one transparent huge page if the kernel has one to give. Making
+// it can take milliseconds.
+class HugePage {
+ public:
+  static constexpr size_t kBytes = size_t{2} << 20;
+
+  HugePage();
+  HugePage(const HugePage&) = delete;
+  HugePage& operator=(const HugePage&) = delete;
+  ~HugePage();
+
+  char* data() const { return data_; }
+  // These bytes are no longer resident, nor charged to the cgroup. The others stay, in ordinary pages.
+  void give_back(size_t offset, size_t bytes) const;
+
+ private:
+  char* data_;
+};
+
 }  // namespace lockstep::io

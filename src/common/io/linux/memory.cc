@@ -1,11 +1,13 @@
 #include "common/io/memory.h"
 
 #include <fcntl.h>
+#include <sys/mman.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
 #include <charconv>
+#include <new>
 #include <string_view>
 
 #include "common/base/check.h"
@@ -15,8 +17,8 @@
 #if !SANITIZED
 #include <jemalloc/jemalloc.h>
 
-// One arena, since records are made on one thread and freed memory should serve any other. Huge pages would make
-// memory resident that nobody uses.
+// One arena, since records are made on one thread and freed memory should serve any other. Huge pages for all of it
+// would make memory resident that nobody uses.
 const char* malloc_conf = "narenas:1,thp:never,dirty_decay_ms:2000,muzzy_decay_ms:0";
 #endif
 
@@ -35,6 +37,22 @@ size_t measure() {
 }
 
 }  // namespace
+
+// Any of this advice may be refused, and the memory is then of ordinary pages.
+HugePage::HugePage() : data_(static_cast<char*>(::operator new(kBytes, std::align_val_t(kBytes)))) {
+  ::madvise(data_, kBytes, MADV_DONTNEED);  // the allocator may have used a part of it before
+  ::madvise(data_, kBytes, MADV_HUGEPAGE);
+  for (size_t at = 0; at < kBytes; at += ::getpagesize()) data_[at] = 0;
+  ::madvise(data_, kBytes, MADV_NOHUGEPAGE);  // or the kernel would in time fill in what is given back
+}
+
+HugePage::~HugePage() { ::operator delete(data_, std::align_val_t(kBytes)); }
+
+// With the second call alone, the kernel would keep the whole page until it ran short of memory.
+void HugePage::give_back(size_t offset, size_t bytes) const {
+  ::madvise(data_ + offset, bytes, MADV_FREE);
+  ::madvise(data_ + offset, bytes, MADV_DONTNEED);
+}
 
 #if SANITIZED
 size_t resident_bytes(size_t /*wanted_bytes*/) { return std::min(measure(), size_t{64} << 20); }  // mostly shadow

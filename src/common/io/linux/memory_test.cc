@@ -30,5 +30,17 @@ TEST(Memory, WhatWasFreedGoesBackWhileNothingIsAllocated) {
   EXPECT_LE(resident_bytes(kGiB), goal);
 }
 
+TEST(Memory, WhatIsGivenBackOfAHugePageIsNoLongerResidentAndTheRestStays) {
+  if (__has_feature(address_sanitizer) || __has_feature(thread_sanitizer))
+    GTEST_SKIP() << "it needs the real resident size";
+  constexpr size_t kHalf = HugePage::kBytes / 2;
+  const std::vector<HugePage> pages(32);
+  for (const HugePage& page : pages) std::fill_n(page.data(), HugePage::kBytes, 'x');
+  const size_t before = resident_bytes(0);
+  for (const HugePage& page : pages) page.give_back(0, kHalf);
+  EXPECT_LT(resident_bytes(0), before - 28 * kMiB);
+  for (const HugePage& page : pages) EXPECT_EQ(View(page.data() + kHalf, kHalf).find_first_not_of('x'), View::npos);
+}
+
 }  // namespace
 }  // namespace lockstep::io

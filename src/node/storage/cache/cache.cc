@@ -37,6 +37,7 @@ Cache::Cache(io::Env& env, store::Store& store, const SpaceSizes& sizes, Callbac
                .probes_once = env.chaos.planted("no-second-probe"),
                .evicts_chains = env.chaos.planted("chain-is-evicted")},
       loop_(env.loop),
+      heap_(&env.loop),
       store_(store),
       chaos_(env.chaos),
       on_damage_(std::move(on_damage)),

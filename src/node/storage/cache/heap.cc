@@ -66,7 +66,7 @@ Item* Heap::allocate(Class& size, size_t bytes) {
     size.heap = this;
     size.cell_bytes = static_cast<uint32_t>(bytes);
     size.cells_per_slab = static_cast<uint32_t>((kSlabBytes - kSlabHeaderBytes) / bytes);
-    size.open.push_front(*new (::operator new(kSlabBytes, std::align_val_t(kSlabBytes))) Slab{.owner = &size});
+    size.open.push_front(*new (pool_.allocate()) Slab{.owner = &size});
     size.count_holes(size.cells_per_slab);
   }
   Slab& slab = size.open.front();
@@ -137,9 +137,10 @@ void Heap::release(Slab& slab) {
   } else {
     slab.owner->count_holes(-static_cast<ptrdiff_t>(slab.owner->cells_per_slab));
   }
+  SlabPool& pool = slab.owner->heap->pool_;
   slab.~Slab();
   ASAN_UNPOISON_MEMORY_REGION(&slab, kSlabBytes);
-  ::operator delete(&slab, std::align_val_t(kSlabBytes));
+  pool.free(&slab);
 }
 
 bool Heap::empty_a_slab(Visitor<bool(const Item&)> can_move, Visitor<void(Item*)> move) {
@@ -148,10 +149,11 @@ bool Heap::empty_a_slab(Visitor<bool(const Item&)> can_move, Visitor<void(Item*)
   size.free_recycled();
   if (size.loose_slabs == 0) return true;
   // New items go to the front, so the slabs at the back have been losing items for longest.
+  const auto cost = [&](const Slab& slab) { return std::pair(pool_.is_in_huge_page(&slab), slab.items); };
   Slab* slab = nullptr;
   for (size_t count = 0; count < kSlabsCompared; ++count) {
     Slab& last = size.open.back();
-    if (slab == nullptr || last.items < slab->items) slab = &last;
+    if (slab == nullptr || cost(last) < cost(*slab)) slab = &last;
     last.unlink();
     size.open.push_front(last);
   }

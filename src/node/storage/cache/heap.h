@@ -13,13 +13,14 @@
 
 #include "node/storage/cache/epochs.h"
 #include "node/storage/cache/item.h"
+#include "node/storage/cache/slab_pool.h"
 
 namespace lockstep::cache {
 
 // It ends after all of its items.
 class Heap {
  public:
-  Heap() = default;
+  explicit Heap(io::Loop* loop = nullptr) : pool_(loop) {}
   Heap(const Heap&) = delete;
   Heap& operator=(const Heap&) = delete;
   ~Heap();
@@ -37,8 +38,8 @@ class Heap {
   bool empty_a_slab(Visitor<bool(const Item&)> can_move, Visitor<void(Item*)> move);
 
  private:
-  static constexpr size_t kSlabBytes = 64 * kKiB;
   static constexpr size_t kFetchedBytesMax = kKiB;
+  static constexpr size_t kSlabBytes = SlabPool::kSlabBytes;
 
   struct Class;
   struct Slab : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
@@ -73,6 +74,7 @@ class Heap {
   Item* allocate(Class& size, size_t bytes);
   static void release(Slab& slab);
 
+  SlabPool pool_;
   std::array<Class, kSmallClasses> classes_;
   size_t loose_slabs_ = 0;
 };
