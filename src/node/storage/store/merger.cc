@@ -7,10 +7,10 @@ namespace lockstep::store {
 namespace {
 
 constexpr size_t kMergesMax = 4;
-// Of the live data. A merge of everything starts at half. Past the first of these, merges go ever faster; past the
+// Of the garbage goal, at which a merge of everything starts. Past the first of these, merges go ever faster; past the
 // second they no longer give way to clients, and writes wait. Three merges at once, each with a dozen inputs or more,
 // are not yet a sign of trouble.
-constexpr std::pair<double, double> kGarbageShares{0.55, 0.7};
+constexpr std::pair<double, double> kGarbageShares{1.1, 1.4};
 constexpr std::pair<double, double> kRunCounts{40, 56};
 // A wait ends after this long, and the longer the more waits in a row have not been enough. The node must keep applying
 // the log even on a disk that is far too slow, so only a full disk or memory, or this many runs, hold a write longer.
@@ -26,6 +26,8 @@ constexpr double kSecondsToPayMax = 10;
 constexpr double kSecondsToPayMin = 1;
 constexpr Duration kSnapshotPoll = 20ms;
 constexpr uint64_t kRecentShare = 32;  // of the live data
+// A store that has just been opened cannot tell yet whether it is quiet, and its cache is cold.
+constexpr Duration kOpenBeforeQuiet = 30s;
 
 uint64_t step_bytes(const Options& options) { return std::min(options.scale_bytes() / 256, kMiB); }
 uint64_t small_run_bytes(const Options& options) { return std::min(options.scale_bytes() / 1024, kMiB); }
@@ -110,10 +112,10 @@ uint64_t Merger::table_bytes() const {
   return table_bytes_for(options_, live_bytes_);
 }
 
-// What the next minute's writes may use, while the store stays well under twice its live data and within its disk.
+// What the next minute's writes may use, while the store stays near the size that its garbage gives it anyway.
 uint64_t Merger::spare_bytes_max() const {
   const uint64_t all_max =
-      std::min((live_bytes_ / 4 * 7) + (2 * harmless_garbage_bytes()), options_.disk_bytes / 4 * 3);
+      std::min(live_bytes_ + (garbage_goal() / 2 * 3) + (2 * table_bytes_min(options_)), options_.disk_bytes / 4 * 3);
   const uint64_t room = all_max - std::min(all_max, stack_.disk_bytes());
   return short_of_disk() ? 0 : std::min(room, 6 * recent_write_bytes_);
 }
@@ -224,23 +226,26 @@ void Merger::add_merge(uint64_t output_id, std::span<const RunWeight> inputs) {
   merges_.push_back(std::make_unique<Merge>(std::move(merge)));
 }
 
-// However little is live. Data that is all rewritten within a second would otherwise be copied several times a second,
-// just before it is replaced.
-uint64_t Merger::harmless_garbage_bytes() const {
-  const uint64_t last_second = recent_write_bytes_ / 10;
-  return std::max(std::min({last_second, options_.memory_bytes, options_.disk_bytes / 32}), table_bytes_min(options_));
+uint64_t Merger::garbage_room() const {
+  const uint64_t usable = options_.disk_bytes / 5 * 4;
+  return usable - std::min(usable, live_bytes_);
+}
+
+// A merge of everything copies all that is live, however much it frees. So on a disk with room it waits until it frees
+// as much as it copies, and for a second's writes: little data that is all rewritten that fast is not worth copying.
+uint64_t Merger::garbage_goal() const {
+  const uint64_t last_second = std::min(recent_write_bytes_ / 10, options_.memory_bytes);
+  return std::max(live_bytes_ / 2, std::min(std::max(live_bytes_, last_second), garbage_room() / 3));
 }
 
 uint64_t Merger::garbage_limit() const {
   const uint64_t least = std::max(live_bytes_ / 32, small_run_bytes(options_));
   if (short_of_disk()) return least;
-  const bool quiet = is_quiet(recent_write_bytes_, garbage_bytes_);
+  const bool quiet = env_.loop.now() >= opened_at_ + kOpenBeforeQuiet && is_quiet(recent_write_bytes_, garbage_bytes_);
   // Spills will turn into about as much garbage at the next checkpoint.
-  const uint64_t share = (live_bytes_ / 2) - std::min(stack_.spilled_bytes(), live_bytes_ / 4);
-  const uint64_t tolerated = quiet ? live_bytes_ / 10 : std::max(share, harmless_garbage_bytes());
-  const uint64_t usable = options_.disk_bytes / 5 * 4;
-  const uint64_t room = usable - std::min(usable, live_bytes_);
-  return std::max(least, std::min(tolerated, room / 2));
+  const uint64_t share = garbage_goal() - std::min(stack_.spilled_bytes(), live_bytes_ / 4);
+  const uint64_t tolerated = quiet ? live_bytes_ / 10 : std::max(share, table_bytes_min(options_));
+  return std::max(least, std::min(tolerated, garbage_room() / 2));
 }
 
 // Merging what a snapshot holds frees nothing, and its output would take the room that writes need. Once that is gone,
@@ -262,7 +267,8 @@ double Merger::pressure() const {
     return std::clamp((value - range.first) / (range.second - range.first), 0.0, 1.0);
   };
   const auto garbage = static_cast<double>(garbage_bytes_ + std::min(stack_.spilled_bytes(), live_bytes_ / 4));
-  const double share = (garbage - static_cast<double>(harmless_garbage_bytes())) / static_cast<double>(live_bytes_ + 1);
+  const double share =
+      (garbage - static_cast<double>(table_bytes_min(options_))) / static_cast<double>(garbage_goal() + 1);
   return std::max(way_through(share, kGarbageShares),
                   way_through(static_cast<double>(stack_.runs()->size()) / static_cast<double>(width()), kRunCounts));
 }

@@ -66,8 +66,9 @@ class Merger {
   size_t recent_count() const;
   void add_merge(uint64_t output_id, std::span<const RunWeight> inputs);
   size_t width() const { return always_wide_ ? kWidthMax : width_for(live_bytes_, options_.memory_bytes); }
-  uint64_t harmless_garbage_bytes() const;
-  uint64_t garbage_limit() const;
+  uint64_t garbage_room() const;
+  uint64_t garbage_goal() const;   // while writes go on
+  uint64_t garbage_limit() const;  // past which a merge is due now
   uint64_t leaving_bytes() const { return stack_.leaving_bytes() + factory_.spares.bytes(); }
   bool waits_for_snapshot(const Merge& merge) const;
   double pressure() const;  // of garbage and runs, from 0 to 1
@@ -90,6 +91,7 @@ class Merger {
   TableFactory& factory_;
   Owner& owner_;
 
+  const Instant opened_at_ = env_.loop.now();
   uint64_t live_bytes_ = 0;
   uint64_t garbage_bytes_ = 0;
   uint64_t erasure_bytes_ = 0;

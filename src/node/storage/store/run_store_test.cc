@@ -236,7 +236,7 @@ TEST(RunStore, OnlyACheckpointWaitsForSyncsAndNotForOneATable) {
 TEST(RunStore, KeepsRewrittenValuesInUnderTwiceTheirSizeWithoutLongWaits) {
   constexpr uint64_t kValues = 800;
   constexpr uint64_t kValueBytes = 20'000;
-  Node node(1);
+  Node node(1, 3 * kValues * kValueBytes);
   for (uint64_t first = 0; first < kValues; first += 10) node.put(1, first, 10, kValueBytes);
   for (int round = 0; round < 500; ++round) {
     const uint64_t written_before = node.store().usage().bytes_written;
@@ -244,6 +244,31 @@ TEST(RunStore, KeepsRewrittenValuesInUnderTwiceTheirSizeWithoutLongWaits) {
     ASSERT_LT(node.store().usage().bytes_written - written_before, kValues * kValueBytes / 2) << "round " << round;
     ASSERT_LT(node.machine.disk().used_bytes(), 2 * kValues * kValueBytes) << "round " << round;
   }
+}
+
+TEST(RunStore, CopiesLessOnADiskWithRoomAndStaysUnderThreeTimesItsData) {
+  constexpr uint64_t kValues = 800;
+  constexpr uint64_t kLiveBytes = kValues * 20'000;
+  const auto bytes_written = [&](uint64_t disk_bytes) {
+    Node node(1, disk_bytes);
+    for (uint64_t round = 0; round < 1000; ++round) {
+      node.put(1, 10 * round < kValues ? 10 * round : node.rng.below(kValues - 10), 10, kLiveBytes / kValues);
+      EXPECT_LT(node.machine.disk().used_bytes(), 3 * kLiveBytes);
+    }
+    return node.store().usage().bytes_written;
+  };
+  EXPECT_LT(bytes_written(6 * kLiveBytes), bytes_written(3 * kLiveBytes) / 16 * 15);
+}
+
+TEST(RunStore, DoesNotTakeARestartForAQuietTime) {
+  Node node(1);
+  node.put(1, 0, 4000, 1000);
+  node.put(1, 0, 1000, 1000);
+  node.machine.restart();
+  node.world.run_for(10s);
+  EXPECT_EQ(node.store().usage().bytes_written, 0);
+  node.world.run_for(60s);
+  EXPECT_LT(node.machine.disk().used_bytes(), 4'500'000);
 }
 
 TEST(RunStore, CopiesLessOfValuesThatAreAllRewrittenWithinASecond) {
