@@ -13,6 +13,7 @@ constexpr int kRunsMax = 16;                 // enough for two trees, one after 
 constexpr int kFreshStartsMax = 2;           // on a slow disk, a write to the store may end during every wait
 constexpr Duration kOfferSpacing = 500us;    // since an offer may have to wake the loop
 constexpr Duration kOfferDelayMax = 4ms;     // if no further read ends
+constexpr size_t kPrefetchedBytesMax = 512;
 
 }  // namespace
 
@@ -45,7 +46,13 @@ struct ColdReads::Record {
   absl::InlinedVector<Wait*, 1> waits;
 };
 
+// The records are in another core's cache, so all are asked for before the first is used.
 void ColdReads::Offer::give_to(cache::Cache& cache) const {
+  for (const RecordPtr& record : records_) prefetch_bytes(record.get(), sizeof(Record));
+  for (const RecordPtr& record : records_) {
+    cache.prefetch_places(store::Point::of(record->key));
+    if (record->item) record->item->fetch(std::min(record->charged_bytes - sizeof(Record), kPrefetchedBytesMax));
+  }
   for (const RecordPtr& record : records_) {
     if (const cache::Item* item = record->item.get()) {
       cache.adopt(record->key, item->present != 0 ? std::optional(item->value()) : std::nullopt, record->store_writes);
@@ -126,8 +133,11 @@ ColdReads::RecordPtr ColdReads::ask_for(const store::Key& key, cache::Lookup loo
   auto record = std::make_shared<Record>(shared_, key, store_writes);
   std::shared_ptr<const store::Runs> runs = strikes(keeps_old_runs_) && runs_ ? runs_ : store_->latest_runs();
   if (!runs) return nullptr;
-  store::prefetch(*runs, store::Point::of(key));
-  if (lookup.expect == cache::Lookup::Expect::kAbsent || !store::may_hold(*runs, store::Point::of(key))) {
+  const auto ask_filters = [&] {
+    store::prefetch(*runs, store::Point::of(key));
+    return store::may_hold(*runs, store::Point::of(key));
+  };
+  if (lookup.expect == cache::Lookup::Expect::kAbsent || !presence_.may_be_stored(ask_filters)) {
     record->item = cache::make_lone_item(key, std::nullopt);
     return record;
   }
@@ -146,6 +156,7 @@ bool ColdReads::admits(const store::Key& key, size_t buffer_bytes) {
 }
 
 void ColdReads::on_read(const store::Key& key, std::optional<View> value) {
+  presence_.note(value.has_value());
   const RecordPtr& record = recent_.at(key);
   if (record->charge(value.value_or(View()).size())) record->item = cache::make_lone_item(key, value);
   end_read(record);

@@ -12,6 +12,7 @@
 
 #include "common/io/schedule.h"
 #include "node/machine/backend.h"
+#include "node/storage/cache/presence_guess.h"
 #include "node/storage/cache/shared_snapshot.h"
 #include "node/storage/store/point_reads.h"
 
@@ -90,6 +91,7 @@ class ColdReads final : public cache::ColdRecords, private store::PointReads::Ow
 
   absl::flat_hash_map<store::Key, RecordPtr, KeyHash> recent_;  // being read, or in one of the two lists below
   size_t being_read_ = 0;
+  cache::PresenceGuess presence_;
   std::shared_ptr<const store::Runs> runs_;  // as of the last miss. They hold disk space, so only while needed
   io::Chain<Wait> ready_;
   std::vector<RecordPtr> unoffered_;

@@ -12,8 +12,6 @@ constexpr size_t kSpacesKept = 256;
 constexpr int kCheckpointHalvings = 3;
 constexpr size_t kBudgetBytesPerChange = 4 * kKiB;  // fewer changes than that are not worth another run in the store
 constexpr size_t kHalvedChangesMin = 1024;
-constexpr int kFoundPerAbsent = 16;
-constexpr int kFoundToGuess = 64;
 constexpr size_t kLargeBytes = 64 * kKiB;  // smaller records take the memory of those that they evict
 constexpr size_t kBytesPerLoad = 256;      // besides its placeholder: the cache's, the store's and a hold's notes of it
 constexpr Duration kHeldBackMax = 3s;
@@ -123,21 +121,9 @@ uint64_t Cache::visit_unchanged(Space space, uint64_t from, uint64_t last, Visit
   return last;
 }
 
-// Asking about one key waits for memory several times, while the store's reads look up theirs together. So it is not
-// asked while nearly all are found. A wrong guess costs no disk read, only a second run of the transaction.
-bool Cache::may_be_stored(const store::Key& key) {
-  if (lately_found_ >= kFoundToGuess || store_.may_hold(key)) return true;
-  note_found(false);
-  return false;
-}
-
-void Cache::note_found(bool found) {
-  lately_found_ = std::clamp(lately_found_ + (found ? 1 : -kFoundPerAbsent), 0, 2 * kFoundToGuess);
-}
-
 Item* Cache::admit(SpaceState& space, const store::Key& key, bool known_absent) {
   Item* item = heap_.make(key, 0);
-  item->loading = !known_absent && may_be_stored(key);
+  item->loading = !known_absent && presence_.may_be_stored([&] { return store_.may_hold(key); });
   item->loading != 0 ? begin_load(item) : enqueue(item);
   space.table.insert(item);
   return item;
@@ -246,6 +232,11 @@ void Cache::adopt(const store::Key& key, std::optional<View> value, uint64_t sto
   shrink();
 }
 
+void Cache::prefetch_places(store::Point point) {
+  ghosts_.prefetch(point.hash);
+  if (const SpaceState* state = find_space(point.space)) state->table.fetch_cell(point.hash);
+}
+
 void Cache::erase(const store::Key& key) {
   SpaceState& state = space(key.space);
   Item* old = find(key);
@@ -275,7 +266,7 @@ void Cache::on_read(const store::Key& key, std::optional<View> value) {
   CHECK(!node.empty());
   const Load& load = node.mapped();
   load_queue_.on_read(load, value.value_or(View()).size());
-  note_found(value.has_value());
+  presence_.note(value.has_value());
   // A record that was written while the read was under way is newer than what the read found.
   const size_t bytes = find(key) == load.item ? install(key, value) : 0;
   OldVersion* erased = bytes == 0 ? loadable_version(*load.item) : nullptr;

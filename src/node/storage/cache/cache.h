@@ -19,6 +19,7 @@
 #include "node/storage/cache/heap.h"
 #include "node/storage/cache/hold.h"
 #include "node/storage/cache/load_queue.h"
+#include "node/storage/cache/presence_guess.h"
 #include "node/storage/cache/queue.h"
 #include "node/storage/cache/recent_changes.h"
 #include "node/storage/cache/streaks.h"
@@ -66,6 +67,7 @@ class Cache final : private store::Store::Reader {
   void adopt(const store::Key& key, View value);
   // Likewise for one that a client thread has read and used, unless the store has been written to since it asked.
   void adopt(const store::Key& key, std::optional<View> value, uint64_t store_writes);
+  void prefetch_places(store::Point point);  // into the processor's cache: those that adopting or evicting it changes
 
   // These two are for any thread. The count changes with each write to the store, before what that wrote can be
   // evicted. No two caches ever have the same.
@@ -179,8 +181,6 @@ class Cache final : private store::Store::Reader {
   OldVersion* loadable_version(const Item& named) const;  // an `unread` one that the store still has
   bool load_erased(const Item& named);                    // returns whether there is one
   bool is_open(const Item& item) const { return live_read_set_ != nullptr && live_read_set_->has_original(item); }
-  bool may_be_stored(const store::Key& key);
-  void note_found(bool found);
   bool forget(Load& load);
   Item* make_item(const store::Key& key, std::optional<View> value);
   Item* insert(const store::Key& key, std::optional<View> value);  // null if it is not wanted
@@ -295,7 +295,7 @@ class Cache final : private store::Store::Reader {
 
   absl::node_hash_map<store::Key, Load, KeyHash> loads_;
   size_t load_bytes_ = 0;
-  int lately_found_ = 0;  // rises while the records that are looked for in the store are there
+  PresenceGuess presence_;
   LoadQueue load_queue_;
   Streaks streaks_;
   absl::flat_hash_map<uint64_t, uint32_t> pins_;  // by hash, since an item moves when it changes

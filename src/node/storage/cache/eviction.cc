@@ -196,9 +196,7 @@ void Cache::prepare_step(const Queue& from) {
   if (from.size() <= kStepsPrepared) return;
   const Item* item = from.items()[kStepsPrepared];
   changed_.staying.fetch_place_of(item);
-  if (item->queue == kMain) return;
-  ghosts_.prefetch(item->hash);
-  if (const SpaceState* state = find_space(item->space)) state->table.fetch_cell(item->hash);
+  if (item->queue != kMain) prefetch_places({item->space, item->hash});
 }
 
 void Cache::step(Queue& from) {
