@@ -7,9 +7,9 @@
   tools/headline.py --dir data/headline --cores 0-31 twelve --rows p50 --profile 30
 
 A line has the operations a second, read/write latency in ms on the worst node, the first node's cores (its main
-thread's in brackets), its processor time for each of its operations, and the load generator's cores. A row at a set
-rate adds whether the limits were kept, the first node's disk reads for each of its operations, and its
-peak memory. With several nodes, it also has the cores of the busiest.
+thread's in brackets), its processor time for each of its operations, and the load generator's cores. With several
+nodes it has the cores of the busiest, and at a set rate whether the limits were kept. Then come the first node's disk
+reads for each of its operations, what it writes to its disk, and its peak memory.
 """
 
 import argparse
@@ -73,7 +73,7 @@ def group_setup(group: Group, options: argparse.Namespace) -> Setup:
 
 def read_counts(deployment: Deployment) -> dict[str, int]:
     info = send(deployment.ports[0], "INFO lockstep")
-    return {name: int(count) for name, count in re.findall(r"^(disk)_reads:(\d+)", info, re.MULTILINE)}
+    return {name: int(count) for name, count in re.findall(r"^disk_(reads|bytes_written):(\d+)", info, re.MULTILINE)}
 
 
 def counts_after(delay_s: int, stop: threading.Event, deployment: Deployment) -> tuple[float, dict[str, int]]:
@@ -129,9 +129,10 @@ def run_row(deployment: Deployment, row: Row, warm_up_s: int, options: argparse.
         words.append(f"busiest {max(usage.cores for usage in outcome.usage[: len(nodes)]):.2f}c")
     if result["offered_rate"]:
         words.append("MISS" if any(node["misses"] for node in nodes) else "ok")
-        (began, before), (ended, after) = (sample.result() for sample in counts)
-        words += [f"{name} {(after[name] - before[name]) / (ended - began) / node_rate:.2f}" for name in after]
-        words.append(f"{used.peak_rss_mb:.0f}MB")
+    (began, before), (ended, after) = (sample.result() for sample in counts)
+    if rates := {name: (after[name] - before[name]) / (ended - began) for name in after}:
+        words.append(f"disk {rates['reads'] / node_rate:.2f} {rates['bytes_written'] / 1e6:.0f}MB/s")
+    words.append(f"{used.peak_rss_mb:.0f}MB")
     if rebuilds:
         words.append(f"rebuild {statistics.median(rebuilds.result()) * 1e3:.0f}ms")
     if result["failed"]:
