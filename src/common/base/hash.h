@@ -8,11 +8,7 @@
 
 namespace lockstep {
 
-uint64_t hash64_of_long(View bytes);  // with wider instructions, if this processor has them
-
-inline uint64_t hash64(View bytes) {
-  return bytes.size() <= XXH3_MIDSIZE_MAX ? XXH3_64bits(bytes.data(), bytes.size()) : hash64_of_long(bytes);
-}
+inline uint64_t hash64(View bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
 inline uint64_t hash64(View bytes, uint64_t seed) { return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed); }
 
 }  // namespace lockstep

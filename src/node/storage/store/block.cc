@@ -1,6 +1,5 @@
 #include "node/storage/store/block.h"
 
-#define LZ4_STATIC_LINKING_ONLY
 #include <lz4.h>
 
 #include <algorithm>
@@ -10,7 +9,7 @@ namespace {
 
 constexpr size_t kCompressedBytesMin = 256;
 constexpr size_t kCompressedBytesMax = kMiB;  // bounds the scratch memory on both sides
-constexpr int kAcceleration = 2;              // a few percent more bytes, in about two thirds of the time
+constexpr int kAccelerationIfLarge = 2;       // a few percent more bytes, in about two thirds of the time
 constexpr size_t kFailuresTolerated = 8;
 constexpr size_t kSkipsMax = 64;
 
@@ -33,8 +32,6 @@ std::optional<View> decompress(View stored, size_t wanted_bytes, Bytes& scratch)
 }
 
 }  // namespace
-
-RecordEncoder::RecordEncoder() : lz4_(LZ4_createStream(), LZ4_freeStream) {}
 
 RecordEncoder::Encoded RecordEncoder::encode(const Change& change) {
   const std::optional<View> compressed = change.value ? compress(*change.value) : std::nullopt;
@@ -66,9 +63,8 @@ std::optional<View> RecordEncoder::compress(View value) {
   const size_t room = value.size() - (value.size() / 8);
   if (compressed_.size() < record_.size() + room) compressed_.resize(record_.size() + room);
   std::ranges::copy(record_, compressed_.begin());
-  const int size =
-      LZ4_compress_fast_extState_fastReset(lz4_.get(), value.data(), compressed_.data() + record_.size(),
-                                           static_cast<int>(value.size()), static_cast<int>(room), kAcceleration);
+  const int size = LZ4_compress_fast(value.data(), compressed_.data() + record_.size(), static_cast<int>(value.size()),
+                                     static_cast<int>(room), value.size() > kInlineBytesMax ? kAccelerationIfLarge : 1);
   if (size <= 0) {
     if (++failures_ > kFailuresTolerated) skips_ = std::min(failures_ - kFailuresTolerated, kSkipsMax);
     return std::nullopt;

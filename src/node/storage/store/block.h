@@ -46,13 +46,11 @@ class RecordEncoder {
     View outside;
   };
 
-  RecordEncoder();
   Encoded encode(const Change& change);  // the views last until the next call
 
  private:
   std::optional<View> compress(View value);
 
-  std::shared_ptr<void> lz4_;  // its table is kept, since clearing that takes as long as compressing a short value
   Bytes record_;
   Bytes compressed_;
   size_t failures_ = 0;  // attempts in a row that saved too little
