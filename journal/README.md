@@ -15,7 +15,6 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [Every command family beside Valkey](families.md)
 - [Stalls: the tail belonged to the background](stalls.md)
 - [The loop's long turns](long-turns.md)
-- [What limits large values](large-values.md)
 - [Sockets: sharing system calls, not connections](sockets.md)
 - [Client threads](threads.md)
 - [The processor's cache](processor-cache.md)
@@ -70,6 +69,8 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [What applying one write costs](cost-of-apply.md)
 - [Client threads that own their connections](connections-on-threads.md)
 - [Cold reads on client threads](cold-reads-on-threads.md)
+- [Huge pages for the cache](huge-pages.md)
+- [What limits large values](large-values.md)
 - [Staying inside 256 MB](memory.md)
 - [Keeping within the disk](capacity.md)
 - [Trimming and copying a large board](housekeeping.md)

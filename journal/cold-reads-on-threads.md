@@ -52,9 +52,9 @@ The simulator finds the planted bug `threads-keep-old-runs` within 4 seeds. It d
 
 ## Without io_uring
 
-Containers usually forbid io_uring and allow Linux AIO, so a reader now takes either, with the same batches. A read that would block, fails or comes short is made again on the pool of threads.
+Containers usually forbid io_uring and allow Linux AIO, so we built a reader that takes either, with the same batches. A read that would block, failed or came short was made again on the pool of threads.
 **No gain has been shown.** In two rounds at an offered 25,000 a second, on a machine and disk that others had filled, io_uring reached 18.7 and 20.9 thousand on 0.7 cores, AIO 6.9 and 15.1 on 0.7, and the pool 19.4 and 27.0 on 1.2 to 1.9.
-If a quiet machine agrees, AIO should go.
+So the commit "Read through Linux AIO where io_uring is forbidden" was taken out in the next. It was never timed on a quiet machine.
 
 ## The board of 40 million
 

@@ -179,3 +179,4 @@ Tried three times, because the profile keeps pointing at them: prefetch instruct
 | 12 machines at a million a second; purging off, and 210 MB of each running node's heap collapsed into huge pages | the loop's user time was 0.35 of a core before and 0.35 after |
 
 Presumably the hosts back their guests with small pages. They also make resident size harder to steer, so they stay off.
+Most slabs [now lie in huge pages](huge-pages.md).
