@@ -113,7 +113,7 @@ void Branches::place(Child& child, Attach attach) {
   const bool returning = std::ranges::any_of(
       children_, [&](const Child& other) { return same(other) && !other.place->insist && !other.ousted_at; });
   const bool usable = upward_ != nullptr && !stranded_at_ && (!attach.up_only || depth_ <= 1) &&
-                      (attach.depth_below == 0 || (depth_ + 1 < attach.depth_below && !(limping_ && depth_ > 0)));
+                      (attach.depth_below == 0 || (depth_ + 1 < attach.depth_below && wants_children()));
   const size_t insisting =
       std::ranges::count_if(children_, [](const Child& other) { return other.place && other.place->insist; });
   Child* lightest = nullptr;
@@ -146,8 +146,8 @@ void Branches::place(Child& child, Attach attach) {
 // A child that limps feeds nobody, so its place is wasted on it. But only a node that has a place may take it, or two
 // that limp would oust each other for ever.
 bool Branches::oust_for(const Attach& attach) {
-  const auto limping =
-      std::ranges::find_if(children_, [&](const Child& child) { return child.limps && is_kin(child, attach.zone); });
+  const auto limping = std::ranges::find_if(
+      children_, [&](const Child& child) { return child.verdict.limps && is_kin(child, attach.zone); });
   if (attach.depth_below == 0 || limping == children_.end()) return false;
   limping->ousted_at = loop_.now();
   return true;
@@ -165,10 +165,14 @@ void Branches::judge_stalls() {
   uint64_t limit = kTimesUsualStalls * known[(known.size() - 1) / 3];
   if (limping_ && stalls_) limit = std::min(limit, *stalls_ / kTimesUsualStalls);  // the steady ones may have left
   for (Child& child : children_) {
-    const bool exceeds = child.stalls > (limit + kStallsHarmless) / (child.limps ? 2 : 1);
+    const bool exceeds = child.stalls > (limit + kStallsHarmless) / (child.verdict.limps ? 2 : 1);
     if (!exceeds) child.steady_at = loop_.now();
-    const bool limps = loop_.now() - child.steady_at >= kLimpsAfter;
-    if (std::exchange(child.limps, limps) != limps) child.channel.send(ToChild(Verdict{limps}));
+    child.verdict.limps = loop_.now() - child.steady_at >= kLimpsAfter;
+  }
+  const bool any_limps = std::ranges::any_of(children_, [](const Child& child) { return child.verdict.limps; });
+  for (Child& child : children_) {
+    child.verdict.sibling_limps = any_limps && child.stalls && !child.verdict.limps;
+    if (std::exchange(child.told, child.verdict) != child.verdict) child.channel.send(ToChild(child.verdict));
   }
 }
 

@@ -20,7 +20,7 @@ class Branches {
   void reroute(Upward* upward, uint32_t depth, size_t fanout, Upward* shortcut = nullptr);
   void set_failing(bool failing, bool stranded);  // the way up is there, but seems dead
   // This process often stalls. Its children are asked to send less often, and to look for a better place, beginning at
-  // `parent`. A node then takes none that has a place.
+  // `parent`. Unless it leads, it then takes none that has a place.
   void set_limping(bool limping, const Address& parent);
   void set_stalls(uint32_t per_mille) { stalls_ = per_mille; }  // its own, which helps to judge the children's
   void on_uncongested();
@@ -32,6 +32,7 @@ class Branches {
   void dismiss_up_only();
 
   uint32_t room_for(View zone) const;
+  bool wants_children() const { return upward_ != nullptr && (!limping_ || upward_->is_root()); }
   bool has_child_in(View zone, View address) const;
   bool hears_any_of(const std::vector<Address>& addresses) const;  // as a child, of late
   uint32_t weight() const;                                         // with this process
@@ -45,7 +46,7 @@ class Branches {
     void on_closed(const Status& /*cause*/) override { parent.drop(*this); }
     void on_piece() override;
     void on_drained() override { parent.stream(*this); }
-    std::pair<bool, uint32_t> burden() const { return {sluggish || limps, place->weight}; }
+    std::pair<bool, uint32_t> burden() const { return {sluggish || verdict.limps, place->weight}; }
     bool takes_entries() const { return place && !place->up_only; }
 
     Branches& parent;
@@ -58,7 +59,8 @@ class Branches {
     bool sluggish = false;
     std::optional<uint32_t> stalls;  // per mille
     Instant steady_at = heard;
-    bool limps = false;
+    Verdict verdict;
+    Verdict told;
     std::optional<Instant> ousted_at;  // another has its place, and it stays only while its children move
     struct Ask {
       uint64_t number;

@@ -335,7 +335,7 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
     branches_.set_failing(failing, uplink_->stranded());
     uplink_->set_stalls(pulse_.stalls_per_mille());
     branches_.set_stalls(pulse_.stalls_per_mille());
-    branches_.set_limping(uplink_->limps(), uplink_->parent());
+    branches_.set_limping(uplink_->verdict().limps, uplink_->parent());
     if (failing || lagging) {
       placer_.seek(uplink_->parent());
     } else if (placer_.seeking()) {
@@ -372,19 +372,21 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
     if (!uplink_->sluggish() || pulse_.limping()) hop_excused_at_ = now;
     const bool hop_is_slow = now - hop_excused_at_ > (pulse_.stalls_per_mille() > 0 ? kOwnStallsShowIn : 0s);
     // One that limps belongs at the bottom.
-    const bool too_deep = uplink_->depth() > outlook_.depth_enough + (uplink_->limps() ? 1 : 0);
-    const bool asked_to_move = uplink_->parent_limps() && !uplink_->limps();
+    const bool too_deep = uplink_->depth() > outlook_.depth_enough + (uplink_->verdict().limps ? 1 : 0);
+    const bool asked_to_move =
+        uplink_->parent_limps() && (uplink_->depth() > 1 || uplink_->to_follower()) && !uplink_->verdict().limps;
     const bool slow = uplink_->depth() > 1 && (hop_is_slow || asked_to_move);
-    const bool receded = uplink_->depth() == 1 && uplink_->has_receded();  // nearer replicas make their offers first
-    if (!too_deep && !slow && !receded && !placer_.insisted()) {
+    // Nearer replicas make their offers first.
+    const bool poor_replica = uplink_->depth() == 1 && (uplink_->has_receded() || asked_to_move);
+    if (!too_deep && !slow && !poor_replica && !placer_.insisted()) {
       if (now - moved_at_ > 2 * improve_wait_) improve_wait_ = kImproveSoonest;
       deep_enough_at_ = now + Duration(self_.rng.below(kImproveSoonest.count()));  // so that a crowd moves one by one
     } else if (asked_to_move && !placer_.active() && !std::exchange(tried_grandparent_, true)) {
-      placer_.improve(kDepthMax, uplink_->parent(), uplink_->grandparent());
+      placer_.improve(poor_replica ? 2 : kDepthMax, uplink_->parent(), uplink_->grandparent());
     } else if (!placer_.active() && now >= improve_at_ && (slow || now >= deep_enough_at_)) {
       improve_wait_ = std::min(improve_wait_ * 2, kImproveLatest);
       improve_at_ = now + (improve_wait_ / 2) + Duration(self_.rng.below(improve_wait_.count()));
-      placer_.improve(receded ? 2 : too_deep && !slow ? uplink_->depth() : kDepthMax, uplink_->parent());
+      placer_.improve(poor_replica ? 2 : too_deep && !slow ? uplink_->depth() : kDepthMax, uplink_->parent());
     }
   }
 

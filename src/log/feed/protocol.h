@@ -97,7 +97,9 @@ struct Entries {
 // Whether the child limps: it stalls far more often than its siblings. Only for one that has sent `Stalls`.
 struct Verdict {
   bool limps = false;
-  FIELDS(limps)
+  bool sibling_limps = false;
+  FIELDS(limps, sibling_limps)
+  bool operator==(const Verdict&) const = default;
 };
 using ToChild = std::variant<Route, Redirect, Answer, Waiting, Entries, Verdict>;
 

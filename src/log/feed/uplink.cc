@@ -162,7 +162,7 @@ void Uplink::on_message(View head, Slice bulk) {
             limps_until_ = quiet_since_ + 2 * kLimpingRepeatedEvery;
             grandparent_ = redirect.address;
           },
-          [&](const Verdict& verdict) { limps_ = verdict.limps; },
+          [&](const Verdict& verdict) { verdict_ = verdict; },
           [&](Answer answer) {
             answer.present = std::max(answer.time, std::exchange(present_, answer.ask == 0 ? answer.time : 0));
             answer.clocks_disagree = std::exchange(clocks_disagree_, answer.ask == 0 && answer.outlook.full);

@@ -58,7 +58,7 @@ class Uplink final : public Upward, private Channel::Handler {
   bool lately_slow() const { return slow_hops_ != 0; }
   bool parent_limps() const { return loop_.now() < limps_until_; }  // by its own word
   const Address& grandparent() const { return grandparent_; }       // if a parent that limps has named it
-  bool limps() const { return limps_; }                             // this node does, by the parent's verdict
+  const Verdict& verdict() const { return verdict_; }
   bool stranded() const { return loop_.now() < stranded_until_; }
   bool receiving_long_message() const { return channel_.incoming_bytes() > 0; }
 
@@ -101,7 +101,7 @@ class Uplink final : public Upward, private Channel::Handler {
   Instant suspect_until_;
   Instant limps_until_;
   Address grandparent_;
-  bool limps_ = false;
+  Verdict verdict_;
   std::optional<uint32_t> stalls_told_;
   Instant stranded_until_;
 

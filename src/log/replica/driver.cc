@@ -215,6 +215,7 @@ void Driver::yield_to_leader_zone() {
 void Driver::carry_out(raft::Effects effects) {
   for (const raft::Write& write : effects.writes) {
     if (const auto* record = std::get_if<raft::LogRecord>(&write)) {
+      if (forwarder_) forwarder_->on_entry();
       ++counters_.entries_written;
       counters_.bytes_written += record->size();
     }

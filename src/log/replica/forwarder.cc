@@ -44,6 +44,10 @@ void Forwarder::ask() {
 
 void Forwarder::on_answer(const feed::Answer& answer) {
   branches_.answer(answer);
+  // The nodes of a follower that limps move to the others, and come back when those have no room for them any more.
+  uplink_->set_stalls(pulse_.stalls_per_mille());
+  branches_.set_limping(uplink_->verdict().limps, {});
+  branches_.set_fanout((uplink_->verdict().sibling_limps ? 2 : 1) * feed::kFollowerFanout);
   if (!asked_ || answer.ask < asked_->first) return;
   timed_(asked_->second, answer.present);
   asked_.reset();

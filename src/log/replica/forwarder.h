@@ -2,6 +2,7 @@
 #pragma once
 
 #include "log/feed/branches.h"
+#include "log/feed/pulse.h"
 
 namespace lockstep::log {
 
@@ -15,6 +16,7 @@ class Forwarder final : private feed::Uplink::Listener {
 
   const feed::Address& leader() const { return leader_; }
   feed::Upward* upward() { return uplink_ && uplink_->attached() ? uplink_.get() : nullptr; }
+  void on_entry() { pulse_.sample(); }
 
  private:
   void on_route(feed::Uplink& uplink) override;
@@ -34,6 +36,7 @@ class Forwarder final : private feed::Uplink::Listener {
   std::optional<std::pair<uint64_t, Instant>> asked_;  // its own barrier, until that is answered
   std::unique_ptr<feed::Uplink> uplink_;
   std::unique_ptr<io::Alarm> watch_;
+  feed::Pulse pulse_{loop_};
   int watches_failing_ = 0;
 };
 

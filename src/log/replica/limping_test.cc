@@ -65,6 +65,22 @@ TEST_P(Limping, AFollowerCostsNothingAndTakesNoLead) {
   EXPECT_EQ(terms_led(), terms);
 }
 
+TEST_P(Limping, AFollowerThatLosesTimeInShortSlicesFeedsNoNodeUntilThatEnds) {
+  sim::Machine& follower = replica(leader() + 1);
+  const auto share_of_feeding = [&] {
+    const auto sent = [&](size_t i) { return static_cast<double>(world_.network().bytes_sent(replica(i).name())); };
+    const std::pair before(sent(leader() + 1), sent(leader() + 2));
+    world_.run_for(2s);
+    return (sent(leader() + 1) - before.first) / (sent(leader() + 2) - before.second);
+  };
+  follower.loop().processor().limp(8ms, 31ms);
+  world_.run_for(8s);
+  EXPECT_LT(share_of_feeding(), 0.1);
+  follower.loop().processor().limp(0ms, 31ms);
+  EXPECT_LT(slowest_write_in(30s), 50ms);
+  EXPECT_NEAR(share_of_feeding(), 1, 0.2);
+}
+
 TEST_P(Limping, TheLeadGoesToTheOneThatDoesNot) {
   const size_t first = leader();
   limp(first);

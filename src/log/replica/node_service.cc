@@ -126,7 +126,7 @@ void NodeService::offer(Guest& guest) {
   guest.send(feed::Offer{.routed = believed && host_.upward() != nullptr && !core_.lagging(),
                          .leader = core_.leader() != nullptr,
                          .zone = options_.zone,
-                         .room = branches_.room_for(guest.caller.zone),
+                         .room = branches_.wants_children() ? branches_.room_for(guest.caller.zone) : 0,
                          .seat = seat == nullptr ? 0 : seat->incarnation,
                          .replicas = membership.replicas});
 }
