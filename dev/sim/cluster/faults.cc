@@ -164,6 +164,13 @@ void Faults::start_later(Member& member) {
 
 void Faults::crash() {
   Member& member = any();
+  // Some trials have large jobs, and a node is then often killed while the changes of one lie in an overflow file.
+  const auto overflow = [&] {
+    const machine::Machine* machine = member.node() != nullptr ? member.node()->machine() : nullptr;
+    return machine != nullptr ? &machine->cache().overflow() : nullptr;
+  };
+  if (overflow() != nullptr && overflow()->bytes_written() > 0)
+    world_.run_until([&] { return overflow() == nullptr || (overflow()->disk_bytes() > 0 && rng_.chance(0.01)); }, 1s);
   member.crash(rng_.chance(0.5));
   start_later(member);
 }

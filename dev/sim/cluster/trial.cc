@@ -3,6 +3,7 @@
 #include "sim/cluster/audience.h"
 #include "sim/cluster/faults.h"
 #include "sim/cluster/invariants.h"
+#include "sim/cluster/large_jobs.h"
 #include "sim/cluster/multiplexers.h"
 #include "sim/cluster/queue.h"
 #include "sim/cluster/reconnectors.h"
@@ -30,6 +31,7 @@ class Run {
         audience_(cluster_, verdict_),
         timekeeper_(cluster_, verdict_),
         multiplexers_(cluster_, verdict_),
+        large_jobs_(cluster_, verdict_),
         faults_(cluster_, workload_) {}
 
   Trial run() {
@@ -41,6 +43,7 @@ class Run {
       reconnectors_.set_running(true);
       timekeeper_.set_running(true);
       multiplexers_.set_running(true);
+      large_jobs_.set_running(true);
       if (round == 0 && world_.rng().chance(0.15)) outlast_a_fault();
       faults_.strike_for(world_.between(1s, 6s));
       faults_.heal();
@@ -50,6 +53,7 @@ class Run {
       reconnectors_.set_running(false);
       timekeeper_.set_running(false);
       multiplexers_.set_running(false);
+      large_jobs_.set_running(false);
       wait("the last replies", [&] { return workload_.at_rest(); });
       wait("every job to be delivered", [&] { return queue_.drained(); });
       compare_copies();
@@ -147,6 +151,7 @@ class Run {
   Audience audience_;
   Timekeeper timekeeper_;
   Multiplexers multiplexers_;
+  LargeJobs large_jobs_;
   Faults faults_;
   Trial trial_;
 };

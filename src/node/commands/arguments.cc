@@ -83,7 +83,8 @@ void check_value_size(uint64_t bytes) {
 }
 
 bool matches_pattern(cache::Txn& txn, View pattern, View text) {
-  const uint64_t units = txn.streams() ? cache::WorkLimit().units : txn.limit().units;  // a match cannot pause
+  const bool is_capped = txn.streams() || txn.prices().large_jobs;  // since a match cannot pause
+  const uint64_t units = std::min(txn.limit().units, is_capped ? cache::WorkLimit().units : UINT64_MAX);
   const uint64_t allowed = std::min(units, UINT64_MAX / kGlobStepsPerUnit) * kGlobStepsPerUnit;
   uint64_t steps_left = allowed;
   const std::optional<bool> matched = glob_match_within(pattern, text, steps_left);

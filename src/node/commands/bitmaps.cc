@@ -157,9 +157,16 @@ void each_part(Call& call, String& string, Extent bits, Visitor<bool(View part, 
     call.txn().stream();
     return string.each_part(bits.first / 8, bytes, goes_on);
   }
-  for (const View part : string.read_parts(bits.first / 8, bytes)) {
-    if (!goes_on(part)) return;
-  }
+  const uint64_t step = call.txn().prices().large_jobs ? String::kPartBytes : UINT32_MAX;
+  bool wants_more = true;
+  uint64_t done = 0;
+  do {
+    call.txn().run_part([&] {
+      wants_more =
+          std::ranges::all_of(string.read_parts((bits.first / 8) + done, std::min(step, bytes - done)), goes_on);
+    });
+    done += step;
+  } while (wants_more && done < bytes);
 }
 
 void bitcount(Call& call) {
@@ -196,45 +203,80 @@ void bitpos(Call& call) {
 }
 
 template <typename Operator>
-void combine(Bytes& result, String operand) {
-  result.resize(std::max(result.size(), operand.size()));
+void combine(Bytes& result, std::span<const View> operand) {
   auto rest = result.begin();
-  for (const View part : operand.read_parts()) rest = std::transform(part.begin(), part.end(), rest, rest, Operator());
+  for (const View part : operand) rest = std::transform(part.begin(), part.end(), rest, rest, Operator());
   std::transform(rest, result.end(), rest, [](char byte) { return Operator()(byte, '\0'); });
 }
 
-void bitop(Call& call) {
-  const View name = call.args[1];
-  const View destination = call.args[2];
-  const Args sources = call.args.subspan(3);
-  const bool negate = is_word(name, "not");
-  void (*operation)(Bytes&, String) = nullptr;
-  if (is_word(name, "and")) operation = combine<std::bit_and<char>>;
-  if (is_word(name, "or")) operation = combine<std::bit_or<char>>;
-  if (is_word(name, "xor")) operation = combine<std::bit_xor<char>>;
-  if (operation == nullptr && !negate) refuse(kSyntaxError);
-  if (negate && sources.size() > 1) refuse("ERR BITOP NOT must be called with a single source key.");
-
-  Bytes result;
-  const auto operand = [&](View key) {
-    String string(call.db, key);
-    if (string.size() > std::max(result.size(), cache::kValueBytesMax)) call.txn().charge_bytes(string.size());
-    return string;
-  };
-  combine<std::bit_or<char>>(result, operand(sources[0]));
-  if (call.context().catalog.behaviour >= 3) charge_pass(call, result.size());  // the next may be of the wrong type
-  if (negate) std::ranges::transform(result, result.begin(), std::bit_not<char>());
-  for (size_t i = 1; operation != nullptr && i < sources.size(); ++i) {
-    operation(result, operand(sources[i]));
-    charge_pass(call, result.size() / 4);
+// What BITOP does with its sources.
+class BitOperation {
+ public:
+  explicit BitOperation(Call& call) : call_(call), sources_(call.args.subspan(3)) {
+    const View name = call.args[1];
+    if (is_word(name, "and")) combine_ = combine<std::bit_and<char>>;
+    if (is_word(name, "or")) combine_ = combine<std::bit_or<char>>;
+    if (is_word(name, "xor")) combine_ = combine<std::bit_xor<char>>;
+    if (negates() && !is_word(name, "not")) refuse(kSyntaxError);
+    if (negates() && sources_.size() > 1) refuse("ERR BITOP NOT must be called with a single source key.");
   }
-  if (result.empty()) {
+
+  // Both return the length of the result, and store it unless that is 0.
+  uint64_t store_in_parts(View destination) {
+    uint64_t length = 0;
+    for (const View key : sources_)
+      call_.txn().run_part([&] { length = std::max(length, String(call_.db, key).size()); });
+    if (length == 0) return 0;
+    String::put_in_parts(call_.db, destination, length, [&](uint64_t offset) {
+      Bytes part(std::min(String::kPartBytes, length - offset), '\0');
+      for (size_t index = 0; index < sources_.size(); ++index) {
+        call_.txn().run_part(
+            [&] { add(part, index, String(call_.db, sources_[index]).read_parts(offset, part.size())); });
+      }
+      return part;
+    });
+    return length;
+  }
+  uint64_t store_whole(View destination) {  // as before behaviour 4
+    Bytes result;
+    for (size_t index = 0; index < sources_.size(); ++index) {
+      String source(call_.db, sources_[index]);
+      if (source.size() > std::max(result.size(), cache::kValueBytesMax)) call_.txn().charge_bytes(source.size());
+      result.resize(std::max(result.size(), source.size()));
+      add(result, index, source.read_parts());
+    }
+    if (!result.empty()) String::put(call_.db, destination, result);
+    return result.size();
+  }
+
+ private:
+  bool negates() const { return combine_ == nullptr; }
+  void add(Bytes& result, size_t index, std::span<const View> source) {
+    if (index > 0) {
+      combine_(result, source);
+      return charge_pass(call_, result.size() / 4);
+    }
+    combine<std::bit_or<char>>(result, source);
+    if (call_.context().catalog.behaviour >= 3) charge_pass(call_, result.size());  // the next may be of the wrong type
+    if (negates()) std::ranges::transform(result, result.begin(), std::bit_not<char>());
+  }
+
+  Call& call_;
+  Args sources_;
+  void (*combine_)(Bytes&, std::span<const View>) = nullptr;
+};
+
+void bitop(Call& call) {
+  const View destination = call.args[2];
+  BitOperation operation(call);
+  const uint64_t length =
+      call.txn().prices().large_jobs ? operation.store_in_parts(destination) : operation.store_whole(destination);
+  if (length == 0) {
     delete_key(call, destination);
   } else {
-    String::put(call.db, destination, result);
     call.db.notify(keyspace::kString, "set", destination);
   }
-  call.reply.integer(std::ssize(result));
+  call.reply.integer(static_cast<int64_t>(length));
 }
 
 enum class Overflow : uint8_t { kWrap, kSaturate, kFail };

@@ -3,15 +3,23 @@
 #include <absl/container/flat_hash_map.h>
 
 namespace lockstep::commands {
+namespace {
+
+constexpr size_t kBytesPerKeptElement = 64;  // the string, and its place in a table
+
+}  // namespace
 
 void check_element_sizes(Args elements) {
   for (const View element : elements) check_value_size(element.size());
 }
 
 Bytes keep(cache::Txn& txn, View element) {
-  constexpr size_t kOverheadBytes = 64;  // the string, and its place in a table
-  txn.charge_bytes(kOverheadBytes + element.size());
+  txn.charge_bytes(kBytesPerKeptElement + element.size());
   return Bytes(element);
+}
+
+void stop_keeping(cache::Txn& txn, View element) {
+  if (txn.prices().large_jobs) txn.refund_bytes(kBytesPerKeptElement + element.size());
 }
 
 Range Indexes::within(uint64_t size) const {

@@ -16,6 +16,7 @@ using types::Range;
 void check_element_sizes(Args elements);
 // An element that outlives the page it came from, charged as work.
 Bytes keep(cache::Txn& txn, View element);
+void stop_keeping(cache::Txn& txn, View element);  // as that copy is freed
 
 // Two inclusive indexes, where negative ones count from the end.
 struct Indexes {

@@ -112,7 +112,7 @@ void ping(Call& call) {
 template <keyspace::EventClass kKind>
 void publish(Call& call) {
   const size_t event_bytes = call.context().catalog.behaviour >= 2 ? keyspace::Events::kBytesPerMessage : 0;
-  call.txn().charge_bytes(event_bytes + call.args[1].size() + call.args[2].size());
+  call.txn().charge_lasting_bytes(event_bytes + call.args[1].size() + call.args[2].size());
   call.context().emit(kKind, call.db.index(), call.args[1], call.args[2]);
   if (!call.scope.is_compound || call.context().catalog.behaviour < 2) return call.reply.integer(0);
   const auto kind = kKind == keyspace::kMessage ? keyspace::TopicKind::kChannel : keyspace::TopicKind::kShardChannel;

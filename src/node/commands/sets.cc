@@ -165,8 +165,15 @@ void reply_combined(Call& call) {
 }
 
 void store_combined(Call& call, Combine combine, View event) {
-  const Members members = combine(call, call.args.subspan(2));
-  store_result<Set>(call, event, [&](Set& result) { result.fill(std::vector<View>(members.begin(), members.end())); });
+  Members members = combine(call, call.args.subspan(2));
+  store_result<Set>(call, event, [&](Set& result) {
+    result.fill(members.size(), [&](Visitor<void(View)> add) {
+      for (; !members.empty(); members.pop_front()) {
+        add(members.front());
+        stop_keeping(call.txn(), members.front());
+      }
+    });
+  });
 }
 
 void sinterstore(Call& call) { store_combined(call, intersection, "sinterstore"); }

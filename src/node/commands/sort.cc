@@ -1,5 +1,7 @@
 #include <bit>
 
+#include <deque>
+
 #include "node/commands/collections.h"
 #include "node/commands/families.h"
 #include "node/commands/rules.h"
@@ -74,8 +76,8 @@ std::optional<Bytes> look_up(Call& call, View pattern, View element) {
 }
 
 // Only the window of a list or sorted set is read if it is left in its own order.
-std::vector<Bytes> read_elements(Call& call, Type type, const SortOptions& sort) {
-  std::vector<Bytes> elements;
+std::deque<Bytes> read_elements(Call& call, Type type, const SortOptions& sort) {
+  std::deque<Bytes> elements;
   const auto add = [&](View element) { elements.push_back(keep(call.txn(), element)); };
   const Direction direction = sort.unsorted && sort.descending ? Direction::kBackward : Direction::kForward;
   const auto wanted = [&](uint64_t size) {
@@ -100,40 +102,41 @@ double to_weight(View text) {
   return text.empty() ? 0 : to_double(text, "ERR One or more scores can't be converted into double");
 }
 
-std::vector<Bytes> sorted_window(Call& call, std::vector<Bytes> elements, const SortOptions& sort) {
-  // Equal numbers leave the order to the elements; equal texts keep the order that they had.
+std::deque<Bytes> sorted_window(Call& call, std::deque<Bytes> elements, const SortOptions& sort) {
   struct Row {
     double number = 0;
-    std::optional<Bytes> text;
-    int64_t place = 0;
-    Bytes element;
-    auto operator<=>(const Row&) const = default;
+    size_t place = 0;
   };
-  call.txn().charge(elements.size() * std::bit_width(elements.size()) / 8);
-  call.txn().charge_bytes(elements.size() * sizeof(Row));
+  constexpr size_t kOldBytesPerRow = 88;  // as charged before behaviour 4
+  cache::Txn& txn = call.txn();
+  std::vector<std::optional<Bytes>> texts;  // to sort by, if there are any
+  txn.charge(elements.size() * std::bit_width(elements.size()) / 8);
+  txn.charge_bytes(elements.size() * (txn.prices().large_jobs ? sizeof(Row) : kOldBytesPerRow));
   std::vector<Row> rows;
   rows.reserve(elements.size());
-  for (Bytes& element : elements) {
+  for (const Bytes& element : elements) {
     std::optional<Bytes> weight = sort.by ? look_up(call, *sort.by, element) : std::nullopt;
-    if (sort.as_text) {
-      const int64_t place = sort.descending ? -std::ssize(rows) : std::ssize(rows);
-      rows.push_back({.text = std::move(weight), .place = sort.by ? place : 0, .element = std::move(element)});
-    } else {
-      const double number = to_weight(sort.by ? View(weight.value_or(Bytes())) : View(element));
-      rows.push_back({.number = number, .element = std::move(element)});
-    }
+    rows.push_back(
+        {sort.as_text ? 0 : to_weight(sort.by ? View(weight.value_or(Bytes())) : View(element)), rows.size()});
+    if (sort.as_text && sort.by) texts.push_back(std::move(weight));
   }
+  // Equal numbers leave the order to the elements; equal texts keep the order that they had.
+  const auto before = txn.pausing([&](const Row& one, const Row& other) {
+    const auto& [left, right] = sort.descending ? std::tie(other, one) : std::tie(one, other);
+    if (!texts.empty()) return std::tie(texts[left.place], one.place) < std::tie(texts[right.place], other.place);
+    return std::tie(left.number, elements[left.place]) < std::tie(right.number, elements[right.place]);
+  });
   const Range window = sort.window(rows.size());
   const auto end = rows.begin() + static_cast<int64_t>(window.first + window.count);
-  const auto before = [&](const Row& left, const Row& right) { return sort.descending ? right < left : left < right; };
   std::nth_element(rows.begin(), end, rows.end(), before);
   std::sort(rows.begin(), end, before);
-  elements.clear();
-  for (Row& row : std::span(rows).subspan(window.first, window.count)) elements.push_back(std::move(row.element));
-  return elements;
+  std::deque<Bytes> sorted;
+  for (const Row& row : std::span(rows).subspan(window.first, window.count))
+    sorted.push_back(std::move(elements[row.place]));
+  return sorted;
 }
 
-std::vector<Bytes> ordered_elements(Call& call, SortOptions sort) {
+std::deque<Bytes> ordered_elements(Call& call, SortOptions sort) {
   const Object object = call.db.find(call.args[1]);
   if (!object) return {};
   const Type type = object.type();
@@ -143,7 +146,7 @@ std::vector<Bytes> ordered_elements(Call& call, SortOptions sort) {
     sort.as_text = true;
     sort.by.reset();
   }
-  std::vector<Bytes> elements = read_elements(call, type, sort);
+  std::deque<Bytes> elements = read_elements(call, type, sort);
   if (sort.unsorted) return elements;
   return sorted_window(call, std::move(elements), sort);
 }
@@ -155,23 +158,32 @@ void sort(Call& call) {
   if ((by_keys || !options.gets.empty()) && !call.scope.rules.empty() && !Rules::of(call.scope).allows_every_key()) {
     refuse(fmt::format("ERR {} option of SORT denied due to insufficient ACL permissions.", by_keys ? "BY" : "GET"));
   }
-  if (options.gets.empty()) options.gets = {"#"};
-  std::vector<std::optional<Bytes>> results;
-  for (const Bytes& element : ordered_elements(call, options)) {
+  if (options.gets.empty() && !call.txn().prices().large_jobs) options.gets = {"#"};  // which pays for a copy
+  const std::deque<Bytes> elements = ordered_elements(call, options);
+  std::deque<std::optional<Bytes>> results;
+  for (const Bytes& element : elements) {
     for (const View pattern : options.gets) {
       results.push_back(look_up(call, pattern, element));
       if (!results.back() && call.context().catalog.behaviour >= 3) keep(call.txn(), {});  // a null takes a place too
     }
   }
+  const size_t count = options.gets.empty() ? elements.size() : results.size();
+  const auto result_at = [&](size_t index) {
+    return options.gets.empty() ? std::optional<View>(elements[index]) : std::optional<View>(results[index]);
+  };
   if (!options.destination) {
-    call.reply.array(results.size());
-    for (const std::optional<Bytes>& result : results) result ? call.reply.bulk(*result) : call.reply.null();
+    call.reply.array(count);
+    for (size_t index = 0; index < count; ++index) {
+      const std::optional<View> result = result_at(index);
+      result ? call.reply.bulk(*result) : call.reply.null();
+    }
     return;
   }
   const std::array args{call.args[0], *options.destination};
   Call storing{args, call.scope, call.db, call.reply};
   store_result<types::List>(storing, "sortstore", [&](types::List& stored) {
-    for (const std::optional<Bytes>& result : results) stored.push(types::End::kRight, result ? View(*result) : View());
+    call.txn().run_in_parts(count,
+                            [&](size_t index) { stored.push(types::End::kRight, result_at(index).value_or(View())); });
   });
 }
 

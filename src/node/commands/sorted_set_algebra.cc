@@ -231,7 +231,7 @@ void reply_combined(Call& call, View name, Operation operation) {
   std::vector<std::pair<double, View>> sorted;
   sorted.reserve(members.size());
   members.each([&](View member, double score) { sorted.emplace_back(score, member); });
-  std::ranges::sort(sorted);
+  std::ranges::sort(sorted, call.txn().pausing(std::less()));
   start_members(call.reply, sorted.size(), combination.with_scores());
   for (const auto& [score, member] : sorted) reply_member(call.reply, member, score, combination.with_scores());
 }

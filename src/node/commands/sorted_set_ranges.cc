@@ -161,7 +161,7 @@ void run_query(Call& call, Query query) {
       Members::charge(call.txn(), member);
       members.add(member, score);
     });
-    store_members(call, "zrangestore", members);
+    store_members(call, "zrangestore", std::move(members));
     return;
   }
   start_members(call.reply, range.count, query.with_scores);

@@ -9,7 +9,11 @@ namespace lockstep::commands {
 // A result that is gathered before it is sent or stored. Its members differ. Whoever adds one charges for it.
 class Members {
  public:
-  static void charge(cache::Txn& txn, View member) { txn.charge_bytes(64 + member.size()); }  // with a place in a table
+  static void charge(cache::Txn& txn, View member) { txn.charge_bytes(overhead_bytes(txn) + member.size()); }
+  void free(cache::Txn& txn) {
+    if (txn.prices().large_jobs) txn.refund_bytes((size() * overhead_bytes(txn)) + names_.size());
+    std::exchange(*this, {});
+  }
 
   size_t size() const { return scores_.size(); }
   View member(size_t index) const { return View(names_).substr(starts_[index], starts_[index + 1] - starts_[index]); }
@@ -24,6 +28,9 @@ class Members {
   }
 
  private:
+  // With a place in a table.
+  static size_t overhead_bytes(const cache::Txn& txn) { return txn.prices().large_jobs ? 48 : 64; }
+
   Bytes names_;
   std::vector<size_t> starts_{0};
   std::vector<double> scores_;
@@ -43,9 +50,12 @@ inline void reply_member(resp::Reply& reply, View member, double score, bool wit
   if (with_score) reply.real(score);
 }
 
-inline void store_members(Call& call, View event, const Members& members) {
+inline void store_members(Call& call, View event, Members members) {
   store_result<types::SortedSet>(call, event, [&](types::SortedSet& result) {
-    result.fill([&](types::SortedSet::Visit add) { members.each(add); });
+    result.fill([&](types::SortedSet::Visit add) {
+      members.each(add);
+      members.free(call.txn());
+    });
   });
 }
 

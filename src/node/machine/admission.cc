@@ -30,7 +30,6 @@ uint8_t scale_above(uint64_t units) {
 
 Admission::Admission(const DryRun::Ground& ground, Listener& listener)
     : loop_(ground.env.loop),
-      cache_(ground.cache),
       state_(ground.state),
       listener_(listener),
       chaos_(ground.env.chaos),
@@ -94,10 +93,8 @@ bool Admission::needs_survey(const Request& request) {
   return foreseen || chaos_.sometimes("a write is surveyed");
 }
 
-// On this node, or on one with less memory. Else links cost nothing.
-bool Admission::may_meet_cold_records() const {
-  return cache_.stored_bytes() > state_.catalog.capacity.memory_bytes / 2 || cache_.cold_records() > Links::kPendingMax;
-}
+// Else links cost nothing.
+bool Admission::may_meet_cold_records() const { return surveyor_.ground().may_meet_cold_records(); }
 
 bool Admission::was_crowded_out(const Submission& own) const {
   return own.kind && link_needs_.needs_survey(*own.kind, loop_.now());

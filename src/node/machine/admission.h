@@ -131,7 +131,6 @@ class Admission final : private Turns::Owner {
   uint64_t expected_units(const Queue& queue) const;
 
   io::Loop& loop_;
-  const cache::Cache& cache_;
   const Checkpoint& state_;
   Listener& listener_;
   io::Chaos& chaos_;

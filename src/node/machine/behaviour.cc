@@ -19,6 +19,11 @@ void enter_version_2(keyspace::Catalog& catalog, const cache::SpaceSizes& sizes)
   if (work_bytes == cache::WorkLimit().bytes) work_bytes = keyspace::kDefaultWorkBytes;
 }
 
+void enter_version_4(cache::WorkLimit& work) {
+  if (work.units == cache::WorkLimit().units) work.units = keyspace::Settings::kAutomatic;
+  if (work.bytes == keyspace::kDefaultWorkBytes) work.bytes = keyspace::Settings::kAutomatic;
+}
+
 }  // namespace
 
 bool can_upgrade(const Checkpoint& state) { return known_to_all(state.roster) > state.catalog.behaviour; }
@@ -32,6 +37,7 @@ void upgrade(Checkpoint& state, const cache::SpaceSizes& sizes) {
   }
   if (state.catalog.behaviour < 2) enter_version_2(state.catalog, sizes);
   if (state.catalog.behaviour == 2) types::begin_repair(state.catalog, sizes);
+  if (state.catalog.behaviour < 4 && version >= 4) enter_version_4(state.catalog.settings.work);
   state.catalog.behaviour = version;
   log_info("every node knows behaviour version {}, so it applies from position {}", version, state.position + 1);
 }

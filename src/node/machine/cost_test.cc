@@ -157,7 +157,7 @@ Cost measure(const DryRun::Ground& ground, const Request& request, uint64_t allo
   const double units = static_cast<double>(std::min(ground.runner.txn().units(), allowance)) +
                        static_cast<double>(request_bytes) / kRequestBytesPerUnit;
   cost.charged_microseconds = kFreeMicroseconds + kMicrosecondsPerUnit * units;
-  cost.charged_bytes = ground.runner.txn().bytes() + out.capacity() + request_bytes;
+  cost.charged_bytes = ground.runner.txn().peak_bytes() + out.capacity() + request_bytes;
   cost.reply = std::move(out);
   return cost;
 }

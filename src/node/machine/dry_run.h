@@ -14,6 +14,12 @@ class DryRun {
     cache::Cache& cache;
     Runner& runner;
     Checkpoint& state;
+
+    // On this node, or on one with less memory.
+    bool may_meet_cold_records() const {
+      return cache.stored_bytes() > state.catalog.capacity.memory_bytes / 2 ||
+             cache.cold_records() > Links::kPendingMax;
+    }
   };
   struct Findings {
     Bytes footprint;
@@ -26,6 +32,11 @@ class DryRun {
     Bytes filter;
     keyspace::Version version = 0;
     UnixMs time = 0;
+
+    void allow_anything_more() {  // for a run that was cut short
+      records = UINT32_MAX;
+      filter = cache::kFilterOfAll;
+    }
   };
 
   // `wake` is called from the loop when the records that a cold run missed have been read.
@@ -58,6 +69,7 @@ class DryRun {
                 .marks = footprint.marks().size(),
                 .version = how.version - 1,
                 .time = how.now};
+    if (runner.txn().fetcher().explores()) hold_.footprint = std::make_shared<const Bytes>(findings.footprint);
     if (end == Runner::End::kDone && request != nullptr && hides_keys(*request))
       findings.filter = cache::filter_of(footprint.marks(), findings.seed);
     return end;

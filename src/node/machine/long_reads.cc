@@ -188,7 +188,7 @@ class LongReads::Read final : public ReadHold {
   bool proves_huge() const {
     const cache::Txn& txn = lane_->runner().txn();
     if (is_lone_command()) return had_read_much_ || is_much(txn);
-    return txn.records_met() >= kHugeRecords || txn.bytes() + reply_.size() >= kUnslicedWork.bytes;
+    return txn.records_met() >= kHugeRecords || txn.peak_bytes() + reply_.size() >= kUnslicedWork.bytes;
   }
 
   // A read that streams keeps what its cold runs have gathered, though it shares its turn. The node's cache bounds that
@@ -324,7 +324,7 @@ void LongReads::abandon_if(Visitor<bool(const Read&)> is_lost) {
 }
 
 bool LongReads::is_much(const cache::Txn& txn) {
-  return txn.streams() || txn.units() >= kMuchForOneCommand.units || txn.bytes() >= kMuchForOneCommand.bytes ||
+  return txn.streams() || txn.units() >= kMuchForOneCommand.units || txn.peak_bytes() >= kMuchForOneCommand.bytes ||
          txn.records_met() >= kMuchForOneCommand.records;
 }
 
@@ -377,6 +377,7 @@ void LongReads::on_frozen(std::shared_ptr<const store::Snapshot> snapshot, bool 
   copy->cache().on_growth([this](size_t bytes) {
     if (source_) source_->on_growth(bytes);
   });
+  copy->cache().large_operation = source_->cache.large_operation;
   copy->cache().watch_allocations(allocated_much);
 
   freezing_ = false;

@@ -9,6 +9,12 @@ inline bool hides_keys(const Request& request) {
   return std::ranges::any_of(request.steps, [](const Step& step) { return step.command->has(commands::kHidden); });
 }
 
+inline bool has_script(const Request& request) {
+  return std::ranges::any_of(request.steps, [](const Step& step) {
+    return step.command->has(commands::kHidden) && step.command->has(commands::kNoScript);
+  });
+}
+
 // Its keys and its watches.
 template <typename Visit>
 void for_each_declared_key(const Request& request, const keyspace::Catalog& catalog, Visit visit) {

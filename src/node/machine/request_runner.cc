@@ -9,6 +9,7 @@ namespace lockstep::machine {
 namespace {
 
 constexpr size_t kBriefReplyBytesMax = 512 * kKiB;  // a client thread cannot have the cache make room
+constexpr size_t kReplyBytesMax = kGiB;             // places in a reply are counted in 32 bits
 
 }  // namespace
 
@@ -83,7 +84,7 @@ void RequestRunner::run_bounded(const Request& request, keyspace::Context& conte
   const cache::SpaceSize before = txn_.total();
   bool over_limit = false;
   const bool brief = txn_.kind() == cache::Txn::Kind::kShared;
-  const uint64_t weight_max = std::min<uint64_t>(brief ? kBriefReplyBytesMax : UINT64_MAX, txn_.limit().bytes / 2);
+  const uint64_t weight_max = std::min<uint64_t>(brief ? kBriefReplyBytesMax : kReplyBytesMax, txn_.limit().bytes / 2);
   reply.limit_weight(weight_max, &reply_grows_);
   try {
     steps_.run(request, context, reply, outcome);

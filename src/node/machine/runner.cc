@@ -140,13 +140,18 @@ Runner::End Runner::try_run(const Request* request, const Run& how, resp::Reply&
                             Visitor<cache::Hold&()> make_hold) {
   keyspace::Context context = context_for(how);
   if (how.purpose == Purpose::kRead && is_lone(request, commands::kNoScript)) context.stretch = &stretch_;
+  context.total_before = txn_.total_before();
+  context.has_script = request != nullptr && has_script(*request);
   cache::WorkLimit limit = how.purpose == Purpose::kPrepare ? kPrepareLimit : work_limit_of(context);
   limit = {std::min(limit.units, how.allowance.units), std::min(limit.bytes, how.allowance.bytes),
            how.allowance.records, how.allowance.disk_units};
   const cache::WorkLimit setting = catalog_->settings.work;
   txn_.begin(limit, how.hold);
-  txn_.set_prices({.passes = catalog_->behaviour >= 2, .huge_records = catalog_->behaviour >= 3});
+  txn_.set_prices({.passes = catalog_->behaviour >= 2,
+                   .huge_records = catalog_->behaviour >= 3,
+                   .large_jobs = catalog_->behaviour >= 4});
   txn_.give_up_past(how.patience);
+  if (request != nullptr && how.purpose != Purpose::kPrepare) choose_accounting(context, txn_.has_patience());
   first_look_.reset();
   may_give_up_ = how.patience.units != UINT64_MAX || how.purpose == Purpose::kPrepare;
   uint64_t fingerprint = fingerprint_;
@@ -170,6 +175,7 @@ Runner::End Runner::try_run(const Request* request, const Run& how, resp::Reply&
     if (how.footprint != nullptr) {
       if (!how.lists_named_keys) open_keys(*request);
       txn_.note_into(*how.footprint);
+      txn_.fetcher().allow_exploring();
     }
     if (how.rerun != nullptr) {
       store_scripts(how.rerun->scripts);

@@ -28,6 +28,8 @@ Lane::Stop Lane::advance(Instant deadline) {
   deadline_ = deadline;
   if (!fiber_->resume()) return stop_;
   fiber_.reset();
+  has_taken_room_ = false;
+  if (holds_much()) *cache_.large_operation = nullptr;
   return Stop::kOver;
 }
 
@@ -38,10 +40,25 @@ void Lane::give_up() {
 
 bool Lane::pause() {
   if (!running()) return true;
+  if (!take_room()) return false;
   while (cache_.awaits_write()) {
     if (!stop(Stop::kShortOfMemory)) return false;
   }
   return (env_.loop.now() < deadline_ && !env_.chaos.sometimes("a long operation pauses")) || stop(Stop::kSliceEnded);
+}
+
+// A node has room for only one operation near the work limit. The log's takes it, and any other that had it must give
+// up.
+bool Lane::take_room() {
+  if (has_taken_room_) return holds_much();
+  cache::Txn& txn = runner_.txn();
+  if (!txn.tracks_working_set() || txn.peak_bytes() <= std::max(cache_.work_bytes() / 3 * 2, cache_.budget_bytes() / 8))
+    return true;
+  while (*cache_.large_operation != nullptr && !txn.fetcher().in_turn()) {
+    if (!stop(Stop::kShortOfMemory)) return false;
+  }
+  *cache_.large_operation = this;
+  return has_taken_room_ = true;
 }
 
 bool Lane::stop(Stop cause) {

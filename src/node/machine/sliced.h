@@ -31,11 +31,12 @@ class Lane {
   enum class Stop : uint8_t {
     kOver,
     kSliceEnded,
-    kShortOfMemory,  // until the store has written more
+    kShortOfMemory,  // until the store has written more, or another large operation has ended
     kWaits,          // for the hold, or for whatever else called `wait`
   };
   Stop advance(Instant deadline);
   bool running() const { return fiber_ != nullptr; }
+  bool holds_much() const { return *cache_.large_operation == this; }
   void give_up();  // ends the body soon, by making its transaction give up
 
   // From inside the body. False: it must give up.
@@ -45,6 +46,7 @@ class Lane {
  private:
   void read_from(cache::RetainedSnapshot& records, keyspace::Catalog& catalog);
   bool pause();
+  bool take_room();
   bool stop(Stop cause);
 
   io::Env& env_;
@@ -55,6 +57,7 @@ class Lane {
   Instant deadline_;
   Stop stop_ = Stop::kOver;
   bool giving_up_ = false;
+  bool has_taken_room_ = false;
 };
 
 }  // namespace lockstep::machine

@@ -1,6 +1,7 @@
 #include "node/machine/surveyor.h"
 
 #include "common/base/check.h"
+#include "node/machine/depths.h"
 
 namespace lockstep::machine {
 namespace {
@@ -11,6 +12,9 @@ constexpr size_t kLongBegunMax = 4;
 constexpr int kRerunsMax = 64;   // a short chain at the start of a long write costs little for each miss
 constexpr Duration kKept = 10s;  // without anybody who waits for it
 constexpr Duration kKeptWhileOthersWait = 500ms;  // for its client to send the write again
+constexpr uint64_t kColdRecordsOfNoAccount = 4096;
+constexpr uint64_t kUnitsPerRecordIfFew = 32;
+constexpr cache::WorkLimit kWarmWork{.units = 1'000'000, .bytes = 48 * kMiB};
 
 }  // namespace
 
@@ -31,6 +35,7 @@ Surveyor::SurveyPtr Surveyor::survey(const Request& request, bool may_be_long, s
   ++begun_;
   auto survey = std::make_shared<Survey>();
   survey->operation_ = std::move(operation);
+  survey->kind_ = Depths::kind_of(request);
   survey->may_be_long_ = may_be_long;
   survey->run_.emplace(ground_, [this, weak = std::weak_ptr(survey)] {
     due_.push_back(weak);
@@ -88,7 +93,12 @@ Surveyor::Survey* Surveyor::choose_long(Instant now) {
     const auto has_room = [&] {
       return std::ranges::count_if(long_, is_begun) < std::ptrdiff_t{kLongBegunMax} && bulky() == nullptr;
     };
-    if (!has_room() && now - (*least_wanted)->wanted_at_ > kKeptWhileOthersWait) long_.erase(least_wanted);
+    // A large job that others of its kind wait behind may become their forerunner.
+    const bool may_lead =
+        (*least_wanted)->sliced_ && (*least_wanted)->sliced_->lane.runner().txn().units() > kWarmWork.units &&
+        std::ranges::all_of(
+            long_, [&](const SurveyPtr& other) { return is_begun(other) || other->kind_ == (*least_wanted)->kind_; });
+    if (!has_room() && !may_lead && now - (*least_wanted)->wanted_at_ > kKeptWhileOthersWait) long_.erase(least_wanted);
     if (has_room()) {
       Survey& newest = **std::find_if_not(long_.rbegin(), long_.rend(), is_begun);
       newest.sliced_ = std::make_unique<Survey::Sliced>(ground_.env, ground_.cache);
@@ -109,7 +119,11 @@ Surveyor::Survey* Surveyor::choose_long(Instant now) {
 Surveyor::Survey* Surveyor::bulky() const {
   const uint64_t bytes_max = ground_.state.catalog.work_bytes() / kLongBegunMax;
   for (const SurveyPtr& survey : long_) {
-    if (survey->sliced_ && survey->sliced_->lane.running() && survey->sliced_->lane.runner().txn().bytes() > bytes_max)
+    if (survey->sliced_ && survey->sliced_->lane.holds_much()) return survey.get();  // the others may be waiting for it
+  }
+  for (const SurveyPtr& survey : long_) {
+    if (survey->sliced_ && survey->sliced_->lane.running() &&
+        survey->sliced_->lane.runner().txn().peak_bytes() > bytes_max)
       return survey.get();
   }
   return nullptr;
@@ -128,9 +142,36 @@ void Surveyor::run_a_slice(Survey& survey, Instant deadline) {
   }
   const Lane::Stop stop = sliced.lane.advance(deadline);
   if (stop != Lane::Stop::kShortOfMemory) alarm_->next_turn();
+  sliced.has_waited = sliced.has_waited || stop == Lane::Stop::kWaits;
+  if (stop == Lane::Stop::kSliceEnded && is_needless(survey)) {
+    sliced.lane.give_up();
+    run.findings.allow_anything_more();
+    if (const Survey* forerunner = forerunner_of(survey)) run.findings.footprint = forerunner->findings->footprint;
+    return finish(survey);
+  }
   if (stop != Lane::Stop::kOver) return;
   sliced.snapshot.reset();
   if (sliced.end != Runner::End::kCold && sliced.end != Runner::End::kGaveUp) finish(survey);
+}
+
+const Surveyor::Survey* Surveyor::forerunner_of(const Survey& survey) const {
+  const auto found = std::ranges::find_if(long_, [&](const SurveyPtr& other) {
+    return other.use_count() == 1 && other->kind_ == survey.kind_ && other->findings &&
+           other->findings->units > kWarmWork.units;
+  });
+  return found != long_.end() ? found->get() : nullptr;
+}
+
+bool Surveyor::is_needless(Survey& survey) const {
+  const cache::Txn& txn = survey.sliced_->lane.runner().txn();
+  const bool has_missed = txn.cold() || survey.sliced_->has_waited || survey.run_->hold().waits() > 0;
+  if (ground_.state.catalog.behaviour < 4 || has_missed) return false;
+  if (txn.units() > Allowances::kOrdinaryUnits && forerunner_of(survey) != nullptr) return true;
+  if (ground_.cache.cold_records() > kColdRecordsOfNoAccount) return false;  // the log might wait for each of them
+  // Another node may have just started, and need the list of a write that meets much.
+  const bool meets_little = !ground_.may_meet_cold_records() && txn.records_met() < txn.units() / kUnitsPerRecordIfFew;
+  return txn.units() > (meets_little ? Allowances::kOrdinaryUnits : kWarmWork.units) ||
+         txn.peak_bytes() > kWarmWork.bytes;
 }
 
 void Surveyor::finish(Survey& survey) {

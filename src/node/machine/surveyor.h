@@ -3,6 +3,10 @@
 // Only its own client waits. A short write is run at one go. A long one runs in slices, and if it finds its
 // records only one by one it sleeps at each. That may take longer than a write may wait, so it goes on for a while
 // after its client has been refused, and the same write sent again takes it over.
+//
+// Running a large job twice would take it past its deadline. So while nothing is cold, a survey that goes on and on is
+// cut short, and its write may then meet any records. So is one that follows a like survey which ended too late, as
+// when a worker tries the same script again with a new time.
 #pragma once
 
 #include <list>
@@ -29,6 +33,7 @@ class Surveyor {
       std::optional<cache::RetainedSnapshot> snapshot;
       Lane lane;
       Runner::End end = Runner::End::kDone;
+      bool has_waited = false;  // for the disk
     };
 
     uint64_t seed() const { return findings ? findings->seed : run_->findings.seed; }
@@ -36,6 +41,7 @@ class Surveyor {
     Bytes operation_;
     std::optional<DryRun> run_;
     std::unique_ptr<Sliced> sliced_;
+    uint16_t kind_ = 0;  // see Depths
     bool may_be_long_ = false;
     bool is_long_ = false;
     bool has_own_seed_ = false;
@@ -58,6 +64,7 @@ class Surveyor {
   // Its holder has been refused. If nobody else waits for it and it has drawn, returns its seed, which it is then kept
   // for.
   std::optional<uint64_t> leave(const SurveyPtr& survey);
+  const DryRun::Ground& ground() const { return ground_; }
   uint64_t begun() const { return begun_; }
 
  private:
@@ -66,6 +73,8 @@ class Surveyor {
   Survey* choose_long(Instant now);
   Survey* bulky() const;
   void run_a_slice(Survey& survey, Instant deadline);
+  const Survey* forerunner_of(const Survey& survey) const;
+  bool is_needless(Survey& survey) const;
   void finish(Survey& survey);
 
   DryRun::Ground ground_;

@@ -61,7 +61,8 @@ void Turns::on_list(List list, bool stills) {
   turn.announced = true;
   turn.stills = stills;
   turn.listed_at = turn.heard_at;
-  turn.unread = turn.footprint = std::move(list.footprint);
+  ground_.cache.footprint_of_turn = turn.footprint = std::make_shared<const Bytes>(std::move(list.footprint));
+  turn.unread = *turn.footprint;
   turn.hold.emplace(ground_.cache, [this] { alarm_->this_turn(); }).set_apart();
 }
 
@@ -139,7 +140,6 @@ bool Turns::read(const OpenCall& call, Turn& turn) {
     alarm_->next_turn();
   } else {
     turn.is_read = true;
-    turn.footprint = Bytes();
   }
   return turn.is_read;
 }

@@ -61,7 +61,7 @@ class Turns {
     bool stills = false;  // and its list is yet to come
     bool surveying = false;
     std::optional<Instant> listed_at;
-    Bytes footprint;
+    std::shared_ptr<const Bytes> footprint;
     View unread;
     std::optional<cache::Hold> hold;
     bool is_read = false;

@@ -1,5 +1,6 @@
 // What a node does for its server.
 #include "node/machine/dump.h"
+#include "node/machine/work_limits.h"
 #include "node/member/node.h"
 
 namespace lockstep::node {
@@ -278,6 +279,7 @@ std::vector<machine::Figure> Node::figures() const {
                      {"lockstep", "apply_stalls", applier.counters().stalls, true},
                      {"lockstep", "apply_wait_us", static_cast<uint64_t>(applier.counters().waited / 1us), true},
                      {"lockstep", "sliced_writes", applier.counters().sliced, true},
+                     {"lockstep", "overflow_bytes_written", cache.overflow().bytes_written(), true},
                      {"lockstep", "pinned_reads", machine.long_reads_begun(), true},
                      {"lockstep", "apply_suspensions", applier.counters().suspensions, true},
                      {"lockstep", "bounced_writes", copy_->machine().admission().counters().bounces, true},
@@ -291,8 +293,8 @@ std::vector<machine::Figure> Node::figures() const {
                      {"lockstep", "capacity_bytes", catalog.capacity.stored_bytes},
                      {"lockstep", "least_memory_bytes", catalog.capacity.memory_bytes},
                      {"lockstep", "databases", catalog.databases.size()},
-                     {"lockstep", "work_limit_units", catalog.settings.work.units},
-                     {"lockstep", "work_limit_bytes", catalog.settings.work.bytes},
+                     {"lockstep", "work_limit_units", machine::usual_work_limit(catalog, cache.total()).units},
+                     {"lockstep", "work_limit_bytes", machine::usual_work_limit(catalog, cache.total()).bytes},
                      {"lockstep", "cache_bytes", cache.memory_bytes()},
                      {"lockstep", "cache_lookups", cache.counters().lookups, true},
                      {"lockstep", "cache_misses", cache.counters().misses + threads_reads_->misses, true},

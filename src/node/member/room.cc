@@ -22,13 +22,14 @@ void Node::fit_disk() {
                                             : seeker_ ? seeker_->store_usage()
                                                       : std::nullopt;
   const uint64_t disk_bytes = options_.self.disk_bytes;
-  if (usage) disk_in_use_ = usage->disk_bytes + (tail_ ? tail_->bytes() : 0);
+  const uint64_t overflow_bytes = copy_ ? copy_->machine().cache().overflow().disk_bytes() : 0;
+  if (usage) disk_in_use_ = usage->disk_bytes + overflow_bytes + (tail_ ? tail_->bytes() : 0);
   if (tail_) {
     // A store that is closed, or has only just been told to leave room, may have taken nearly all.
     const uint64_t taken = (usage ? usage->disk_bytes : disk_bytes / 32 * 29) + disk_bytes / 32;
     tail_->set_limit(std::min(tail_bytes_max(), disk_bytes - std::min(disk_bytes, taken)));
   }
-  if (copy_) copy_->machine().store().leave_room(tail_ || tails_leaving_ > 0 ? tail_bytes_max() : 0);
+  if (copy_) copy_->machine().store().leave_room(overflow_bytes + (tail_ || tails_leaving_ > 0 ? tail_bytes_max() : 0));
   if (copy_ && usage->overfull && copy_->machine().cache().stored_bytes() > disk_bytes / 32 * 17) return on_too_much();
   if (copy_) copy_->digests().give_way(*usage, disk_bytes);
   if (copy_ && usage->short_of_disk) {

@@ -92,7 +92,7 @@ class Engine::State {
   void borrow_room(const keyspace::Context& context);
 
   ProgramCache programs_;
-  bool surcharges_ = false;  // are in their costs
+  uint32_t behaviour_ = 0;  // under which they were compiled, which decides their costs and their strings' hashes
   uint64_t misses_to_pause_ = 0;
 
   // Of the running operation.
@@ -106,7 +106,7 @@ const Program& Engine::State::compile(Kind kind, const Digest& digest, View sour
                                       keyspace::Context& context) {
   keyspace::Catalog& catalog = context.catalog;
   const bool since3 = catalog.behaviour >= 3;
-  if (std::exchange(surcharges_, since3) != since3) programs_.clear();
+  if (std::exchange(behaviour_, catalog.behaviour) != catalog.behaviour) programs_.clear();
   kept_bytes_ = cache_bytes(catalog);
   // A node has a dozen engines, and only the two that apply the log can afford a program of any size.
   const bool applies = context.txn.kind() == cache::Txn::Kind::kLive || (context.writable && !context.dry);
@@ -138,7 +138,7 @@ const Program& Engine::State::compile(Kind kind, const Digest& digest, View sour
 void Engine::State::borrow_room(const keyspace::Context& context) {
   const size_t beyond = programs_.used_bytes() - std::min(programs_.used_bytes(), kept_bytes_);
   const size_t bytes = std::min(beyond, borrowed_bytes_max(context.catalog));
-  if (bytes > borrowed_bytes_) context.txn.charge_bytes(bytes - std::exchange(borrowed_bytes_, bytes));
+  if (bytes > borrowed_bytes_) context.txn.charge_lasting_bytes(bytes - std::exchange(borrowed_bytes_, bytes));
 }
 
 // Charges only if it fails.
@@ -151,7 +151,8 @@ Program Engine::State::build(Kind kind, View source, cache::WorkLimit limit, boo
   // that push each other's programs out would hold up the node.
   const bool pauses = paid || txn.kind() == cache::Txn::Kind::kRetained || (!context.writable && misses_to_pause_ > 0);
   if (misses_to_pause_ > 0) --misses_to_pause_;
-  const Meter meter({.limit = limit, .since3 = since3, .txn = &txn, .txn_pauses = pauses});
+  const Meter meter(
+      {.limit = limit, .since3 = since3, .since4 = context.catalog.behaviour >= 4, .txn = &txn, .txn_pauses = pauses});
   try {
     Program program = sandbox.compile(kind, source);
     if (!pauses) misses_to_pause_ += program.compile_units / kUnitsPerPausedMiss;

@@ -234,9 +234,11 @@ void Sandbox::run(const Program& program, const Invocation& invocation, commands
   host_.read_only = invocation.read_only;
   Meter meter({.limit = call.txn().limit(),
                .since3 = catalog.behaviour >= 3,
+               .since4 = catalog.behaviour >= 4,
                .txn = &call.txn(),
                .txn_pays = true,
-               .txn_pauses = true});
+               .txn_pauses = true,
+               .must_call = catalog.behaviour >= 4 && call.context().writable});
   meter.note_heap(heap_.image());
   meter.surcharge((image_bytes - std::min(image_bytes, kCachedImageBytes)) / kUncachedImageBytesPerTick);
   meter.charge(image_bytes / kImageBytesPerTick);

@@ -120,9 +120,11 @@ struct Catalog {
 
   Capacity capacity;  // not encoded: the applier derives it
 
+  // The limit on an operation's bytes in behaviours 2 and 3. The room for compiled scripts still follows it.
   uint64_t work_bytes() const {
-    return std::min(settings.work.bytes, work_bytes_in(capacity.memory_bytes));
-  }  // from behaviour 2
+    const uint64_t bytes = settings.work.bytes == Settings::kAutomatic ? kDefaultWorkBytes : settings.work.bytes;
+    return std::min(bytes, work_bytes_in(capacity.memory_bytes));
+  }
   int database_count() const { return static_cast<int>(databases.size()); }
   // Up to the number in the settings. It moves those that there are, so it is only for between two operations.
   void add_databases();

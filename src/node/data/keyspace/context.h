@@ -40,8 +40,10 @@ struct Context {
   // Only under behaviour 3, of a script that must take the way of its survey: new stream ids go by that time.
   std::optional<UnixMs> surveyed_at;
   Rng rng{0};
-  bool writable = false;  // a local read changes nothing, not even an expired key
-  bool dry = false;       // it will be undone
+  cache::SpaceSize total_before;  // the size of all data
+  bool writable = false;          // a local read changes nothing, not even an expired key
+  bool has_script = false;        // its request has
+  bool dry = false;               // it will be undone
   // A dry run of a lone command, which only has to meet its records: nothing will see its writes, so it may skip them.
   bool scouting = false;
   bool full = false;           // the cluster is at its limit of stored data: commands that can add data are refused

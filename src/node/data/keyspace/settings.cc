@@ -75,6 +75,13 @@ View set_bytes(Settings& settings, View text) {
   return {};
 }
 
+template <uint64_t cache::WorkLimit::* kPart, View (*kSet)(Settings&, View)>
+View set_or_automate(Settings& settings, View text) {
+  if (text != "0") return kSet(settings, text);
+  settings.work.*kPart = Settings::kAutomatic;
+  return {};
+}
+
 Bytes get_consistency(const Settings& settings) {
   return settings.default_consistency == Settings::Consistency::kStrict ? "strict" : "session";
 }
@@ -108,13 +115,20 @@ constexpr auto kSettings = std::to_array<Setting>({
     {"default-consistency", get_consistency, set_consistency},
     {"databases", [](const Settings& settings) { return std::to_string(settings.databases); }, set_databases},
 });
+constexpr auto kSettingsSince4 = [] {
+  auto settings = kSettings;
+  for (Setting& setting : settings) {
+    if (setting.name == "work-limit-units") setting.set = set_or_automate<&cache::WorkLimit::units, set_units>;
+    if (setting.name == "work-limit-bytes") setting.set = set_or_automate<&cache::WorkLimit::bytes, set_bytes>;
+  }
+  return settings;
+}();
 
 }  // namespace
 
 std::span<const Setting> all_settings(uint32_t behaviour) {
-  return std::span(kSettings).first(behaviour < 3   ? kSettingsBefore3
-                                    : behaviour < 4 ? kSettingsBefore4
-                                                    : kSettings.size());
+  if (behaviour >= 4) return kSettingsSince4;
+  return std::span(kSettings).first(behaviour < 3 ? kSettingsBefore3 : kSettingsBefore4);
 }
 
 }  // namespace lockstep::keyspace

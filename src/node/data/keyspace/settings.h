@@ -32,6 +32,8 @@ constexpr int kDatabasesMin = 16;
 constexpr int kDatabasesMax = 256;
 
 struct Settings {
+  static constexpr uint64_t kAutomatic = 0;  // from behaviour 4: a part of the work limit that follows the memory
+
   cache::WorkLimit work;
   uint32_t notified_events = 0;  // notify-keyspace-events
   FIELDS(work.units, work.bytes, notified_events)

@@ -8,6 +8,7 @@ namespace {
 constexpr size_t kPieceBytes = String::kPieceBytes;
 
 constexpr uint64_t kPiecesPassedPerUnit = 32;
+constexpr uint64_t kPiecesReadAhead = 32;
 constexpr uint64_t kFreeBytesMax = 64 * kKiB;  // as for a huge element
 constexpr std::array<char, kPieceBytes> kZeros{};
 
@@ -51,6 +52,25 @@ void split_range(uint64_t offset, uint64_t count, Visitor<void(uint64_t index, s
   }
 }
 
+// For a walk that waits at each cold piece: it starts the reads of the next ones, up to before `end`.
+class ReadAhead {
+ public:
+  ReadAhead(const Database& db, const Pieces& pieces, uint64_t end) : db_(db), pieces_(pieces), end_(end) {}
+
+  void past(uint64_t index) {
+    for (asked_ = std::max(asked_, index + 1); asked_ < index + kPiecesReadAhead && asked_ * kPieceBytes < end_;
+         ++asked_) {
+      if (!pieces_.is_hole(asked_)) db_.context().txn.read_ahead(pages_of(db_), pieces_.name(asked_));
+    }
+  }
+
+ private:
+  const Database& db_;
+  const Pieces& pieces_;
+  uint64_t end_;  // in bytes
+  uint64_t asked_ = 0;
+};
+
 cache::Record open_to_write(const Database& db, Pieces& pieces, uint64_t index) {
   cache::Txn& txn = db.context().txn;
   if (!pieces.is_hole(index)) return txn.find(pages_of(db), pieces.name(index));
@@ -67,7 +87,7 @@ void extend(const Database& db, Pieces& pieces, View bytes) {
     const View part = bytes.substr(0, kPieceBytes - within);
     const uint64_t index = pieces.length / kPieceBytes;
     if (within == 0) {
-      txn.fresh(pages_of(db), pieces.name(index)).assign(part);
+      txn.create(pages_of(db), pieces.name(index), part);
     } else {
       open_to_write(db, pieces, index).splice(within, 0, part);
     }
@@ -114,15 +134,35 @@ Object String::put(Database db, View key, View value, UnixMs deadline) {
   return create(db, key, pieces, deadline);
 }
 
+void String::put_in_parts(Database db, View key, uint64_t length, Visitor<Bytes(uint64_t offset)> part_at) {
+  if (length <= kPartBytes) return void(put(db, key, part_at(0)));
+  record_value(db, key, "", kNoDeadline);
+  Pieces pieces{db.new_id()};
+  while (pieces.length < length) {
+    const Bytes part = part_at(pieces.length);
+    const uint64_t end = pieces.length + part.size();
+    if (end < length && part.find_first_not_of('\0') == View::npos) {
+      extend_with_zeros(db, pieces, end);
+      continue;
+    }
+    db.context().record(db.index(), {"SETRANGE", key, fmt::to_string(pieces.length), part});
+    extend(db, pieces, part);
+  }
+  create(db, key, pieces, kNoDeadline);
+}
+
 void String::copy_to(Database db, View key) const {
   cache::Txn& txn = db.context().txn;
   const Pieces from = Pieces::of(object_.body());
   const Pieces to{db.new_id(), from.length, from.holes};
   txn.charge(from.count() / kPiecesPassedPerUnit);
+  ReadAhead read_ahead(db_, from, from.length);
   for (uint64_t index = 0; index < from.count(); ++index) {
     if (from.is_hole(index)) continue;
-    const cache::Record piece = txn.find(pages_of(db_), from.name(index));
-    txn.fresh(pages_of(db), to.name(index)).assign(piece.value());
+    if (txn.waits_at_misses()) read_ahead.past(index);
+    cache::Record piece = txn.find(pages_of(db_), from.name(index));
+    txn.create(pages_of(db), to.name(index), piece.value());
+    piece.let_go();
   }
   create(db, key, to, object_.deadline());
 }
@@ -145,11 +185,13 @@ std::span<const View> String::read_parts(uint64_t offset, uint64_t count) {
   // They may all be cold, however little of them the command then uses. Each is paid for once in an operation.
   const bool is_long_write = count > kFreeBytesMax && db_.context().writable;
   const bool pieces_cost = is_long_write && db_.context().catalog.behaviour >= 3;
+  ReadAhead read_ahead(db_, pieces, offset + count);
   split_range(offset, count, [&](uint64_t index, size_t within, size_t taken) {
     const uint64_t met = txn.records_met();
     View piece;
     if (!pieces.is_hole(index)) {
       const auto name = pieces.name(index);
+      if (txn.waits_at_misses()) read_ahead.past(index);
       piece = (is_long_write ? txn.find_maybe_huge(pages_of(db_), name) : txn.find(pages_of(db_), name)).value();
     }
     if (pieces_cost && txn.records_met() > met) txn.charge_pass(taken);
@@ -160,11 +202,9 @@ std::span<const View> String::read_parts(uint64_t offset, uint64_t count) {
 }
 
 void String::each_part(uint64_t offset, uint64_t count, Visitor<bool(View part)> visit) const {
-  constexpr uint64_t kReadAhead = 32;
   const Pieces pieces = Pieces::of(object_.body());
   cache::Txn& txn = db_.context().txn;
-  const uint64_t end = (offset + count + kPieceBytes - 1) / kPieceBytes;
-  uint64_t asked = offset / kPieceBytes;
+  ReadAhead read_ahead(db_, pieces, offset + count);
   bool goes_on = true;
   split_range(offset, count, [&](uint64_t index, size_t within, size_t taken) {
     if (!goes_on || txn.cold()) return;
@@ -173,9 +213,7 @@ void String::each_part(uint64_t offset, uint64_t count, Visitor<bool(View part)>
       goes_on = visit(zeros(taken));
       return;
     }
-    for (asked = std::max(asked, index + 1); asked < std::min(index + kReadAhead, end); ++asked) {
-      if (!pieces.is_hole(asked)) txn.read_ahead(pages_of(db_), pieces.name(asked));
-    }
+    read_ahead.past(index);
     cache::Record piece = txn.find(pages_of(db_), pieces.name(index));
     goes_on = piece.exists() && visit(piece.value().substr(within, taken));
     piece.let_go();

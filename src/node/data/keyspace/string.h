@@ -20,6 +20,9 @@ class String {
   String(Database db, View key, Object found) : db_(db), key_(key), object_(found) {}  // a string, or absent
   // Replaces whatever the key held, its deadline included.
   static Object put(Database db, View key, View value, UnixMs deadline = kNoDeadline);
+  // The same for a long value, which is asked for a part at a time. Until the last, the key keeps its old one.
+  static constexpr size_t kPartBytes = 32 * kPieceBytes;
+  static void put_in_parts(Database db, View key, uint64_t length, Visitor<Bytes(uint64_t offset)> part_at);
   void copy_to(Database db, View key) const;  // likewise, with the deadline; of one that is in pieces
 
   explicit operator bool() const { return static_cast<bool>(object_); }

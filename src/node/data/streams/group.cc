@@ -5,6 +5,9 @@
 namespace lockstep::streams {
 namespace {
 
+constexpr uint64_t kPendingPerPart = 4096;
+constexpr size_t kPendingErasedSinglyMax = 32;
+
 template <typename T>
 std::optional<T> decoded(std::optional<View> bytes) {
   if (!bytes) return std::nullopt;
@@ -83,8 +86,43 @@ void Group::set_consumer(View name, const Activity& activity) {
     stream_.object_.record({"XGROUP", "CREATECONSUMER", stream_.key_, name_, name});
 }
 
+void Group::erase_pending_of(View consumer) {
+  const ItemKey owned = pending_prefix(consumer);
+  const uint64_t count = pending_count(consumer);
+  if (count == pending_count(std::nullopt)) {
+    stream_.tree_.erase(stream_.locate(pending_prefix()));
+  } else {
+    for (uint64_t done = 0; done < count; done += kPendingPerPart) {
+      stream_.home_.txn().run_part([&] {
+        std::vector<Id> ids;
+        const Range part{stream_.locate(owned).first + done, std::min(kPendingPerPart, count - done)};
+        stream_.read(part, owned, Direction::kForward, [&](Decoder& in) { ids.push_back(read_id(in)); });
+        erase_from_pending(ids);
+      });
+    }
+  }
+  stream_.tree_.erase(stream_.locate(owned));
+}
+
+// A consumer reads in batches, so its entries mostly lie side by side, and can go as ranges.
+void Group::erase_from_pending(std::span<const Id> ids) {
+  if (ids.empty()) return;
+  const Range range = stream_.locate(pending_prefix(), {ids.front(), ids.back()});
+  if (range.count == ids.size()) return stream_.tree_.erase(range);
+  if (ids.size() <= kPendingErasedSinglyMax) {
+    for (const Id id : ids) stream_.remove(pending_prefix().with(id));
+    return;
+  }
+  erase_from_pending(ids.first(ids.size() / 2));
+  erase_from_pending(ids.subspan(ids.size() / 2));
+}
+
 void Group::erase_consumer(View name) {
-  for (const Pending& owned : pending({}, UINT64_MAX, name)) erase_pending(owned.id);
+  if (stream_.home_.txn().prices().large_jobs) {
+    erase_pending_of(name);
+  } else {
+    for (const Pending& owned : pending({}, UINT64_MAX, name)) erase_pending(owned.id);
+  }
   stream_.remove(inside_.with(Part::kConsumer).with(name));
   stream_.object_.record({"XGROUP", "DELCONSUMER", stream_.key_, name_, name});
 }

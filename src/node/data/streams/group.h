@@ -52,7 +52,9 @@ class Group {
 
  private:
   bool counts_passed_gaps() const;
-  std::optional<uint64_t> read_up_to(Id id) const;  // what a group there has read, told from the totals alone
+  std::optional<uint64_t> read_up_to(Id id) const;   // what a group there has read, told from the totals alone
+  void erase_pending_of(View consumer);              // with no effect recorded
+  void erase_from_pending(std::span<const Id> ids);  // which ascend. Their consumers still list them
   ItemKey pending_prefix(std::optional<View> consumer = {}) const;
 
   Stream& stream_;

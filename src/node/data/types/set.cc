@@ -52,16 +52,15 @@ bool Set::insert(View member) {
   return NameTree(home).set(member, {});
 }
 
-void Set::fill(std::span<const View> members) {
-  if (members.size() <= kPackedEntriesMax) {
-    for (const View member : members) add(member);
-    return;
-  }
+void Set::fill(size_t count, Visitor<void(Visitor<void(View member)> add)> source) {
+  if (count <= kPackedEntriesMax) return source([&](View member) { add(member); });
   create_if_absent(kEmptyTree);
-  for (const View member : members) object_.record({"SADD", key(), member});
   keyspace::BodyHome home(db_, object_, kTreeOffset);
   NameTree(home).fill([&](NameTree::Visit add) {
-    for (const View member : members) add(member, {});
+    source([&](View member) {
+      object_.record({"SADD", key(), member});
+      add(member, {});
+    });
   });
 }
 

@@ -20,8 +20,9 @@ class Set : public Entries<false> {
     return Entries::scan(cursor, count, [&](View member, View) { visit(member); });
   }
 
-  bool add(View member);                     // whether it is new
-  void fill(std::span<const View> members);  // of an absent set, with members that differ
+  bool add(View member);  // whether it is new
+  void fill(size_t count,
+            Visitor<void(Visitor<void(View member)> add)> source);  // of an absent set, with members that differ
 
  private:
   bool insert(View member);

@@ -11,6 +11,7 @@ namespace {
 // Comparing strings takes a call and two cache misses. So they are sorted by 8 bytes at a time, held as a number.
 constexpr size_t kDepthMax = 32;
 constexpr size_t kFew = 8;
+constexpr size_t kUnpausedMax = 16'384;
 
 struct Headed {
   uint64_t head;
@@ -24,17 +25,24 @@ uint64_t head_at(View string, size_t depth) {
   return __builtin_bswap64(head);
 }
 
+void sort_heads(std::span<Headed> run, cache::Txn& txn) {
+  const auto less = [](const Headed& left, const Headed& right) { return left.head < right.head; };
+  if (run.size() > kUnpausedMax) return boost::sort::pdqsort_branchless(run.begin(), run.end(), txn.pausing(less));
+  boost::sort::pdqsort_branchless(run.begin(), run.end(), less);
+}
+
 void sort_from(size_t depth, std::span<Headed> run, const Strings& strings) {
   if (run.size() <= kFew || depth == kDepthMax) {
-    std::ranges::sort(run, {}, [&](const Headed& one) { return std::pair(strings[one.index], one.index); });
+    std::ranges::sort(run, strings.txn().pausing(std::less()),
+                      [&](const Headed& one) { return std::pair(strings[one.index], one.index); });
     return;
   }
   for (Headed& one : run) one.head = head_at(strings[one.index], depth);
-  boost::sort::pdqsort_branchless(run.begin(), run.end(),
-                                  [](const Headed& left, const Headed& right) { return left.head < right.head; });
+  sort_heads(run, strings.txn());
   for (size_t first = 0, end = 0; first < run.size(); first = end) {
     while (end < run.size() && run[end].head == run[first].head) ++end;
     if (end - first > 1) sort_from(depth + sizeof(uint64_t), run.subspan(first, end - first), strings);
+    if (first / kUnpausedMax != end / kUnpausedMax) strings.txn().pause();
   }
 }
 

@@ -6,6 +6,8 @@ namespace lockstep::script {
 namespace {
 
 constexpr uint64_t kQuietBytes = 256 * kKiB;  // too little for the cache to have to make room
+constexpr uint64_t kUnitsWithoutCommands = 1'000'000;
+constexpr uint64_t kUnitsPerUnitOfCommands = 8;
 
 }  // namespace
 
@@ -24,6 +26,8 @@ void Meter::settle() {
   outside([&] {
     if (terms_.txn_pays) terms_.txn->charge(units);
     if (units_ > terms_.limit.units) throw cache::OverWorkLimit{};
+    if (terms_.must_call && units_ > kUnitsWithoutCommands + (kUnitsPerUnitOfCommands * (terms_.txn->units() - units_)))
+      throw cache::OverWorkLimit{};
     if (terms_.txn_pauses) terms_.txn->pause();  // far more often than it would by itself, in case a price is too low
   });
 }

@@ -20,9 +20,11 @@ class Meter {
   struct Terms {
     cache::WorkLimit limit;
     bool since3 = false;        // behaviour 3, which has the surcharges
+    bool since4 = false;        // see long_strings.h
     cache::Txn* txn = nullptr;  // is told of memory
     bool txn_pays = false;      // else the work may be done on some nodes only
     bool txn_pauses = false;
+    bool must_call = false;  // it may compute for long only in proportion to the work of its commands
   };
   explicit Meter(const Terms& terms);
   ~Meter();
@@ -39,6 +41,7 @@ class Meter {
   // For work that behaviour 2 does not count. It is settled with the next charge, so it never throws.
   void surcharge(uint64_t ticks) { owed_ticks_ += terms_.since3 ? ticks : 0; }
   bool since3() const { return terms_.since3; }
+  bool since4() const { return terms_.since4; }
   // Once the heap has outgrown a processor's cache, there is a surcharge for reaching places in it.
   void note_heap(View heap);
   bool heap_is_large() const { return cache_ != nullptr; }

@@ -2,7 +2,7 @@
 
 #include <absl/strings/ascii.h>
 
-#include "node/script/vm/insides.h"
+#include "node/script/vm/long_strings.h"
 
 namespace lockstep::script {
 
@@ -102,11 +102,13 @@ void surcharge_similar(const Globals& globals, const String* string) {
 
 }  // namespace
 
-// Every string is made here, also one that exists already and so allocates nothing. Lua hashes at most 32 of its
-// bytes, so similar long strings share a chain, which a new string has walked from end to end. And this is the only
+// Every string is made here, also one that exists already and so allocates nothing. Strings with one hash
+// share a chain, which a new string has walked from end to end. And this is the only
 // sign that a number was printed, which is slow, so whatever looks like one pays for that.
 PROBE(const String*, intern, "_Z12luaS_newlstrP9lua_StatePKcm", lua_State* lua, const char* data, size_t size) {
-  const String* string = real_intern(lua, data, size);
+  const String* string = size >= kLongStringBytesMin && Meter::current()->since4()
+                             ? intern_long_string(lua, {data, size})
+                             : real_intern(lua, data, size);
   uint64_t ticks = 8 + size / 32;
   if (size > 0 && size < 24 && (absl::ascii_isdigit(data[0]) || data[0] == '-')) {
     ticks += 6 * size;

@@ -33,7 +33,8 @@ Cache::Cache(io::Env& env, store::Store& store, const SpaceSizes& sizes, Callbac
       store_writes_(next_store_writes()),
       planted_{.late_reads_win = env.chaos.planted("late-prefetch-wins"),
                .probes_once = env.chaos.planted("no-second-probe"),
-               .evicts_chains = env.chaos.planted("chain-is-evicted")},
+               .evicts_chains = env.chaos.planted("chain-is-evicted"),
+               .reads_before_drain = env.chaos.planted("read-before-drain")},
       loop_(env.loop),
       heap_(&env.loop),
       store_(store),
@@ -41,6 +42,7 @@ Cache::Cache(io::Env& env, store::Store& store, const SpaceSizes& sizes, Callbac
       on_damage_(std::move(on_damage)),
       held_back_poll_(env.loop.alarm([this] { write_first_batch(); })),
       shrinker_(env.loop.alarm([this] { shrink_at_leisure(); })),
+      overflow_(env, store, [this](const Status& cause) { on_damage_(cause); }),
       discarder_(env.loop.alarm([this] { discard_some(); })),
       load_queue_(env.loop, store, [this](Load& load) { return forget(load); }),
       waker_(env.loop.alarm([this] { wake_holds(); })) {
@@ -121,9 +123,13 @@ uint64_t Cache::visit_unchanged(Space space, uint64_t from, uint64_t last, Visit
   return last;
 }
 
+bool Cache::may_be_stored(const store::Key& key) {
+  return presence_.may_be_stored([&] { return store_.may_hold(key) || overflow_.is_stale(key); });
+}
+
 Item* Cache::admit(SpaceState& space, const store::Key& key, bool known_absent) {
   Item* item = heap_.make(key, 0);
-  item->loading = !known_absent && presence_.may_be_stored([&] { return store_.may_hold(key); });
+  item->loading = !known_absent && may_be_stored(key);
   item->loading != 0 ? begin_load(item) : enqueue(item);
   space.table.insert(item);
   return item;
@@ -227,7 +233,7 @@ void Cache::adopt(const store::Key& key, View value) { insert(key, value); }
 
 void Cache::adopt(const store::Key& key, std::optional<View> value, uint64_t store_writes) {
   ++counters_.offers;
-  if (store_writes != this->store_writes()) return;
+  if (store_writes != this->store_writes() || overflow_.store_is_stale()) return;
   if (Item* item = insert(key, value)) item->note_use();
   shrink();
 }
@@ -237,19 +243,22 @@ void Cache::prefetch_places(store::Point point) {
   if (const SpaceState* state = find_space(point.space)) state->table.fetch_cell(point.hash);
 }
 
+void Cache::keep_unread_version(SpaceState& space, const store::Key& key) {
+  if (peek(key) != nullptr) return;
+  Item* unread = heap_.make(key, 0);
+  if (!versions_.is_seen(space.table, *unread)) return Item::destroy(unread);
+  unread->loading = unread->unread = 1;
+  versions_.keep(space.table, unread);
+  removals_until_ = versions_.next_number();
+  erased_unread_.push_back({key.space, Bytes(key.name), removals_until_});
+  if (erased_unread_.size() > kErasedUnreadKept) erased_unread_.pop_front();
+}
+
 void Cache::erase(const store::Key& key) {
   SpaceState& state = space(key.space);
+  keep_unread_version(state, key);
   Item* old = find(key);
   Item* absence = heap_.make(key, 0);
-  const bool is_unread = old == nullptr || old->loading != 0;
-  if (is_unread && versions_.is_seen(state.table, *absence)) {
-    Item* unread = heap_.make(key, 0);
-    unread->loading = unread->unread = 1;
-    versions_.keep(state.table, unread);
-    removals_until_ = versions_.next_number();
-    erased_unread_.push_back({key.space, Bytes(key.name), removals_until_});
-    if (erased_unread_.size() > kErasedUnreadKept) erased_unread_.pop_front();
-  }
   if (old != nullptr) {
     state.cached_records -= old->present;
     change(state, old, absence);
@@ -261,6 +270,7 @@ void Cache::erase(const store::Key& key) {
 }
 
 void Cache::on_read(const store::Key& key, std::optional<View> value) {
+  if (repeats_stale_read(key)) return;
   if (value && value->size() > kLargeBytes) expect_growth(value->size());
   const auto node = loads_.extract(key);
   CHECK(!node.empty());
@@ -312,6 +322,7 @@ void Cache::wake_holds() {
 }
 
 bool Cache::wants_write() const {
+  if (overflows_without_batch_ > 0) return true;
   // Without spills every write is a checkpoint, which rewrites the hot records too, so it is put off longer.
   return unwritten_bytes_ > std::min(budget_bytes_ / 24, 64 * kMiB) || unsaved_bytes() > unsaved_bytes_max() / 2;
 }
@@ -342,6 +353,7 @@ void Cache::write(std::optional<Bytes> checkpoint, Task done) {
     batch->changes.staying = changed_.staying.split(size / 2);
   }
   batch->dropped = std::exchange(dropped_, {});
+  batch->overflows = std::exchange(overflows_without_batch_, 0);
   versions_.skip_number();  // so that later removals can be told from those of this batch
   const bool idle = batches_.empty();
   const auto first = batches_.insert(batches_.end(), std::move(batch)) - batches_.begin();
@@ -392,13 +404,14 @@ bool Cache::rescue_erased(SnapshotNumber oldest, SnapshotNumber until) {
 
 void Cache::write_first_batch() {
   ChangeBatch& first = *batches_.front();
+  if (first.overflows > 0) return drain_first_overflow();
   if (is_held_back(first)) return held_back_poll_->after(kHeldBackPollPeriod);
   held_back_since_.reset();
-  stored_removals_until_ = first.removals_until;
+  stored_removals_until_ = std::max(stored_removals_until_, first.removals_until);
   for (const Space id : first.dropped) forget_dropped(id);
   first.of_dropped_spaces = {};
   store_.write(first, [this] {
-    store_writes_ = next_store_writes();
+    count_store_write();
     ChangeBatch& batch = *batches_.front();
     written_ += batch.leaving;
     unwritten_bytes_ -= batch.leaving_bytes;
@@ -416,6 +429,8 @@ void Cache::write_first_batch() {
     if (more) write_first_batch();
   });
 }
+
+void Cache::count_store_write() { store_writes_ = next_store_writes(); }
 
 void Cache::discard_some() {
   for (size_t left = std::min(discarded_.size(), kDiscardsPerTurn); left > 0; --left, discarded_.pop_back()) {

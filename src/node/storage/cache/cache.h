@@ -19,6 +19,7 @@
 #include "node/storage/cache/heap.h"
 #include "node/storage/cache/hold.h"
 #include "node/storage/cache/load_queue.h"
+#include "node/storage/cache/overflow.h"
 #include "node/storage/cache/presence_guess.h"
 #include "node/storage/cache/queue.h"
 #include "node/storage/cache/recent_changes.h"
@@ -49,6 +50,10 @@ class Cache final : private store::Store::Reader {
   void cap_budget(size_t bytes) { budget_bytes_max_ = bytes; }  // from the next `set_budget` on
   // The most that one operation may be charged for. The room that is kept for one, and for its reads, follows it.
   void set_work_bytes(size_t bytes) { load_queue_.set_work_bytes(work_bytes_ = std::min(bytes, kWorkBytesMax)); }
+  size_t work_bytes() const { return work_bytes_; }
+  // Says which operation may hold much memory, as only one at a time may. All caches of a node share it.
+  std::shared_ptr<const void*> large_operation = std::make_shared<const void*>();
+  std::weak_ptr<const Bytes> footprint_of_turn;  // of the heavy write that is about to be applied
   size_t budget_bytes() const { return budget_bytes_; }
   size_t memory_bytes() const { return used_bytes() + heap_.loose_bytes() + epochs_.retired_bytes(); }
   // Whether it is well over its budget, and only the end of a write can help that.
@@ -88,10 +93,12 @@ class Cache final : private store::Store::Reader {
   bool wants_write() const;
   // Change no more until a write is done. Each write costs a sync, so however small the budget it waits for a fair
   // amount.
-  bool congested() const { return is_crowded(8); }
+  bool congested() const { return is_crowded(8) || overflow_.files_to_drain() > 1; }
   bool nearly_congested() const { return is_crowded(6); }
   // Whether the write under way keeps so much memory waiting that it had better end soon.
-  bool write_is_late() const { return is_crowded(5) || batch_bytes_ > budget_bytes_ / 3 || awaits_write(); }
+  bool write_is_late() const {
+    return is_crowded(5) || batch_bytes_ > budget_bytes_ / 3 || awaits_write() || overflow_.files_to_drain() > 0;
+  }
   void write(std::optional<Bytes> checkpoint, Task done);
 
   bool has_space(Space id) const { return spaces_.contains(id); }  // else it is empty, or has been dropped
@@ -122,6 +129,7 @@ class Cache final : private store::Store::Reader {
   SpaceSize total() const { return total_; }  // of all spaces, with the running transaction's writes
   uint64_t stored_bytes() const { return total_.stored_bytes(); }
   uint64_t cold_records() const;
+  const Overflow& overflow() const { return overflow_; }
   const Counters& counters() const { return counters_; }
 
   void evict_all();  // that can go; for tests of cold paths
@@ -134,6 +142,7 @@ class Cache final : private store::Store::Reader {
   friend class SharedSnapshot;
   friend class Fetcher;
   friend class Hold;
+  friend class Shedder;
   friend class Write;
   friend class DeferredWrite;
   friend class DirectWrite;
@@ -154,6 +163,7 @@ class Cache final : private store::Store::Reader {
     bool late_reads_win;  // each read lands a second time, after the next one
     bool probes_once;
     bool evicts_chains;
+    bool reads_before_drain;
   };
   struct KeyHash {
     size_t operator()(const store::Key& key) const { return key.hash; }
@@ -181,11 +191,13 @@ class Cache final : private store::Store::Reader {
   OldVersion* loadable_version(const Item& named) const;  // an `unread` one that the store still has
   bool load_erased(const Item& named);                    // returns whether there is one
   bool is_open(const Item& item) const { return live_read_set_ != nullptr && live_read_set_->has_original(item); }
+  bool may_be_stored(const store::Key& key);
   bool forget(Load& load);
   Item* make_item(const store::Key& key, std::optional<View> value);
   Item* insert(const store::Key& key, std::optional<View> value);  // null if it is not wanted
   size_t install(const store::Key& key, std::optional<View> value);
   void erase(const store::Key& key);  // whether it is in memory or not. The caller counts it
+  void keep_unread_version(SpaceState& space, const store::Key& key);  // before a change, if the record is cold
   void enqueue(Item* item);
   void change(SpaceState& space, Item* old, Item* item);      // which a write has made of it
   void replace(SpaceState& space, Item* old, Item* item);     // with no regard for snapshots
@@ -201,9 +213,16 @@ class Cache final : private store::Store::Reader {
   bool is_held_back(const ChangeBatch& batch);
   bool rescue_erased(SnapshotNumber oldest, SnapshotNumber until);
   void write_first_batch();
+  void count_store_write();
   void discard_some();
   void on_read(const store::Key& key, std::optional<View> value) override;
   void on_damage(const Status& cause) override { on_damage_(cause); }
+
+  // In draining.cc. A commit gives its overflow file, and then the stub of each record that it has left there.
+  void take_overflow(std::unique_ptr<OverflowFile> file);
+  void outdate(SpaceState& space, const Item& stub);
+  bool repeats_stale_read(const store::Key& key);  // false: what the store has just said of it is current
+  void drain_first_overflow();
 
   size_t unwritten_bytes_max() const { return std::max(budget_bytes_ / 4, 512 * kKiB); }
   // Changed records cannot be dropped, so their share leaves the largest operation its room at any moment.
@@ -285,6 +304,10 @@ class Cache final : private store::Store::Reader {
   RecentChanges recent_changes_;
   Changes changed_;
   std::vector<std::unique_ptr<ChangeBatch>> batches_;  // the store is writing the first
+  Overflow overflow_;
+  size_t overflows_without_batch_ = 0;
+  std::vector<store::Key> reads_after_drain_;
+  absl::flat_hash_set<const Item*> overtaken_reads_;  // by a drain's end. These are their placeholders
   std::vector<Space> dropped_;
   std::vector<Item*> discarded_;  // superseded in batches that are done
   std::unique_ptr<io::Alarm> discarder_;

@@ -1,6 +1,7 @@
 #include "node/storage/cache/deferred_write.h"
 
 #include "common/base/check.h"
+#include "node/storage/cache/stub.h"
 
 namespace lockstep::cache {
 
@@ -42,8 +43,15 @@ void DeferredWrite::install_all() {
     const Slot& slot = *change.slot;
     if (slot.item == slot.original) return;
     SpaceState& state = cache().space(slot.item->space);
+    if (Stub::is(*slot.item)) {
+      cache().outdate(state, *slot.item);
+      return drop_copy(*change.slot);
+    }
+    const bool is_pinned = !Stub::is(*slot.original);
+    if (!is_pinned) cache().keep_unread_version(state, slot.item->key());
     Item* cached = cache().find_or_admit(state, slot.item->key(), {.expect = Lookup::Expect::kAbsent});
-    CHECK(cached == slot.original || slot.original->loading != 0);  // nobody else has committed since the snapshot
+    // Nobody else has committed since the snapshot.
+    CHECK(!is_pinned || cached == slot.original || slot.original->loading != 0);
     state.cached_records = state.cached_records + slot.item->present - cached->present;
     install(change, state, cached);
     mark_dirty(slot.item);

@@ -1,5 +1,7 @@
 #include "node/storage/cache/fetcher.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "common/base/check.h"
 
 namespace lockstep::cache {
@@ -12,6 +14,7 @@ constexpr size_t kBudgetBytesPerMiss = kKiB;  // each takes about a quarter of t
 constexpr size_t kMissesMaxAtLeast = 32'768;
 constexpr size_t kMissesKept = 1024;
 constexpr uint32_t kUnforeseenMax = 16;
+constexpr uint32_t kMissesBeforeExploring = 64;
 constexpr int kRunsOnMax = 12;
 
 }  // namespace
@@ -25,6 +28,8 @@ bool Fetcher::wait_for(const store::Key& key, Lookup::Expect expect) {
   // was only glanced at, so only waiting is sure to end.
   if (const int runs = hold_ != nullptr ? hold_->waits() : 0; reads_ahead_ && !load.issued && runs < kRunsOnMax)
     reads_ahead_ = runs == 0 && ++unforeseen_ <= kUnforeseenMax;
+  if (may_explore_ && is_too_large_to_keep_ && !load.issued && may_suspend() && ++unforeseen_ > kMissesBeforeExploring)
+    explores_ = cold_ = true;
   if (may_be_huge) cache_.load_queue_.hold_back(load);
   const size_t at_once = !may_be_huge ? LoadQueue::kMissesAtOnce : in_turn_ ? 1 : 0;
   if (known_absent || missed_.size() < at_once) cache_.load_queue_.issue(load);
@@ -53,6 +58,27 @@ bool Fetcher::wait_for_listing(Space space, uint64_t from, size_t count) {
   return true;
 }
 
+void Fetcher::wait_for_job(Visitor<void(Task done)> start) {
+  const auto waiter = std::make_shared<Hold*>(hold_);
+  ++hold_->missing_;
+  const absl::Cleanup stops_waiting = [&] {
+    if (Hold* hold = std::exchange(*waiter, nullptr)) --hold->missing_;
+  };
+  start([waiter] {
+    if (Hold* hold = std::exchange(*waiter, nullptr)) hold->one_less();
+  });
+  while (*waiter != nullptr) suspend();
+}
+
+Itinerary Fetcher::itinerary() const {
+  return Itinerary(in_turn_ ? cache_.footprint_of_turn.lock() : hold_ != nullptr ? hold_->footprint : nullptr);
+}
+
+void Fetcher::on_too_large_to_keep() {
+  is_too_large_to_keep_ = true;
+  if (!cold()) suspends_ = Suspends::kAlways;
+}
+
 void Fetcher::suspend() {
   if (!suspend_()) give_up();
 }
@@ -61,7 +87,7 @@ void Fetcher::note_miss(Item* placeholder, size_t records_opened) {
   if (reads_ahead_ && !cold() && meter_.has_patience()) give_up();
   cold_ = true;
   missed_.push_back(placeholder);
-  if (missed_.size() >= misses_max(records_opened)) throw OverWorkLimit{};  // the next run finds more
+  if (!explores_ && missed_.size() >= misses_max(records_opened)) throw OverWorkLimit{};  // the next run finds more
 }
 
 size_t Fetcher::misses_max(size_t records_opened) const {
@@ -110,11 +136,16 @@ View Fetcher::look_ahead(Space space, View name) {
   return {};
 }
 
+// A sweep has no limit of its own.
+uint64_t Fetcher::kept_bytes_max() const {
+  return std::min({meter_.limit().bytes, WorkLimit{}.bytes, cache_.work_bytes_});
+}
+
 void Fetcher::wait_with(Hold& hold, const ReadSet& opened) {
   hold.let_go({});
-  // A sweep has no limit of its own.
-  hold.bytes_max_ = std::min({meter_.limit().bytes, WorkLimit{}.bytes, cache_.work_bytes_});
+  hold.bytes_max_ = kept_bytes_max();
   ++hold.waits_;
+  if (explores_) return hold.wake_unless_waiting();
   hold.units_per_miss_ = meter_.units() / (1 + missed_.size() + wanted_.size());
   for (const Slot& slot : opened.slots()) {
     if (slot.original->loading == 0) hold.keep(slot.hash, slot.item->allocation());

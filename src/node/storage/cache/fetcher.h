@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "node/storage/cache/cache.h"
-#include "node/storage/cache/footprint.h"
+#include "node/storage/cache/itinerary.h"
 #include "node/storage/cache/work_meter.h"
 
 namespace lockstep::cache {
@@ -20,10 +20,11 @@ class Fetcher {
     hold_ = hold;
     kept_at_start_ = hold != nullptr ? hold->kept() : Hold::Kept();
     unforeseen_ = 0;
-    cold_ = in_turn_ = reads_ahead_ = false;
+    cold_ = in_turn_ = reads_ahead_ = may_explore_ = explores_ = is_too_large_to_keep_ = false;
   }
   // After a cold run, has `hold` wait for what it missed and keep what it opened.
   void wait_with(Hold& hold, const ReadSet& opened);
+  uint64_t kept_bytes_max() const;  // so much of that is sure to be kept
   void end() {
     if (cold_ || !placeholders_.empty()) forget_misses();
   }
@@ -47,14 +48,26 @@ class Fetcher {
     suspend_ = std::move(suspend);
     suspends_ = when;
   }
+  bool suspends_at_all_misses() const { return suspend_ && suspends_ == Suspends::kAlways && !cold(); }
+  bool may_wait_for_jobs() const { return explores_ || suspends_at_all_misses(); }
   // Meanwhile the caller reads ahead for all that it will need, so a write does better to wait at a miss than to run
   // again. One that cannot wait gives up at its first miss, if it is allowed to.
   void set_reads_ahead(bool reads_ahead) { reads_ahead_ = reads_ahead && in_turn_; }
+
+  // A script that waits at each miss would read its cold keys one by one. If that goes on, its dry run may *explore*:
+  // it runs on cold, without any reads, only so that its footprint names them.
+  void allow_exploring() { may_explore_ = hold_ != nullptr && !hold_->footprint; }
+  bool explores() const { return explores_; }
+  Itinerary itinerary() const;
+  bool was_too_large_to_keep() const { return hold_ != nullptr && hold_->lost_records_; }  // in an earlier run
+  void on_too_large_to_keep();  // no hold could keep all its records for a second run
 
   // Each of these returns true if it has suspended, after which the caller looks again.
   bool wait_for(const store::Key& key, Lookup::Expect expect);      // a record that the cache is loading
   bool wait_to_glance(const store::Key& key);                       // any record of a space that the cache has
   bool wait_for_listing(Space space, uint64_t from, size_t count);  // else the run is cold
+  // Suspends until the job calls `done`, which it may also do after the transaction has given up.
+  void wait_for_job(Visitor<void(Task done)> start);
   // The transaction runs on without this record. It throws once the run has found enough to wait for.
   void note_miss(Item* placeholder, size_t records_opened);
   Item* make_placeholder(const store::Key& key);  // which, unlike the cache's, lasts until `end`
@@ -95,6 +108,9 @@ class Fetcher {
   bool cold_ = false;
   bool in_turn_ = false;
   bool reads_ahead_ = false;
+  bool may_explore_ = false;
+  bool explores_ = false;
+  bool is_too_large_to_keep_ = false;
   Suspends suspends_ = Suspends::kAlways;
   Callback<bool()> suspend_;
   uint64_t misses_in_turn_ = 0;

@@ -18,7 +18,9 @@ Hold::~Hold() {
 }
 
 View Hold::fetch(View footprint) {
-  bytes_max_ = SIZE_MAX / 2;  // whoever made the list was held to a limit
+  // A write that needs more reads the rest as it runs.
+  bytes_max_ = std::max(cache_.work_bytes_, cache_.budget_bytes() / 4);
+  if (bytes_ >= bytes_max_) return {};
   const auto on_record = [&](const store::Key& key) {
     SpaceState* space = cache_.find_space(key.space);
     if (space == nullptr) return;
@@ -34,7 +36,7 @@ View Hold::fetch(View footprint) {
     if (space == nullptr || space->is_all_cached() || windows_are_crowded()) return;
     await_listing(range.space, range.from, range.records_to_list());
   };
-  for (int left = kFetchedAtOnce; left > 0 && !footprint.empty(); --left) {
+  for (int left = kFetchedAtOnce; left > 0 && !footprint.empty() && bytes_ < bytes_max_; --left) {
     footprint = Footprint::read(footprint, on_record, on_range);
     if (missing_ > 0 && cache_.load_bytes_ > cache_.load_bytes_max()) break;
   }
@@ -71,7 +73,10 @@ void Hold::keep(uint64_t hash, size_t bytes) {
     if (cache_.favoured_ == nullptr) cache_.favoured_ = this;
     if (cache_.favoured_ != this) return;
   }
-  if ((!urgent_ || apart_) && !pins_.empty() && !cache_.has_room_to_hold(bytes)) return;
+  if ((!urgent_ || apart_) && !pins_.empty() && !cache_.has_room_to_hold(bytes)) {
+    lost_records_ = true;
+    return;
+  }
   cache_.pin(hash);
   pins_.push_back(hash);
   bytes_ += bytes;
@@ -126,6 +131,7 @@ void Hold::arrived(const Load& load, size_t bytes) {
   if (place == 0 || std::max(bytes_ + bytes, (place + 1) * bytes) <= needed_bytes) keep(load.item->hash, bytes);
   arrived_bytes_ += bytes;
   if (arrived_bytes_ > needed_bytes && arrived_bytes_ - bytes <= needed_bytes) {
+    lost_records_ = true;
     for (Load*& later : loads_) {
       if (later != nullptr && !later->issued) forsake(later);
     }

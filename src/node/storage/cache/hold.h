@@ -34,7 +34,8 @@ class Hold {
   // Whether its transaction finds so few misses in each run that running it again for them is quadratic. Or its scans
   // need more windows than can be kept from one run to the next, or it has run so often that it may never get through.
   bool is_stubborn() const {
-    return lost_windows_ || waits_ >= kWaitsMax || (waits_ >= kStubbornWaits && units_per_miss_ > kUnitsPerDiskRead);
+    return lost_windows_ || footprint != nullptr || waits_ >= kWaitsMax ||
+           (waits_ >= kStubbornWaits && units_per_miss_ > kUnitsPerDiskRead);
   }
 
   // Other holds stop keeping things once too much is held. The entry being applied must always get on.
@@ -43,6 +44,8 @@ class Hold {
   void set_apart() { urgent_ = apart_ = true; }
   // Its operation is in the log, and all behind it wait for it, so its scans go before those of reads and surveys.
   void set_logged() { logged_ = true; }
+
+  std::shared_ptr<const Bytes> footprint;  // of a run that has explored (see Fetcher), for later ones to read ahead by
 
  private:
   friend class Cache;
@@ -82,6 +85,7 @@ class Hold {
   int listings_missing_ = 0;  // among those
   int waits_ = 0;
   bool lost_windows_ = false;
+  bool lost_records_ = false;  // more have arrived than it may keep
   bool urgent_ = false;
   bool apart_ = false;
   bool logged_ = false;

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "common/base/check.h"
+#include "node/storage/cache/stub.h"
 
 namespace lockstep::cache {
 
@@ -29,6 +30,7 @@ void Read::finish() {
   fetcher_.end();
   snapshot_->end(opened_, lookups_);
   opened_.clear();
+  if (working_set_.is_begun()) working_set_.end();
 }
 
 Slot& Read::open(Space space, View name, Lookup lookup) {
@@ -38,10 +40,8 @@ Slot& Read::open(Space space, View name, Lookup lookup) {
   if (name.size() > kValueBytesMax) throw OverWorkLimit{};
   const store::Key key = store::Key::of(space, name);
   ++lookups_;
-  if (Slot* slot = opened_.find(key)) {
-    ++slot->handles;
-    return *slot;
-  }
+  if (working_set_.is_begun()) working_set_.shed_excess();
+  if (Slot* slot = opened_.find(key)) return reopen(*slot);
   const auto [item, pinned_bytes, known_absent] = snapshot_->open(key, lookup, fetcher_);
   if (item == nullptr) {
     count_bytes(Slot::kChargedBytes + name.size());
@@ -49,6 +49,7 @@ Slot& Read::open(Space space, View name, Lookup lookup) {
   }
   Slot& slot = opened_.add(item);
   slot.pinned_bytes = pinned_bytes;
+  if (working_set_.is_begun()) working_set_.add(slot);
   if ((item->present | item->loading) != 0 && !known_absent) meet(item);
   count_bytes(Slot::kChargedBytes + name.size() + item->value_bytes);
   return slot;
@@ -66,13 +67,14 @@ std::optional<View> Read::peek(const store::Key& key) {
   if (footprint_ != nullptr) return std::nullopt;  // a footprint must list it
   const Slot* slot = opened_.find(key);
   const Item* item = slot != nullptr ? slot->item : snapshot_->peek(key);
-  return item != nullptr && item->loading == 0 ? std::optional(item->value()) : std::nullopt;
+  return item != nullptr && item->loading == 0 && !Stub::is(*item) ? std::optional(item->value()) : std::nullopt;
 }
 
 // Only a run whose charges do not count may open the record: a dry one, or one that is cold by it.
 View Read::glance(Space space, View name) {
   const store::Key key = store::Key::of(space, name);
   const auto opened_value = [&] { return open_needed(space, name, {}).item->value(); };
+  if (Slot* slot = working_set_.is_begun() ? opened_.find(key) : nullptr) working_set_.shedder().restore(*slot);
   do {
     if (const std::optional<View> value = peek(key)) return *value;
     if (footprint_ != nullptr || !snapshot_->may_load() || !snapshot_->is_cached(space)) return opened_value();
@@ -83,19 +85,21 @@ View Read::glance(Space space, View name) {
 }
 
 bool Read::read_ahead(Space space, View name, bool may_be_huge) {
-  return snapshot_->may_load() && fetcher_.read_ahead(store::Key::of(space, name),
-                                                      may_be_huge ? Lookup::Expect::kMaybeHuge : Lookup::Expect::kUsual,
-                                                      streams_ ? Fetcher::Urge::kAlways : Fetcher::Urge::kIfRoom);
+  return snapshot_->may_load() &&
+         fetcher_.read_ahead(store::Key::of(space, name),
+                             may_be_huge ? Lookup::Expect::kMaybeHuge : Lookup::Expect::kUsual,
+                             waits_at_misses() ? Fetcher::Urge::kAlways : Fetcher::Urge::kIfRoom);
 }
 
 void Read::stream() {
-  streams_ = true;
+  if (!std::exchange(streams_, true)) working_set_.stop();
   set_limit({UINT64_MAX, limit().bytes});
 }
 
 void Read::let_go(Slot& slot) {
+  if (working_set_.is_begun()) working_set_.let_go(slot);
   if (!gives_back() || --slot.handles > 0 || slot.original->loading != 0) return;
-  refund_bytes(std::min(bytes(), Slot::kChargedBytes + slot.item->name_bytes + slot.item->value_bytes));
+  refund_lasting_bytes(Slot::kChargedBytes + slot.item->name_bytes + slot.item->value_bytes);
   snapshot_->release(slot);
   opened_.remove(slot);
 }

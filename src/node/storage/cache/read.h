@@ -8,6 +8,7 @@
 
 #include "node/storage/cache/fetcher.h"
 #include "node/storage/cache/snapshot.h"
+#include "node/storage/cache/working_set.h"
 
 namespace lockstep::cache {
 
@@ -17,7 +18,7 @@ constexpr size_t kValueBytesMax = 10 * kMiB;  // of one string or element; a rec
 // It makes one run at a time. It is the meter of that run too, since commands charge all their work to one object.
 class Read : public WorkMeter {
  public:
-  explicit Read(Cache& cache) : fetcher_(cache, *this) {}
+  explicit Read(Cache& cache) : fetcher_(cache, *this), working_set_(cache, *this, fetcher_, opened_) {}
 
   void read_from(Snapshot* snapshot) { snapshot_ = snapshot; }  // between runs; it must outlast each
   // `hold` is the one that an earlier, cold run of the same transaction waited with.
@@ -47,6 +48,11 @@ class Read : public WorkMeter {
   // From here on it is a read of any size: it has no limit on units, and records that it lets go stop counting.
   void stream();
   bool streams() const { return streams_; }
+  // Then nobody finds its cold records by running on, so a walk does well to read ahead.
+  bool waits_at_misses() const { return streams_ || fetcher_.suspends_at_all_misses(); }
+  bool tracks_working_set() const {
+    return working_set_.is_begun();
+  }  // else `bytes` is at least all that it has touched
   void let_go(Slot& slot);  // undoes one opening
   void let_go_of_all();
 
@@ -70,9 +76,18 @@ class Read : public WorkMeter {
   }
   Snapshot& snapshot() const { return *snapshot_; }
   ReadSet& opened() { return opened_; }
+  WorkingSet& working_set() { return working_set_; }
+  Slot& reopen(Slot& slot) {
+    if (working_set_.is_begun()) working_set_.reopen(slot);
+    ++slot.handles;
+    return slot;
+  }
 
  private:
   bool make_room(size_t bytes) override { return snapshot_->make_room(bytes); }
+  void on_bytes_charged() final {
+    if (working_set_.is_begun()) working_set_.shed_excess();
+  }
   void meet(Item* item);
   bool gives_back() const { return streams_ && snapshot_->releases_records(); }
 
@@ -88,6 +103,7 @@ class Read : public WorkMeter {
   bool streams_ = false;
   Fetcher fetcher_;
   ReadSet opened_;
+  WorkingSet working_set_;
 };
 
 }  // namespace lockstep::cache

@@ -21,8 +21,10 @@ struct Slot {
   uint64_t hash;   // which can still be read once a commit has freed the original
   Slot* next;      // in its bucket
   uint32_t handles = 1;
-  uint32_t pinned_bytes = 0;  // of the original, if the snapshot has pinned it
-  uint32_t change = 0;        // 1 + its place among the changes of the Write, or 0
+  uint32_t pinned_bytes = 0;   // of the original, if the snapshot has pinned it
+  uint32_t change = 0;         // 1 + its place among the changes of the Write, or 0
+  uint32_t entry = 0;          // likewise in the WorkingSet
+  uint32_t charged_bytes = 0;  // for its value and its undos, since it came into use
 };
 
 class ReadSet {

@@ -58,6 +58,7 @@ Snapshot::Found RetainedSnapshot::locate(const store::Key& key, Lookup lookup, F
     SpaceState* state = cached_space(key.space, fetcher);
     if (state == nullptr) return {.known_absent = true};
     item = state->table.find(key.hash, key.name, lookup.bytes, number());
+    if (item == nullptr && fetcher.explores() && !known_absent && cache().may_be_stored(key)) return {};
     if (item == nullptr) item = cache().admit(*state, key, known_absent);
     if (item->unread != 0 && !cache().load_erased(*item)) fail(fetcher);
   } while (item->loading != 0 && fetcher.wait_for(key, lookup.expect));

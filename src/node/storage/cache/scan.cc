@@ -100,7 +100,7 @@ uint64_t Read::scan(Space space, uint64_t from, size_t count, Visitor<void(View 
     for (const Snapshot::Listed& record : found) {
       if (chosen.size() >= count && record.hash != next - 1) break;
       count_units(1);
-      count_bytes((prices().passes ? kBytesPerRecordListed : kOldBytesPerRecordListed) + record.name.size());
+      count_scratch_bytes((prices().passes ? kBytesPerRecordListed : kOldBytesPerRecordListed) + record.name.size());
       chosen.add(record.name, record.head);
       next = record.hash + 1;
     }

@@ -22,9 +22,10 @@ void SharedSnapshot::expect(Space space, std::span<const uint64_t> hashes) const
 Snapshot::Found SharedSnapshot::open(const store::Key& key, Lookup lookup, Fetcher& fetcher) {
   if (Item* item = probe(key, lookup, fetcher)) return {.item = item};
   if (size(key.space).records == 0) return {};
+  const bool may_ask = cold_records_ != nullptr && !cache().overflow().store_is_stale();
   const uint64_t store_writes = cache().store_writes();
   io::interleave();
-  Item* stored = cold_records_ != nullptr ? cold_records_->find(key, lookup, store_writes) : nullptr;
+  Item* stored = may_ask ? cold_records_->find(key, lookup, store_writes) : nullptr;
   if (stored == nullptr) {
     fetcher.make_cold();
     return {};

@@ -53,9 +53,15 @@ std::optional<Snapshot::Reach> Snapshot::list(const Wanted& wanted, const ReadSe
   state->table.visit(from, last, add, number_);
   for (auto at = window->heads.lower_bound({from, {}}); at != window->heads.end() && at->first.first <= last; ++at) {
     const auto& [hash, name] = at->first;
-    const Item* item = seen({space, hash, name}, state->table.find(hash, name, 0, number_));
+    const Item* cached = state->table.find(hash, name, 0, number_);
+    const Item* item = seen({space, hash, name}, cached);
     const std::optional<Bytes>& head = at->second;
-    if (head && (item == nullptr || item->loading != 0)) records.push_back({hash, name, *head});
+    if (!head) continue;
+    if (item == nullptr || item->loading != 0) {
+      records.push_back({hash, name, *head});
+    } else if (cached == nullptr) {
+      add(*item);  // the transaction has shed its original, which has since left the cache
+    }
   }
   const auto order = [](const Listed& record) { return std::pair(record.hash, record.name); };
   std::ranges::sort(records, {}, order);

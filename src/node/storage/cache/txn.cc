@@ -8,6 +8,7 @@ namespace lockstep::cache {
 namespace {
 
 constexpr size_t kFreeRecordBytesMax = 64 * kKiB;  // reading less takes about as long as reading nothing
+constexpr size_t kStepsPerPart = 1024;
 
 }  // namespace
 
@@ -50,6 +51,7 @@ void Txn::begin(const WorkLimit& limit, Hold* hold) {
 void Txn::commit() {
   CHECK(!cold());
   note_uses();
+  if (working_set().is_begun()) working_set().shedder().before_commit();
   if (write_) write_->commit();
   finish();
 }
@@ -76,6 +78,35 @@ Record Txn::find_maybe_huge(Space space, View name) {
   if (prices().huge_records && records_met() > met && record.value().size() > kFreeRecordBytesMax)
     charge_pass(record.value().size());
   return record;
+}
+
+void Txn::erase_unread(Space space, View name, size_t value_bytes) {
+  charge(1);
+  const store::Key key = store::Key::of(space, name);
+  Slot* slot = opened().find(key);
+  if (slot == nullptr) return write().erase_unread(key, value_bytes);
+  write().erase(reopen(*slot));
+  let_go(*slot);
+}
+
+void Txn::release_records(const Savepoint& savepoint) {
+  if (write_) write_->drop_needless_undos(savepoint);
+  working_set().release(savepoint.in_use);
+}
+
+void Txn::run_part(Visitor<void()> part) {
+  if (!prices().large_jobs) return part();  // a savepoint changes what writes are charged
+  const Savepoint start = mark();
+  part();
+  release(start);
+}
+
+void Txn::run_in_parts(size_t steps, Visitor<void(size_t index)> step) {
+  for (size_t index = 0; index < steps;) {
+    run_part([&] {
+      for (const size_t end = std::min(index + kStepsPerPart, steps); index < end; ++index) step(index);
+    });
+  }
 }
 
 void Txn::fingerprint_into(uint64_t& sum) {

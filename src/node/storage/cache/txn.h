@@ -12,7 +12,8 @@ namespace lockstep::cache {
 
 class Txn;
 
-// A handle, valid until the transaction ends. All handles to one record agree, also after a rollback.
+// A handle, valid until the transaction ends, or a savepoint from before it is released, as at a command's end. All
+// handles to one record agree, also after a rollback.
 class Record {
  public:
   Record() = default;
@@ -26,7 +27,7 @@ class Record {
   // nothing at all for those if the size stays. Prefer it to `assign`.
   void splice(size_t offset, size_t removed, View inserted);
   void erase();
-  // This handle, and every view from it, will not be used again. A read that streams gets its memory back.
+  // This handle, and every view from it, will not be used again. A long transaction gets its memory back.
   void let_go();
 
  private:
@@ -52,6 +53,8 @@ class Txn final : public Read {
 
   // `hold` is the one that an earlier, cold run of the same transaction waited with.
   void begin(const WorkLimit& limit, Hold* hold = nullptr);
+  // Just after that: it is charged only for the records that it is using, and others may leave memory.
+  void track_working_set(const WorkingSet::Room& room) { working_set().begin(room, snapshot(), write_.get()); }
   // Each of these ends it. A cold transaction cannot commit. Only a commit counts as a use of its records.
   void commit();
   void abort();
@@ -67,15 +70,21 @@ class Txn final : public Read {
   Record find_maybe_huge(Space space, View name);
   // For a name that the caller knows to be absent: it is never cold.
   Record fresh(Space space, View name) { return {this, open(space, name, {Lookup::Expect::kAbsent, 0})}; }
+  void create(Space space, View name, View value) {  // likewise, for a record that the command will not use again
+    Record record = fresh(space, name);
+    record.assign(value);
+    record.let_go();
+  }
 
   // Both include its own writes.
   SpaceSize size(Space space) const override { return write_ ? write_->size(space) : Read::size(space); }
   SpaceSize total() const { return write_ ? write_->total() : snapshot().total(); }
+  SpaceSize total_before() const { return snapshot().total(); }  // for before it begins
   // Of the records that it has written, as they are now.
   uint64_t changed_bytes() const { return write_ ? write_->changed_bytes() : 0; }
 
   // For a record that exists, with a value of that length. It is never cold. The caller never uses the name again.
-  void erase_unread(Space space, View name, size_t value_bytes) { write().erase_unread(space, name, value_bytes); }
+  void erase_unread(Space space, View name, size_t value_bytes);
   void drop(Space space) { write().drop(space); }  // in constant time. The caller never uses the space again
   // For replicated state that is not in records: a rollback restores it.
   void save(std::span<std::byte> part) { write().save(part); }
@@ -90,14 +99,25 @@ class Txn final : public Read {
     write().note_changes(version, is_asked_about);
   }
 
-  Savepoint mark() { return write_ ? write_->mark() : Savepoint(); }
+  Savepoint mark() {
+    Savepoint savepoint = write_ ? write_->mark() : Savepoint();
+    savepoint.in_use = working_set().mark();
+    savepoint.scratch_bytes = scratch_bytes();
+    return savepoint;
+  }
   void rollback(Savepoint savepoint) {
     if (write_) write_->rollback(savepoint);
   }
-  // Promises no rollback to it, or to a later one, which may save memory.
-  void release(Savepoint savepoint) {
+  // Promises no rollback to it or to a later one, and no further use of the handles, views and charged memory that were
+  // got since.
+  void release(const Savepoint& savepoint) {
     if (write_) write_->release(savepoint);
+    free_scratch_since(savepoint.scratch_bytes);
+    if (working_set().is_begun()) release_records(savepoint);
   }
+  // Runs one part of a long command, none of whose handles or views outlast it.
+  void run_part(Visitor<void()> part);
+  void run_in_parts(size_t steps, Visitor<void(size_t index)> step);
 
  private:
   friend class Record;
@@ -106,6 +126,7 @@ class Txn final : public Read {
   using Read::note_uses;
   using Read::start;
 
+  void release_records(const Savepoint& savepoint);
   Write& write() {
     CHECK(write_ != nullptr);
     return *write_;

@@ -46,6 +46,7 @@ const Window* Windows::showing(Space space, uint64_t hash) const {
 }
 
 void Windows::list_more() {
+  if (paused_) return;
   if (listing_ < kListingsMax) std::erase_if(queued_, [](const auto& weak) { return weak.expired(); });
   while (listing_ < kListingsMax && !queued_.empty()) {
     const auto first = std::ranges::max_element(queued_, {}, [](const auto& weak) { return weak.lock()->urgency(); });

@@ -55,6 +55,11 @@ class Windows {
   void keep(const Item& item) {
     if (!current_.empty()) keep_in_windows(item);
   }
+  // No listing begins while the store lacks records that the cache lacks too.
+  void set_paused(bool paused) {
+    paused_ = paused;
+    list_more();
+  }
 
  private:
   void list_more();
@@ -64,6 +69,7 @@ class Windows {
   store::Store& store_;
   std::deque<std::weak_ptr<Window>> queued_;
   int listing_ = 0;
+  bool paused_ = false;
   size_t claimed_bytes_ = 0;
   std::vector<std::weak_ptr<Window>> current_;  // being listed, or ready
   std::deque<std::shared_ptr<Window>> recent_;

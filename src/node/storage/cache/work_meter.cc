@@ -15,6 +15,11 @@ void WorkMeter::check() {
   grow(0);
 }
 
+void WorkMeter::take(size_t bytes) {
+  on_bytes_charged();
+  grow(bytes);
+}
+
 void WorkMeter::grow(size_t bytes) {
   expect_growth(bytes);  // Lua has a heap of its own, which the allocator does not count
   pause();
@@ -25,7 +30,7 @@ void WorkMeter::expect_growth(size_t bytes) {
 }
 
 void WorkMeter::exceed_bytes() {
-  if (bytes_ <= limit_.bytes) give_up();
+  if (bytes_ <= limit_.bytes || overcounts_) give_up();
   throw OverWorkLimit{};
 }
 

@@ -2,6 +2,7 @@
 
 #include "common/base/logging.h"
 #include "common/base/random.h"
+#include "node/storage/cache/stub.h"
 
 namespace lockstep::cache {
 namespace {
@@ -70,26 +71,35 @@ void Write::prepare_undo(Change& change, const Edit& edit, bool moves) {
     change.paid_bytes = 0;
   }
   const auto save = [&](size_t from, size_t size, size_t replaced_by) {
+    if (keeps_originals_ && change.writes > 0 && change.first_stretch >= marked_stretch_) {
+      change.is_revised = true;
+      return;  // the undo of its first write does for this one too
+    }
     const bool leaves_original = moves && slot.item == slot.original;
     undo_.push_back({&slot, static_cast<uint32_t>(from), static_cast<uint32_t>(size),
                      static_cast<uint32_t>(replaced_by), item.present != 0, leaves_original});
     if (!leaves_original) undo_bytes_.append(item.value().substr(from, size));
-    ++change.writes;
+    change.is_revised = change.writes++ > 0;
+    if (!change.is_revised) change.first_stretch = stretch_;
+  };
+  const auto charge = [&](size_t bytes) {
+    slot.charged_bytes += bytes;
+    meter_.charge_lasting_bytes(bytes);
   };
   // A charge may throw, so all come before `save`. An undo of a move that was never made would free the original.
   if (!change.saved_whole) {
     if (change.paid_bytes < kPaidBytesBeforeSavingWhole + item.value_bytes / 4 ||
         item.value_bytes > kSavedWholeBytesMax) {
-      meter_.charge_bytes(kBytesPerWrite + inserted);
+      charge(kBytesPerWrite + inserted);
       change.paid_bytes += kBytesPerWrite + inserted;
       save(edit.offset, edit.removed, inserted);
       return;
     }
-    meter_.charge_bytes(kBytesPerWrite + item.value_bytes);
+    charge(kBytesPerWrite + item.value_bytes);
   }
   const size_t paid_bytes = change.saved_whole ? change.paid_bytes : item.value_bytes;
   const size_t size = std::max(paid_bytes, item.value_bytes + inserted - edit.removed);
-  meter_.charge_bytes(size - paid_bytes);
+  charge(size - paid_bytes);
   change.paid_bytes = size;
   if (!std::exchange(change.saved_whole, true)) save(0, item.value_bytes, Undo::kAll);
 }
@@ -99,7 +109,7 @@ bool Write::must_move(const Change& change, size_t size) const {
   const size_t allocation = slot.item->allocation_for(size);
   // A copy of the transaction's own never shrinks, so that a value which hovers at a class's edge is not copied again.
   if (slot.item != slot.original) return allocation > change.allocation;
-  return allocation != change.allocation || !may_edit(change);
+  return allocation != change.allocation || keeps_originals_ || !may_edit(change);
 }
 
 void Write::apply(Change& change, const Edit& edit, bool moves) {
@@ -125,7 +135,7 @@ void Write::apply(Change& change, const Edit& edit, bool moves) {
 void Write::recount(Change& change, size_t size, bool present) {
   const Item& item = *change.slot->item;
   for (SpaceSize* total : {&change.space->size, &total_}) {
-    if (item.present != 0) total->subtract({1, item.name().size() + item.value_bytes});
+    if (item.present != 0) total->subtract({1, item.name().size() + Stub::value_bytes_of(item)});
     if (present) total->add({1, item.name_bytes + size});
   }
   change.space->cached_records = change.space->cached_records + (present ? 1 : 0) - item.present;
@@ -142,12 +152,10 @@ void Write::move_to(Change& change, size_t room_bytes, size_t kept_bytes) {
   change.allocation = copy->allocation_for(room_bytes);
 }
 
-void Write::erase_unread(Space space, View name, size_t value_bytes) {
-  meter_.charge(1);
-  const store::Key key = store::Key::of(space, name);
-  if (Slot* slot = opened_.find(key)) return erase(*slot);
-  meter_.charge_bytes(Slot::kChargedBytes + name.size());
-  if (fingerprint_ != nullptr) *fingerprint_ = Rng(*fingerprint_ + key.hash + value_bytes)();
+void Write::erase_unread(const store::Key& key, size_t value_bytes) {
+  const auto [space, hash, name] = key;
+  meter_.charge_lasting_bytes(Slot::kChargedBytes + name.size());
+  if (fingerprint_ != nullptr) *fingerprint_ = Rng(*fingerprint_ + hash + value_bytes)();
   const SpaceSize size{1, name.size() + value_bytes};
   counted_space(space).size.subtract(size);
   total_.subtract(size);
@@ -167,13 +175,44 @@ uint64_t Write::changed_bytes() const {
   uint64_t bytes = 0;
   for (const Change& change : changes_) {
     const Item& item = *change.slot->item;
-    if (change.writes > 0 && item.present != 0) bytes += item.name_bytes + item.value_bytes;
+    if (change.writes > 0 && item.present != 0) bytes += item.name_bytes + Stub::value_bytes_of(item);
   }
   return bytes;
 }
 
+bool Write::settle_undos(const Slot& slot) {
+  if (!has_changed(slot)) return true;
+  Change& change = changes_[slot.change - 1];
+  if (change.first_stretch >= marked_stretch_) change.is_revised = false;
+  return !change.is_revised;
+}
+
+void Write::drop_needless_undos(const Savepoint& released) {
+  const auto first = undo_.begin() + static_cast<ptrdiff_t>(released.records);
+  const auto bytes_of = [](const Undo& undo) -> size_t { return undo.moved ? 0 : undo.removed; };
+  size_t from = undo_bytes_.size();
+  for (auto undo = first; undo != undo_.end(); ++undo) from -= bytes_of(*undo);
+  size_t to = from;
+  auto kept = first;
+  for (auto next = first; next != undo_.end(); ++next) {
+    const Undo undo = *next;
+    Change& change = change_of(*undo.slot);
+    if (!undo.moved && change.first_stretch >= marked_stretch_) {
+      --change.writes;
+    } else {
+      std::memmove(undo_bytes_.data() + to, undo_bytes_.data() + from, bytes_of(undo));
+      to += bytes_of(undo);
+      *kept++ = undo;
+    }
+    from += bytes_of(undo);
+  }
+  undo_.erase(kept, undo_.end());
+  undo_bytes_.resize(to);
+}
+
 void Write::rollback(Savepoint savepoint) {
   ++stretch_;
+  marked_stretch_ = savepoint.stretch;
   words_.restore_to(marked_words_ = savepoint.words);
   dropped_.resize(savepoint.drops);
   while (!warnings_.empty() && warnings_.back().first > savepoint.records) warnings_.pop_back();
@@ -229,10 +268,12 @@ void Write::discard() {
 
 void Write::clear() {
   fingerprint_ = nullptr;
+  keeps_originals_ = false;
   dropped_.clear();
   warnings_.clear();
   words_.clear();
   marked_words_ = 0;
+  stretch_ = marked_stretch_ = 0;
   if (changes_.empty()) return;
   changes_.clear();
   undo_.clear();

@@ -19,7 +19,11 @@ struct Savepoint {
   size_t words = 0;
   size_t drops = 0;
   size_t erasures = 0;
-  size_t outer_words = 0;  // of the savepoint before it
+  uint32_t stretch = 0;
+  uint32_t outer_stretch = 0;  // these two are of the savepoint before it
+  size_t outer_words = 0;
+  uint64_t scratch_bytes = 0;  // see WorkMeter
+  size_t in_use = 0;           // see WorkingSet::mark
 };
 
 class Write {
@@ -43,7 +47,7 @@ class Write {
     if (slot.item->present != 0) write(slot, {0, slot.item->value_bytes, {}, {}, false});
   }
   // See Txn for these.
-  void erase_unread(Space space, View name, size_t value_bytes);
+  void erase_unread(const store::Key& key, size_t value_bytes);  // of a record that is not open
   void drop(Space space) { dropped_.push_back(space); }
   void save(std::span<std::byte> part) { words_.save(part); }
   void warn_on_commit(Bytes line) { warnings_.emplace_back(undo_.size(), std::move(line)); }
@@ -62,18 +66,38 @@ class Write {
             words_.size(),
             dropped_.size(),
             unread_.size(),
+            stretch_,
+            std::exchange(marked_stretch_, stretch_),
             std::exchange(marked_words_, words_.size())};
   }
   void rollback(Savepoint savepoint);
-  void release(Savepoint savepoint) { words_.forget_repeats_after(marked_words_ = savepoint.outer_words); }
+  void release(const Savepoint& savepoint) {
+    marked_stretch_ = savepoint.outer_stretch;
+    words_.forget_repeats_after(marked_words_ = savepoint.outer_words);
+  }
+
+  // These are for a WorkingSet. If a record was first written after the latest savepoint, any rollback takes it back to
+  // its original, which needs neither its value nor its later undos.
+  void keep_originals() { keeps_originals_ = true; }  // to the transaction's end: it edits only copies
+  bool has_changed(const Slot& slot) const { return slot.change != 0 && changes_[slot.change - 1].writes > 0; }
+  bool settle_undos(const Slot& slot);                  // returns false if a rollback may yet need its value
+  void drop_needless_undos(const Savepoint& released);  // of those that were made since
+  // These are for a Shedder, and a record whose item is a copy.
+  bool may_shed(const Slot& slot) const { return changes_[slot.change - 1].writes == 1; }
+  void replace_copy(Slot& slot, Item* item) {  // with its stub, or the other way round
+    Item::destroy(std::exchange(slot.item, item));
+    changes_[slot.change - 1].allocation = item->allocation();
+  }
 
  protected:
   // One record that it has written, though perhaps undone since.
   struct Change {
     Slot* slot;
-    SpaceState* space;  // which counts it
-    size_t allocation;  // of the slot's item
-    uint32_t writes = 0;
+    SpaceState* space;           // which counts it
+    size_t allocation;           // of the slot's item
+    uint32_t writes = 0;         // that have undos
+    uint32_t first_stretch = 0;  // of the first of those
+    bool is_revised = false;     // a rollback may have to undo a later one, and not the first
     bool edited_original = false;
     // Since the last savepoint or rollback, which `stretch` counts.
     bool saved_whole = false;  // one undo holds all of its value, so further writes need none
@@ -145,7 +169,9 @@ class Write {
   WorkMeter& meter_;
   SpaceSize& total_;
   uint64_t* fingerprint_ = nullptr;
+  bool keeps_originals_ = false;
   uint32_t stretch_ = 0;
+  uint32_t marked_stretch_ = 0;  // that began at the latest savepoint that has not been released
   std::vector<Change> changes_;
   std::deque<Undo> undo_;
   Bytes undo_bytes_;

@@ -162,6 +162,7 @@ Status remove_strays(io::Disk& disk, View directory, const Manifest& manifest, c
   for (const Bytes& name : *names) {
     const std::optional<uint64_t> number = table_number(name);
     if (number && !named.contains(*number) && !open.contains(*number)) strays.push_back(name);
+    if (name.starts_with("overflow-")) strays.push_back(name);  // see cache::OverflowFile
   }
   RETURN_IF_ERROR(io::remove_files(disk, directory, strays));
   // Their numbers will be used again.

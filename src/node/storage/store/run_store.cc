@@ -121,6 +121,8 @@ class RunStore final : public Store, PointReads::Owner, Merger::Owner {
             .overfull = merger_.live_bytes() > live_bytes_max(options_) || (write_ && write_->held)};
   }
 
+  View directory() const override { return options_.directory; }
+
   void lend_tables() override {
     for (const auto& table : stack_.take_all()) options_.loans->add(*table);
   }

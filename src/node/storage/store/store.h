@@ -183,6 +183,7 @@ class Store {
   // store's has no records and empty checkpoint bytes.
   virtual std::shared_ptr<const Snapshot> snapshot() = 0;
   virtual Usage usage() const = 0;
+  virtual View directory() const { return {}; }  // where others may keep temporary files too. Empty if it has none
   // A peer's checkpoint from before this need not be a state that this store has been in, so it gets a whole copy.
   virtual void forget_before(Mark /*mark*/) {}
   // Just before its end, with no read under way: its snapshots stay readable. It needs Options::loans.

@@ -157,7 +157,11 @@ std::vector<Child> Pages::write(std::vector<Piece>& pieces, std::optional<PageId
   for (auto piece = pieces.begin(); piece != pieces.end(); ++piece) {
     home_.txn().charge(kUnitsPerPageRewritten);
     const PageId id = piece == heir ? *old_id : home_.new_id();
-    if (piece != unchanged) (piece == heir ? old : home_.txn().fresh(home_.space(), bytes_of(id))).assign(piece->page);
+    if (piece != heir) {
+      home_.txn().create(home_.space(), bytes_of(id), piece->page);
+    } else if (piece != unchanged) {
+      old.assign(piece->page);
+    }
     if (is_leaf(piece->page)) piece->filter = filter_for(piece->page);
     children.push_back({id, static_cast<uint32_t>(items_below(piece->page)), piece->separator, piece->filter});
   }

@@ -100,7 +100,7 @@ class Walk {
   bool child(const Branches& branches, uint32_t index, uint64_t start, uint64_t first, uint64_t end) {
     const Inner inner = branches.inner();
     if (branches.count(index) == 0) return true;
-    if (home_.txn().streams() && (forward_ ? index : inner.size() - 1 - index) % kStreamedPerLook == 0)
+    if (home_.txn().waits_at_misses() && (forward_ ? index : inner.size() - 1 - index) % kStreamedPerLook == 0)
       read_onward(inner, index);
     cache::Record record = open_child(home_, inner, index);
     // Reading ahead by a multiple of what was seen keeps both the rounds and the waste of a search small.
@@ -113,7 +113,6 @@ class Walk {
     return goes_on;
   }
 
-  // A read that streams waits at each cold page.
   void read_onward(Inner inner, uint32_t index) {
     for (uint32_t step = 1; step <= 2 * kStreamedPerLook; ++step) {
       const uint32_t child = forward_ ? index + step : index - step;

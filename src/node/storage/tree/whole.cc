@@ -10,10 +10,15 @@ Bytes copy_page(const Home& from, View original, Home& to) {
   Bytes page(original);
   if (is_leaf(page)) return page;
   const Inner inner(page);
+  for (uint32_t child = 0; child < inner.size() && from.txn().waits_at_misses(); ++child) {
+    from.txn().read_ahead(from.space(), inner.name(child), inner.count(child) == 1);
+  }
   for (uint32_t child = 0; child < inner.size(); ++child) {
-    const Bytes below = copy_page(from, open_child(from, inner, child).value(), to);
+    cache::Record source = open_child(from, inner, child);
+    const Bytes below = copy_page(from, source.value(), to);
+    source.let_go();
     const PageId id = to.new_id();
-    to.txn().fresh(to.space(), bytes_of(id)).assign(below);
+    to.txn().create(to.space(), bytes_of(id), below);
     std::memcpy(page.data() + inner.id_offset(child), &id, sizeof id);
   }
   return page;

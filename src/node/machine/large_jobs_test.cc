@@ -1,0 +1,158 @@
+// Operations that touch or change more than fits in memory.
+#include <gtest/gtest.h>
+
+#include "node/resp/reply_parser.h"
+#include "testing/machine_rig.h"
+
+namespace lockstep::machine {
+namespace {
+
+using testing::MachineRig;
+using testing::split;
+using testing::Words;
+using testing::WrittenLog;
+
+constexpr View kFailure = " string.rep('x', 900000000)";
+
+Words script(View source) { return {"EVAL", Bytes(source), "0"}; }
+
+WrittenLog log_with_limit(View bytes) {
+  WrittenLog log;
+  log.upgrade();
+  log.write({{"LOCKSTEP", "SET", "work-limit-bytes", Bytes(bytes)}});
+  return log;
+}
+
+Words set_all(char letter, View ending = "") {
+  return script(fmt::format("for i = 1, 1000 do redis.call('SET', i, string.rep('{}', 8000)) end{}", letter, ending));
+}
+
+// Its reply sums up those of its commands.
+Bytes random_job(Rng& rng) {
+  constexpr std::array kCommands{"'SET', 'k' .. n, v",
+                                 "'APPEND', 'k' .. n, 'a'",
+                                 "'GET', 'k' .. n",
+                                 "'DEL', 'k' .. n",
+                                 "'INCR', 'k' .. n",
+                                 "'RENAME', 'k' .. n, 'k' .. n + 1",
+                                 "'RPUSH', 'l', v",
+                                 "'LPOP', 'l'",
+                                 "'HSET', 'h', n, v",
+                                 "'HDEL', 'h', n",
+                                 "'ZADD', 'z', #v, v:sub(1, 200) .. n",
+                                 "'SETBIT', 'b', n * 40009, 1",
+                                 "'GETBIT', 'c', n * 40009"};
+  constexpr std::array kRareCommands{
+      "'BITOP', 'XOR', 'c', 'b', 'c'", "'COPY', 'l', 'm', 'REPLACE'", "'BITCOUNT', 'c'", "'DEL', 'b'", "'KEYS', 'k1*'",
+      "'COPY', 'b', 'c', 'REPLACE'"};
+  Bytes source =
+      "local sum = 0 local function run(...) sum = (sum * 31 + #cjson.encode(redis.pcall(...))) % 1000003 end ";
+  for (uint64_t left = 1 + rng.below(5); left > 0; --left) {
+    source += fmt::format(
+        "for i = 1, {} do local n = math.random(300) local v = string.rep('{}', math.random(9000)) run({}) run({}) end "
+        "run({}) ",
+        rng.below(300), rng.below(10), kCommands.at(rng.below(kCommands.size())), kCommands.at(rng.below(4)),
+        kRareCommands.at(rng.below(kRareCommands.size())));
+  }
+  return source + Bytes(rng.chance(0.1) ? kFailure : "") + " return sum";
+}
+
+class LargeJobs : public ::testing::TestWithParam<int> {};
+
+// A machine without a disk is charged the same, but keeps every change in memory.
+TEST_P(LargeJobs, EndAlikeWhereverTheirChangesLie) {
+  sim::World world(GetParam());
+  Rng& rng = world.rng();
+  WrittenLog log = log_with_limit("1mb");
+  for (int job = 0; job < 20; ++job) {
+    std::vector<Words> steps(1 + rng.below(2));
+    for (Words& step : steps) step = script(random_job(rng));
+    Bytes payload;
+    encode_request(testing::Parsed(steps, steps.size() > 1).request, payload);
+    log.propose(std::move(payload));
+  }
+  MachineRig roomy(world, {});
+  MachineRig overflowing(world, {.memory_bytes = rng.chance(0.5) ? kGiB : 0, .read_delay = 100us, .on_disk = true});
+  MachineRig crashing(world, {.memory_bytes = 0, .read_delay = 100us, .on_disk = true});
+  std::map<MachineRig*, std::vector<Bytes>> replies;
+  for (MachineRig* rig : {&roomy, &overflowing}) {
+    rig->on_reply = [&, rig](uint64_t /*ticket*/, View reply) { replies[rig].emplace_back(reply); };
+    rig->restart_as_sender();
+    rig->play(log);
+  }
+  for (int crashes = 0; crashes < 5; ++crashes) {
+    crashing.receive(log);
+    const uint64_t bytes = rng.below(8 * kMiB);
+    world.run_until([&] { return crashing.machine->cache().overflow().bytes_written() > bytes; }, 10s);
+    crashing.machine->checkpoint(nullptr);
+    world.run_for(world.between(0us, 100ms));
+    crashing.restart();
+  }
+  crashing.play(log);
+
+  EXPECT_EQ(replies[&overflowing], replies[&roomy]);
+  EXPECT_GT(std::ranges::count_if(replies[&roomy], [](View reply) { return !reply.starts_with('-'); }), 5);
+  EXPECT_GT(overflowing.machine->cache().overflow().bytes_written(), kMiB);
+  for (MachineRig* rig : {&overflowing, &crashing}) {
+    EXPECT_EQ(rig->machine->fingerprint(), roomy.machine->fingerprint());
+    EXPECT_EQ(rig->digest(), roomy.digest());
+    EXPECT_EQ(rig->machine->cache().stored_bytes(), roomy.machine->cache().stored_bytes());
+    EXPECT_EQ(rig->machine->cache().overflow().disk_bytes(), 0);
+  }
+}
+INSTANTIATE_TEST_SUITE_P(Seeds, LargeJobs, ::testing::Range(1, 9));
+
+class ALargeWrite : public ::testing::Test {
+ protected:
+  ALargeWrite() {
+    log.write({set_all('a')});
+    rig.play(log);
+    rig.checkpoint();
+  }
+  const cache::Overflow& overflow() const { return rig.machine->cache().overflow(); }
+  Bytes letters() { return rig.read("GETRANGE 1 0 0") + rig.read("GETRANGE 1000 0 0"); }
+
+  sim::World world{1};
+  WrittenLog log = log_with_limit("1mb");
+  MachineRig rig{world, {.read_delay = 0us, .on_disk = true}};
+};
+
+TEST_F(ALargeWrite, IsHiddenUntilItEndsAndWholeAtOnce) {
+  EXPECT_EQ(letters(), R"("a""a")");
+  log.write({set_all('b')});
+  rig.receive(log);
+  ASSERT_TRUE(world.run_until([&] { return overflow().disk_bytes() > 4 * kMiB; }, 10s));
+  EXPECT_EQ(letters(), R"("a""a")");
+  rig.play(log);
+  ASSERT_TRUE(overflow().store_is_stale());
+  EXPECT_EQ(letters(), R"("b""b")");
+}
+
+TEST_F(ALargeWrite, IsListedByAScanBeforeTheStoreHasIt) {
+  log.write({split("FLUSHALL"), set_all('b')});
+  rig.play(log);
+  ASSERT_TRUE(overflow().store_is_stale());
+  EXPECT_EQ(rig.read("KEYS [1]"), R"(["1"])");
+}
+
+TEST_F(ALargeWrite, LeavesNothingIfItFails) {
+  const Bytes before = rig.digest();
+  const uint64_t written = overflow().bytes_written();
+  log.write({set_all('b', kFailure)});
+  rig.play(log);
+  EXPECT_GT(overflow().bytes_written(), written + (4 * kMiB));
+  EXPECT_EQ(overflow().disk_bytes(), 0);
+  EXPECT_EQ(rig.digest(), before);
+}
+
+TEST(ALargeWriteInAnOldLog, IsStillRefused) {
+  sim::World world(1);
+  WrittenLog log;
+  log.write({split("LOCKSTEP SET work-limit-bytes 1mb"), set_all('a')});
+  MachineRig rig(world, {});
+  rig.play(log);
+  EXPECT_EQ(rig.read("DBSIZE"), "0");
+}
+
+}  // namespace
+}  // namespace lockstep::machine
