@@ -1,15 +1,19 @@
 #include "node/machine/outbox.h"
 
+#include "common/base/codec.h"
+#include "node/machine/request_parts.h"
+
 namespace lockstep::machine {
 namespace {
 
 constexpr size_t kBatchBytes = 256 * kKiB;
-static_assert(kBatchBytes + kRequestBytesMax + kMiB <= feed::kProposalBytesMax);
+constexpr size_t kWholeBytesMax = kRequestBytesMax + (3 * kMiB);  // with all that goes with it, before behaviour 4
+static_assert(kBatchBytes + kWholeBytesMax <= feed::kProposalBytesMax);
 
 }  // namespace
 
 Outbox::Outbox(io::Loop& loop, feed::LogClient& log, feed::Incarnation incarnation)
-    : log_(log), incarnation_(incarnation), sealer_(loop.alarm([this] { seal(); })) {}
+    : loop_(loop), log_(log), incarnation_(incarnation), sealer_(loop.alarm([this] { seal(); })) {}
 
 void Outbox::add(const Request& request, Submission submission) {
   const size_t before = payload_.size();
@@ -30,6 +34,7 @@ void Outbox::add_signal(Kind kind, View detail) {
 }
 
 void Outbox::added(const Submission& submission, size_t payload_before) {
+  if (payload_.size() - payload_before > kWholeBytesMax) return add_in_parts(submission, payload_before);
   const size_t bytes = payload_.size() - payload_before + sizeof submission;
   open_.bytes += bytes;
   bytes_ += bytes;
@@ -44,6 +49,17 @@ void Outbox::added(const Submission& submission, size_t payload_before) {
   } else if (open_.submissions.size() == 1) {
     sealer_->this_turn();
   }
+}
+
+void Outbox::add_in_parts(const Submission& submission, size_t payload_before) {
+  const Bytes whole = std::exchange(payload_, payload_.substr(0, payload_before));
+  split_into_parts(Decoder(View(whole).substr(payload_before)).string(), loop_.entropy(),
+                   [&](View detail, bool is_join) {
+                     const size_t before = payload_.size();
+                     encode_signal(Kind::kPlace, detail, payload_);
+                     added(is_join ? submission : Submission(), before);
+                   });
+  seal();
 }
 
 void Outbox::seal() {

@@ -37,9 +37,11 @@ class Outbox {
   };
 
   void added(const Submission& submission, size_t payload_before);
+  void add_in_parts(const Submission& submission, size_t payload_before);
   void seal();
   void forget(const Batch& batch, Visitor<void(uint64_t ticket)> lost);
 
+  io::Loop& loop_;
   feed::LogClient& log_;
   feed::Incarnation incarnation_;
   Bytes payload_;

@@ -5,6 +5,7 @@
 #include "log/raft/membership.h"
 #include "node/machine/behaviour.h"
 #include "node/machine/capacity.h"
+#include "node/machine/request_parts.h"
 #include "node/member/checkpoint_mark.h"
 
 namespace lockstep::node {
@@ -227,7 +228,8 @@ void Copy::preload_if_slow() {
 // Only a request that carries a large record can make one within this node's limit of work.
 void Copy::receive(feed::Entry entry, machine::Outbox& outbox) {
   const auto is_large = [&](const auto& proposal) {
-    return proposal.payload.size() > keyspace::record_bytes_max(memory_bytes_);
+    return proposal.payload.size() > keyspace::record_bytes_max(memory_bytes_) ||
+           machine::is_part_or_join(Decoder(proposal.payload).string());
   };
   if (std::ranges::any_of(entry.proposals, is_large)) {
     large_entry_ = entry.position;

@@ -301,10 +301,12 @@ void Clients::on_gap() {
 }
 
 void Clients::follow_request_limits() {
-  const auto limits = request_limits_in(std::min<uint64_t>(options.memory_bytes, backend.least_memory_bytes()));
-  if (limits.bytes == options.request_limits.bytes) return;
+  const uint64_t memory_bytes = std::min<uint64_t>(options.memory_bytes, backend.least_memory_bytes());
+  const auto limits = transaction_limits_in(memory_bytes, backend.behaviour());
+  if (limits.bytes == options.transaction_limits.bytes) return;
   const ClientThreads::Hold hold(threads);
-  options.request_limits = limits;
+  options.request_limits = request_limits_in(memory_bytes, backend.behaviour());
+  options.transaction_limits = limits;
 }
 
 void Clients::on_progress() {

@@ -40,7 +40,7 @@ class Clients final : public Home, private machine::Submitter, private machine::
   void drain(Task done);
 
   machine::Backend& backend;
-  Options options;  // only `request_limits` changes, under a hold
+  Options options;  // only the limits on requests and transactions change, under a hold
   const Instant started;
   const uint64_t run_id;
   ClientMemory memory;

@@ -6,13 +6,24 @@
 
 namespace lockstep::server {
 
-constexpr resp::RequestLimits kRequestLimits{.arguments = 512 * 1024, .bytes = machine::kRequestBytesMax};
-// Every node receives every write, so these follow the smallest. A value that can be sent can also be read back.
-constexpr resp::RequestLimits request_limits_in(uint64_t memory_bytes) {
+constexpr resp::RequestLimits limits_of(size_t bytes) {
   constexpr size_t kBytesPerArgument = 24;
-  const size_t bytes = std::min<uint64_t>(kRequestLimits.bytes, keyspace::work_bytes_in(memory_bytes) / 2 - kKiB);
   return {.arguments = bytes / kBytesPerArgument, .bytes = bytes};
 }
+constexpr resp::RequestLimits kRequestLimits = limits_of(machine::kRequestBytesMax);  // of one that fits a log entry
+// Every node receives every write, so these follow the smallest. A value that can be sent can also be read back.
+constexpr resp::RequestLimits request_limits_in(uint64_t memory_bytes) {
+  return limits_of(std::min<uint64_t>(kRequestLimits.bytes, keyspace::work_bytes_in(memory_bytes) / 2 - kKiB));
+}
+// From behaviour 4 a request can go through the log in parts. A single command has to fit half of the client buffers.
+constexpr resp::RequestLimits request_limits_in(uint64_t memory_bytes, uint32_t behaviour) {
+  return limits_of(std::max<uint64_t>(request_limits_in(memory_bytes).bytes, behaviour >= 4 ? memory_bytes / 32 : 0));
+}
+constexpr resp::RequestLimits transaction_limits_in(uint64_t memory_bytes, uint32_t behaviour) {
+  if (behaviour < 4 || memory_bytes < keyspace::kMemoryBytesMin) return request_limits_in(memory_bytes);
+  return limits_of(keyspace::work_bytes_in(memory_bytes) / 2 - kKiB);
+}
+constexpr resp::RequestLimits kLimitsOfAccepted = limits_of(SIZE_MAX / 2);  // for parsing a request a second time
 constexpr resp::RequestLimits kAnonymousLimits{.arguments = 16, .bytes = kKiB};
 constexpr size_t kNameBytesMax = 256;         // of a connection or its library
 constexpr size_t kOnceClientBytesMax = kMiB;  // so that it fits a log entry beside the largest transaction

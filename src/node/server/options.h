@@ -15,6 +15,7 @@ struct Options {
   Bytes password_file;
   size_t memory_bytes = 256 * kMiB;  // the whole process's, as INFO and CONFIG GET report it
   resp::RequestLimits request_limits = kRequestLimits;
+  resp::RequestLimits transaction_limits = kRequestLimits;
   size_t buffer_bytes = 24 * kMiB;  // for all clients' requests and replies together
   Bytes spool_path;                 // see Spool
   uint64_t spool_bytes = 0;

@@ -127,7 +127,7 @@ class Node final : public Verb {
     constexpr size_t kBytesForTls = 40 * kKiB;             // its session, and a record that has partly arrived
     const size_t connection_bytes = kBytesPerBusyConnection + (process_.serves_tls() ? kBytesForTls : 0);
     const size_t memory = options_.memory_bytes;
-    serving_.request_limits = server::request_limits_in(memory);
+    serving_.request_limits = serving_.transaction_limits = server::request_limits_in(memory);
     serving_.buffer_bytes = std::max<size_t>(2 * serving_.request_limits.bytes, memory / 16);
     serving_.connections_max = std::min((memory - kBytesWithoutClients) / connection_bytes,
                                         std::clamp(memory / (256 * kKiB), serving_.connections_max, kConnectionsMax));

@@ -17,6 +17,7 @@ namespace lockstep::keyspace {
 
 using store::Space;
 
+constexpr Space kPartSpace = 0;  // see machine/request_parts.h
 constexpr Space kOnceSpace = 1;  // ONCE's records of behaviour 1
 constexpr UnixMs kNever = INT64_MAX;
 

@@ -1,5 +1,7 @@
 #include "node/machine/apply/executor.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "common/base/check.h"
 #include "common/base/planted.h"
 #include "node/machine/apply/accounting.h"
@@ -68,6 +70,9 @@ void Executor::note_held_up() {
 }
 
 Executor::Progress Executor::advance(QueuedOperation& first) {
+  if (is_part_or_join(first.bytes) && state_.catalog.behaviour >= 4) [[unlikely]] {
+    if (const std::optional<Progress> progress = apply_part(first)) return *progress;
+  }
   suspects_.set_running(first.id);
   const Operation* operation = suspended() ? first.decoded.get() : take_up(first);
   const bool voided = operation != nullptr && (is_void(first, operation->request, state_) || replay_.was_turned_down());
@@ -88,6 +93,18 @@ Executor::Progress Executor::advance(QueuedOperation& first) {
     conclude(first, *operation, voided, runs);
   }
   return progress;
+}
+
+std::optional<Executor::Progress> Executor::apply_part(QueuedOperation& first) {
+  const PartJoiner::Step step =
+      joiner_.advance(first.bytes, first.origin, state_.roster, cache_, queue_.hold_of(first));
+  if (step == PartJoiner::Step::kCold) return Progress::kWaits;
+  if (step == PartJoiner::Step::kGoesOn) return Progress::kPauses;
+  if (step == PartJoiner::Step::kJoined) {
+    first.bytes = joiner_.request();
+    first.decoded.reset();
+  }
+  return std::nullopt;
 }
 
 // Returns null if the operation is skipped, and nothing of it is left to run.
@@ -273,6 +290,7 @@ void Executor::deliver_events(const QueuedOperation& first, const Request& reque
 }
 
 std::optional<size_t> Executor::finish(QueuedOperation& first) {
+  const absl::Cleanup frees_request = [this] { joiner_.clear(); };  // into which the outcome points
   if (!std::exchange(current_, {}).is_delivered || first.own == nullptr) return std::nullopt;
   if (const auto ticket = std::exchange(first.own->ticket, std::nullopt)) listener_.on_own(*ticket, reply_, outcome_);
   const size_t reply_bytes = reply_.size();

@@ -6,6 +6,7 @@
 #include "node/machine/apply/crash_suspects.h"
 #include "node/machine/apply/listener.h"
 #include "node/machine/apply/replay.h"
+#include "node/machine/request_parts.h"
 #include "node/machine/sliced.h"
 
 namespace lockstep::machine {
@@ -67,6 +68,7 @@ class Executor {
   void begin(QueuedOperation& first);
   bool was_prepared_in_vain(QueuedOperation& first);
   void note_held_up();
+  std::optional<Progress> apply_part(QueuedOperation& first);  // gives none once the operation can be taken up
   const Operation* take_up(QueuedOperation& first);
 
   Progress run(QueuedOperation& first, const Operation& operation);
@@ -100,6 +102,7 @@ class Executor {
   uint64_t changed_in_entry_ = 0;  // bytes
 
   Current current_;
+  PartJoiner joiner_;
   // The results of its latest run.
   Bytes reply_;
   Outcome outcome_;

@@ -25,6 +25,10 @@ class ClientMemory final : public BufferPool {
     if (favoured(connection) || connection.UploadHook::is_linked()) leave_uploads(connection);
   }
 
+  // One transaction at a time may hold more than the buffers count (Transaction::pass_budget). This says whether one
+  // does.
+  const std::shared_ptr<std::atomic<bool>> oversize = std::make_shared<std::atomic<bool>>();
+
  private:
   void leave_uploads(Connection& connection);
   void share();

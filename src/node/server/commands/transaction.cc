@@ -33,6 +33,8 @@ Bytes too_large(const resp::RequestLimits& limits) {
 void make_room(Call& call, Transaction& transaction, size_t more_bytes = 0) {
   const Budget& budget = call.clients.memory.budget();
   const size_t bytes = transaction.held_bytes() + Transaction::weight_of(call.args) + more_bytes;
+  if (bytes > budget.total() / 2 && call.session.in_multi())
+    transaction.pass_budget(call.clients.memory.oversize, budget.total() / 2);
   if (bytes > Budget::kSmallBytes ? budget.crowded(more_bytes) : !budget.admits(bytes)) transaction.shed();
 }
 
@@ -59,7 +61,7 @@ void check_watch(Call& call) {
   if (call.session.in_multi()) refuse("ERR WATCH inside MULTI is not allowed");
   Transaction& transaction = transaction_of(call.session);
   transaction.unguarded = true;
-  const resp::RequestLimits& limits = call.connection.clients().options.request_limits;
+  const resp::RequestLimits& limits = call.connection.clients().options.transaction_limits;
   if (outgrows(transaction, call.args, limits)) refuse(too_large(limits));
   const size_t keys_max = call.clients.memory.budget().total() / 2 / Transaction::kWatchBytes;
   if (transaction.watched() + call.args.size() > keys_max)
@@ -182,7 +184,7 @@ Flow queue_in_transaction(Call& call, const Handler& handler) {
       (call.command->has(commands::kLocal) && handler.at_once == nullptr)) {
     return reject(call.connection, "ERR Command not allowed inside a transaction");
   }
-  const resp::RequestLimits& limits = call.connection.clients().options.request_limits;
+  const resp::RequestLimits& limits = call.connection.clients().options.transaction_limits;
   if (outgrows(transaction, call.args, limits)) return reject(call.connection, too_large(limits));
   if (call.command->has(commands::kLocal) && transaction.local_steps() >= kLocalStepsMax) {
     return reject(

@@ -48,7 +48,7 @@ Preview::Parsed& Preview::take_next() {
 
 void Preview::arguments_of(const Parsed& parsed, resp::Arguments& arguments) const {
   const View input = input_at(parsed.offset);
-  if (parsed.arguments == 0) return void(resp::RequestParser().parse(input, kRequestLimits, arguments));
+  if (parsed.arguments == 0) return void(resp::RequestParser().parse(input, kLimitsOfAccepted, arguments));
   arguments.views.clear();
   for (const auto [start, bytes] : std::span(parsed.spans).first(parsed.arguments))
     arguments.views.emplace_back(input.data() + start, bytes);

@@ -92,7 +92,7 @@ bool Pipeline::is_pressed() {
 
 resp::RequestParser::Result Pipeline::parse_first(const commands::Command*& command) {
   // One that has been found whole may be in the log by now, so it is not held to limits that have fallen since.
-  const resp::RequestLimits& limits = first_.bytes > 0     ? kRequestLimits
+  const resp::RequestLimits& limits = first_.bytes > 0     ? kLimitsOfAccepted
                                       : session_.logged_in ? clients_.options.request_limits
                                                            : kAnonymousLimits;
   if (Preview::Parsed* parsed = first_.bytes == 0 && !parser_.skipping() ? preview_.next() : nullptr) {

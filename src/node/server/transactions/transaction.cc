@@ -42,6 +42,7 @@ void Transaction::shed() {
   watches_.clear();
   weight_ = 0;
   shed_ = true;
+  if (oversize_) *std::exchange(oversize_, nullptr) = false;
 }
 
 std::vector<machine::Step> Transaction::steps(std::vector<View>& args) const {

@@ -1,6 +1,7 @@
 // What a connection gathers between WATCH or MULTI and EXEC.
 #pragma once
 
+#include <atomic>
 #include <map>
 
 #include "node/machine/request.h"
@@ -23,6 +24,7 @@ class Transaction {
   static constexpr size_t kWatchBytes = 96;  // besides its key
 
   ~Transaction() {
+    if (oversize_) *oversize_ = false;
     if (on_end) on_end();
   }
 
@@ -59,7 +61,15 @@ class Transaction {
   size_t local_steps() const { return local_steps_; }
   size_t weight() const { return weight_; }  // as machine::kRequestBytesMax counts it
   size_t arguments() const { return lengths_.size(); }
-  size_t held_bytes() const { return weight_ + watches_.size() * kWatchBytes + queued_.capacity() * sizeof(Queued); }
+  size_t held_bytes() const {
+    return std::min(weight_ + watches_.size() * kWatchBytes + queued_.capacity() * sizeof(Queued), held_bytes_max_);
+  }
+  // Unless another has set that flag, it sets it, and what it holds beyond so many bytes is taken from the cache.
+  void pass_budget(const std::shared_ptr<std::atomic<bool>>& oversize, size_t held_bytes_max) {
+    if (oversize_ || oversize->exchange(true)) return;
+    oversize_ = oversize;
+    held_bytes_max_ = held_bytes_max;
+  }
 
   static size_t weight_of(resp::Args args);
 
@@ -75,6 +85,8 @@ class Transaction {
   std::map<std::pair<int, Bytes>, std::pair<keyspace::Version, UnixMs>> watches_;
   size_t weight_ = 0;
   size_t local_steps_ = 0;
+  size_t held_bytes_max_ = SIZE_MAX;
+  std::shared_ptr<std::atomic<bool>> oversize_;
   bool shed_ = false;
 };
 
