@@ -24,30 +24,41 @@ void write_word(View word, Bytes& out) {
                        : fmt::format(R"({{"base64":"{}"}})", absl::Base64Escape(to_absl(word)));
 }
 
-}  // namespace
+void print(Bytes& out) {
+  fmt::print("{}", out);
+  out.clear();
+  if (std::fflush(stdout) != 0)
+    throw std::system_error(errno, std::generic_category(), "cannot write to the standard output");
+}
 
+// A line for each write. A long one is printed as it grows.
 void write_lines(const Follower::Applied& applied, Bytes& out) {
   for (const Effects::Write& write : applied.writes) {
     fmt::format_to(std::back_inserter(out), R"({{"position":{},"commands":[)", applied.stamp.position);
-    for (const Effects::Command& command : write.commands) {
-      fmt::format_to(std::back_inserter(out), "[{}", command.database);
-      for (const Bytes& word : command.words) write_word(word, out += ',');
-      out += &command == &write.commands.back() ? "]]" : "],";
-    }
-    out += &write == &applied.writes.back() ? "}\n" : ",\"more\":true}\n";
+    View separator;
+    write.visit(0, write.size(), [&](std::span<const Effects::Command> commands) {
+      if (out.size() > kMiB) print(out);
+      for (const Effects::Command& command : commands) {
+        fmt::format_to(std::back_inserter(out), "{}[{}", std::exchange(separator, ","), command.database);
+        for (const Bytes& word : command.words) write_word(word, out += ',');
+        out += ']';
+      }
+      return true;
+    });
+    out += &write == &applied.writes.back() ? "]}\n" : "],\"more\":true}\n";
   }
 }
+
+}  // namespace
 
 void run_changes(transfer::Origin origin, const Options& options, std::optional<Position> from) {
   Follower follower(origin, options, from);
   log_info("printing the writes past position {}", follower.position());
   origin.errand.stop_gently();
-  for (Bytes lines; !origin.errand.asked_to_stop(); lines.clear()) {
+  for (Bytes lines; !origin.errand.asked_to_stop();) {
     follower.wait();
     while (const std::optional<Follower::Applied> applied = follower.next()) write_lines(*applied, lines);
-    fmt::print("{}", lines);
-    if (std::fflush(stdout) != 0)
-      throw std::system_error(errno, std::generic_category(), "cannot write to the standard output");
+    print(lines);
     follower.save_if_due();
   }
   log_info("to go on from here, give --from {}", follower.position());

@@ -8,6 +8,4 @@ namespace lockstep::follow {
 // Prints those past `from`, or past the present, until a signal.
 void run_changes(transfer::Origin origin, const Options& options, std::optional<Position> from);
 
-void write_lines(const Follower::Applied& applied, Bytes& out);
-
 }  // namespace lockstep::follow

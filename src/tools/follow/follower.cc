@@ -1,6 +1,8 @@
 #include "tools/follow/follower.h"
 
+#include "common/io/memory.h"
 #include "node/machine/foresight.h"
+#include "tools/follow/shelf.h"
 
 namespace lockstep::follow {
 namespace {
@@ -16,7 +18,8 @@ constexpr Duration kBetweenSavesMin = 1s;
 
 size_t weight_of(const Follower::Applied& applied) {
   size_t bytes = sizeof applied;
-  for (const Effects::Write& write : applied.writes) bytes += keyspace::memory_bytes(write.commands);
+  for (const Effects::Write& write : applied.writes)
+    bytes += keyspace::memory_bytes(write.commands) + (write.shelved.empty() ? 0 : kAppliedBytesMax);
   return bytes;
 }
 
@@ -29,6 +32,11 @@ Follower::Follower(transfer::Origin& origin, Options options, std::optional<Posi
       copies_(errand_, options_.directory, head_.cluster),
       queue_(errand_.env().disk, copies_.work_directory()),
       given_(after.value_or(head_.commit)) {
+  sizes_.memory_bytes = options_.memory_bytes;
+  sizes_.memory_in_use = io::resident_bytes;
+  effects_.shelve_with([this, number = uint64_t{0}](std::span<const Effects::Command> commands) mutable {
+    return shelve(errand_.env().disk, copies_.work_directory(), ++number, commands);
+  });
   if (given_ > head_.commit) fail("position {} is past the end of the log, which is at {}", given_, head_.commit);
   if (given_ + 1 < head_.first) must(trimmed(head_.first));
   const std::optional<Position> loaded = load_saved_copy(given_, after.has_value());
@@ -64,6 +72,9 @@ void Follower::open_machine() {
   store::Options store = transfer::store_in(copies_.store_directory(), options_.memory_bytes);
   store.shares_files = true;
   machine_ = must(machine::Machine::open(errand_.env(), must(store::open(errand_.env(), store)), *this));
+  machine_->ground().cache.set_work_bytes(keyspace::work_bytes_in(options_.memory_bytes));
+  machine_->watch_allocations(io::allocated_much);
+  memory_.fit(machine_.get(), 0);
   machine_->applier().record_into(effects_);
   machine_->applier().skip(options_.skipped);
   saved_at_ = errand_.now();
@@ -81,13 +92,17 @@ Status Follower::take(feed::Entry entry) {
 
 void Follower::feed() {
   if (!machine_) return;
-  machine_->set_memory(options_.memory_bytes / 4 * 3);
+  if (memory_.is_fit_due()) {
+    memory_.on_tick();
+    on_growth(0);
+  }
   while (status_.ok() && !saving_ && !queue_.empty() && machine_->applier().backlog_bytes() < kBacklogBytesMax) {
     Result<feed::Entry> entry = queue_.pop();
     if (entry.ok() && entry->position <= fed_) continue;
     status_ = entry.ok() ? check_skips(*entry) : entry.status();
     if (!status_.ok()) return;
     fed_ = entry->position;
+    memory_.on_entry(entry->bytes);
     machine_->receive(*std::move(entry), nullptr);
   }
 }
@@ -103,7 +118,9 @@ Status Follower::check_skips(const feed::Entry& entry) const {
   return {};
 }
 
-bool Follower::takes_entry() { return applied_bytes_ < kAppliedBytesMax; }
+bool Follower::takes_entry() {
+  return applied_bytes_ < std::min<uint64_t>(kAppliedBytesMax, options_.memory_bytes / 32);
+}
 
 void Follower::on_entry_applied() {
   const machine::Checkpoint& state = machine_->state();

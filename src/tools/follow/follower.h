@@ -2,6 +2,7 @@
 #pragma once
 
 #include "node/machine/machine.h"
+#include "node/member/memory_budget.h"
 #include "tools/follow/entry_queue.h"
 #include "tools/follow/saved_copies.h"
 #include "tools/transfer/log_tail.h"
@@ -52,6 +53,7 @@ class Follower final : private transfer::LogTail::Owner, private machine::Machin
   bool takes_entry() override;
   void on_entry_applied() override;
   void on_rest() override;
+  void on_growth(size_t coming_bytes) override { memory_.fit(machine_.get(), coming_bytes); }
   void on_damage(const Status& cause) override;
 
   std::optional<Position> load_saved_copy(Position at_most, bool at_any_cost) const;
@@ -63,6 +65,8 @@ class Follower final : private transfer::LogTail::Owner, private machine::Machin
   transfer::Errand& errand_;
   Options options_;
   transfer::Origin::Head head_;
+  node::Options sizes_;
+  node::MemoryBudget memory_{errand_.env().loop, sizes_};
   SavedCopies copies_;
   EntryQueue queue_;
   std::optional<transfer::LogTail> tail_;

@@ -115,8 +115,14 @@ class LiveExport {
       if (!applied) break;
       reached = applied->stamp;
       for (Effects::Write& write : applied->writes) {
-        drop_sent(write);
-        if (!write.commands.empty()) add(std::move(write.commands), reached, write.version);
+        const size_t first = pass_over_sent(write);
+        if (first == write.size()) continue;
+        if (write.shelved.empty()) {
+          write.commands.erase(write.commands.begin(), write.commands.begin() + static_cast<ptrdiff_t>(first));
+          add(std::move(write.commands), reached, write.version);
+        } else {
+          send_alone(std::move(write), first, reached);
+        }
       }
     }
     if (!wholes_.empty() || errand_.now() >= bookmark_due_) send_gathered();
@@ -124,12 +130,22 @@ class LiveExport {
     if (stale_.empty()) sent_->exact = position();
   }
 
-  // Takes out what an earlier run sent, at some time before this one took over.
-  void drop_sent(Effects::Write& write) {
-    size_t count = write.commands.size();
+  // Returns how many commands an earlier run sent, at some time before this one took over.
+  size_t pass_over_sent(const Effects::Write& write) {
+    size_t count = write.size();
     if (write.version > sent_->version) count = wholes_.empty() ? std::min(count, sent_->commands_of_next) : 0;
-    for (const Effects::Command& command : std::span(write.commands).first(count)) stale_.note(command, target_.time());
-    write.commands.erase(write.commands.begin(), write.commands.begin() + static_cast<ptrdiff_t>(count));
+    Target::Commands{&write, 0, count}.each([&](const Effects::Command& command, size_t /*place*/) {
+      stale_.note(command, target_.time());
+      return true;
+    });
+    return count;
+  }
+
+  void send_alone(Effects::Write write, size_t first_command, raft::Stamp entry) {
+    if (!wholes_.empty()) send_gathered();
+    wholes_.push_back({write.size(), kTransactionBytesMax, entry, write.version});
+    gathered_ = std::move(write);
+    send_gathered(first_command);
   }
 
   // The target is brought to the position of a copy, and then gets the stale keys from that.
@@ -151,20 +167,19 @@ class LiveExport {
 
   void add(std::vector<Effects::Command> commands, raft::Stamp entry, keyspace::Version version) {
     const size_t bytes = keyspace::memory_bytes(commands);
-    std::ranges::move(commands, std::back_inserter(gathered_));
+    std::ranges::move(commands, std::back_inserter(gathered_.commands));
     gathered_bytes_ += bytes;
     wholes_.push_back({gathered_.size(), bytes, entry, version});
   }
 
   // A target that refuses a transaction may take a smaller one, as a Lockstep cluster with small nodes does.
-  void send_gathered() {
+  void send_gathered(size_t first_command = 0) {
     if (wholes_.empty()) must(send({}, {}));
-    size_t first_command = 0;
     for (size_t first = 0; first < wholes_.size();) {
       size_t last = first;
       size_t bytes = wholes_[first].bytes;
       while (last + 1 < wholes_.size() && bytes < transaction_bytes_) bytes += wholes_[++last].bytes;
-      const Status status = send(std::span(gathered_).first(wholes_[last].end).subspan(first_command), wholes_[last]);
+      const Status status = send({&gathered_, first_command, wholes_[last].end}, wholes_[last]);
       const size_t count = wholes_[last].end - first_command;
       if (last == first) absl::IsOutOfRange(status) && count > 1 ? cut(first, count / 2) : must(status);
       transaction_bytes_ = status.ok() ? std::min(kTransactionBytesMax, transaction_bytes_ / 64 * 65 + 64)
@@ -173,7 +188,8 @@ class LiveExport {
       first_command = wholes_[last].end;
       first = last + 1;
     }
-    gathered_.clear();
+    gathered_.commands.clear();
+    gathered_.shelved.clear();
     wholes_.clear();
     gathered_bytes_ = 0;
     bookmark_due_ = errand_.now() + kBetweenBookmarks;
@@ -198,17 +214,18 @@ class LiveExport {
     Result<Target::Errors> errors = target_.run(commands, after ? after->note() : Bytes(kCopying));
     RETURN_IF_ERROR(errors.status());
     sent_ = after;
-    for (size_t place = 0; place < commands.size(); ++place) {
-      if (stale_.note(commands[place], target_.time())) errors->erase(place);
-    }
+    Bytes failed = "a command";
+    commands.each([&](const Effects::Command& command, size_t place) {
+      if (stale_.note(command, target_.time())) errors->erase(place);
+      if (!errors->empty() && errors->begin()->first == place && command.words.size() > 1)
+        failed = fmt::format("{} {}", command.words[0], quoted(command.words[1]));
+      return true;
+    });
     if (errors->empty()) return {};
 
-    const auto& [place, error] = *errors->begin();
-    const std::span<const Bytes> words = place < commands.size() ? commands[place].words : std::span<const Bytes>();
     if (sent_) target_.run({}, kDiffers).IgnoreError();
     fail("{} failed {}: {}. It now differs from the cluster. Mend the cause, empty it, and run this again",
-         target_.address(), words.size() > 1 ? fmt::format("{} {}", words[0], quoted(words[1])) : "a command",
-         quoted(error));
+         target_.address(), failed, quoted(errors->begin()->second));
   }
 
   transfer::Errand& errand_;
@@ -219,7 +236,7 @@ class LiveExport {
   Instant repair_allowed_ = errand_.now();
   Instant bookmark_due_;
 
-  std::vector<Effects::Command> gathered_;
+  Effects::Write gathered_;  // of several small writes, or of one large one
   std::vector<Whole> wholes_;
   size_t gathered_bytes_ = 0;
   size_t transaction_bytes_ = kTransactionBytesMax;

@@ -18,21 +18,23 @@ constexpr auto kPassingErrors =
     std::to_array<View>({"-BUSY ", "-CLUSTERDOWN ", "-INDOUBT ", "-LOADING ", "-NOTRUN ", "-TRYAGAIN "});
 constexpr auto kErrorsOfSize =
     std::to_array<View>({"-ERR request too large", "-ERR too much work", "-ERR transaction too large"});
+constexpr size_t kUnsentBytesMax = 4 * kMiB;
 constexpr size_t kOwn = SIZE_MAX;
 
 class Transaction {
  public:
-  Transaction(Target::Commands commands, View key, View bookmark) {
-    encode_request({"MULTI"}, requests);
-    for (size_t place = 0; place < commands.size(); ++place) {
-      const std::vector<Bytes>& words = commands[place].words;
-      if (words[0] == "SWAPDB") add_own({"DEL", key});  // or it would move too
-      args_.assign(words.begin(), words.end());
-      Bytes library;
-      if (words[0] == "FUNCTION" && words[1] == "LOAD") args_.back() = library = script::source_for_redis(words.back());
-      add(commands[place].database, args_, place);
-    }
-    add_own({"SET", key, bookmark});
+  explicit Transaction(View key) : key_(key) { encode_request({"MULTI"}, requests); }
+
+  void add(const keyspace::Effects::Command& command, size_t place) {
+    const std::vector<Bytes>& words = command.words;
+    if (words[0] == "SWAPDB") add_own({"DEL", key_});  // or it would move too
+    args_.assign(words.begin(), words.end());
+    Bytes library;
+    if (words[0] == "FUNCTION" && words[1] == "LOAD") args_.back() = library = script::source_for_redis(words.back());
+    add(command.database, args_, place);
+  }
+  void finish(View bookmark) {
+    add_own({"SET", key_, bookmark});
     add_own({"TIME"});
     encode_request({"EXEC"}, requests);
   }
@@ -51,6 +53,7 @@ class Transaction {
     places.push_back(place);
   }
 
+  View key_;
   int selected_ = 0;
   std::vector<View> args_;
 };
@@ -68,7 +71,8 @@ bool is_among(View reply, std::span<const View> errors) {
 
 int highest_database(Target::Commands commands) {
   int highest = 0;
-  for (const auto& [database, words, holds_until] : commands) {
+  commands.each([&](const keyspace::Effects::Command& command, size_t /*place*/) {
+    const auto& [database, words, holds_until] = command;
     highest = std::max(highest, database);
     const View name = words[0];
     if (name == "SWAPDB") {
@@ -77,11 +81,20 @@ int highest_database(Target::Commands commands) {
       const std::vector<View> args(words.begin(), words.end());
       highest = std::max(highest, transfer::Effect(*commands::lookup(args), database, args).keys.back().database);
     }
-  }
+    return true;
+  });
   return highest;
 }
 
 }  // namespace
+
+void Target::Commands::each(Visitor<bool(const keyspace::Effects::Command&, size_t place)> visit) const {
+  if (write == nullptr) return;
+  size_t place = 0;
+  write->visit(first, end, [&](std::span<const keyspace::Effects::Command> some) {
+    return std::ranges::all_of(some, [&](const auto& command) { return visit(command, place++); });
+  });
+}
 
 Target::Target(transfer::Errand& errand, transfer::Destination destination, ClusterId source)
     : errand_(errand),
@@ -177,20 +190,38 @@ std::optional<Status> Target::check_database(int database) {
   return Status();
 }
 
+Status Target::refusal_of(const Bytes& error) const {
+  const Status refusal = failure("{} refused a write: {}", address(), quoted(parse(error).text));
+  return is_among(error, kErrorsOfSize) ? absl::OutOfRangeError(refusal.message()) : refusal;
+}
+
 std::optional<Result<Target::Errors>> Target::transact(Commands commands, const Bytes& bookmark) {
-  Transaction transaction(commands, key_, bookmark);
-  encode_watch(key_, transaction.requests);  // for the next one
+  Transaction transaction(key_);
   watched_.reset();
-  const size_t steps = transaction.places.size();
-  const auto replies = exchange(transaction.requests, steps + 4);
-  if (!replies) return std::nullopt;
-  const auto error = std::ranges::find_if(*replies, is_error);
-  if (error == replies->end()) watched_ = parse(replies->back()).text;
-  if (error < replies->end() - 2) {
-    const Status refusal = failure("{} refused a write: {}", address(), quoted(parse(*error).text));
-    return is_among(*error, kErrorsOfSize) ? absl::OutOfRangeError(refusal.message()) : refusal;
+  std::optional<std::vector<Bytes>> replies;
+  size_t answered = 0;
+  const auto send_up_to = [&](size_t requests) {  // and returns whether all went well
+    replies = exchange(std::exchange(transaction.requests, {}), requests - std::exchange(answered, requests));
+    return replies && std::ranges::none_of(*replies, is_error);
+  };
+  bool goes_well = true;
+  commands.each([&](const keyspace::Effects::Command& command, size_t place) {
+    transaction.add(command, place);
+    return goes_well = transaction.requests.size() < kUnsentBytesMax || send_up_to(1 + transaction.places.size());
+  });
+  if (!goes_well) {
+    client_.reset();  // which ends the transaction
+    if (!replies) return std::nullopt;
+    return refusal_of(*std::ranges::find_if(*replies, is_error));
   }
-  const std::vector<resp::Value> results = parse((*replies)[steps + 1]).items;
+  transaction.finish(bookmark);
+  encode_watch(key_, transaction.requests);  // for the next one
+  const size_t steps = transaction.places.size();
+  if (send_up_to(steps + 4)) watched_ = parse(replies->back()).text;
+  if (!replies) return std::nullopt;
+  if (const auto error = std::ranges::find_if(*replies, is_error); error < replies->end() - 2)
+    return refusal_of(*error);
+  const std::vector<resp::Value> results = parse(replies->end()[-3]).items;
   if (results.size() != steps || results.back().items.size() != 2)
     return reconnect(failure("{} discards this export's transactions", address()));
 

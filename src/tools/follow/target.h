@@ -11,7 +11,16 @@ namespace lockstep::follow {
 
 class Target {
  public:
-  using Commands = std::span<const keyspace::Effects::Command>;
+  // Those of a write from `first` up to `end`.
+  struct Commands {
+    const keyspace::Effects::Write* write = nullptr;
+    size_t first = 0;
+    size_t end = 0;
+
+    size_t size() const { return end - first; }
+    // Places count from `first`. It goes on until `visit` returns false.
+    void each(Visitor<bool(const keyspace::Effects::Command&, size_t place)> visit) const;
+  };
   using Errors = std::map<size_t, Bytes>;  // by the places of the commands that failed; past them for its own
 
   // The other addresses stand in for the first, if the target is a Lockstep cluster.
@@ -34,6 +43,7 @@ class Target {
   std::optional<Bytes> watch();  // the bookmark, which is empty if there is none
   std::optional<Status> check_database(int database);
   std::optional<Result<Errors>> transact(Commands commands, const Bytes& bookmark);
+  Status refusal_of(const Bytes& error) const;
   std::nullopt_t reconnect(const Status& cause);
 
   bool is_known_empty();

@@ -6,6 +6,7 @@ namespace lockstep::keyspace {
 namespace {
 
 constexpr size_t kJoinedBytesMax = 32 * kKiB;
+constexpr size_t kOpenBytesMax = 2 * kMiB;
 constexpr auto kJoinable = std::to_array<View>({"HDEL", "HSET", "LPUSH", "RPUSH", "SADD", "SREM", "ZADD", "ZREM"});
 
 }  // namespace
@@ -15,6 +16,8 @@ void Effects::add(int database, Words words, UnixMs holds_until) {
   if (continues_last(database, words)) {
     words = words.subspan(2);
   } else {
+    open_bytes_ += sizeof(Command) + last_bytes_;
+    if (open_bytes_ > kOpenBytesMax && shelve_ && !open_.empty()) shelve_open();
     open_.push_back({database});
     open_.back().words.reserve(words.size());
     last_bytes_ = 0;
@@ -31,15 +34,67 @@ bool Effects::continues_last(int database, Words words) const {
          last.words[1] == words[1];
 }
 
+void Effects::shelve_open() {
+  shelved_.push_back({.load = shelve_(open_), .count = open_.size()});
+  shelved_count_ += open_.size();
+  undo_to(shelved_count_);
+}
+
+void Effects::undo_to(size_t mark) {
+  while (shelved_count_ > mark) {
+    const size_t undone = std::min(shelved_count_ - mark, shelved_.back().count);
+    shelved_count_ -= undone;
+    shelved_.back().count -= undone;
+    if (shelved_.back().count == 0) shelved_.pop_back();
+  }
+  open_.resize(sealed_ = mark - shelved_count_);
+  if (open_.empty()) open_bytes_ = last_bytes_ = 0;
+}
+
 void Effects::hold_until(size_t mark, UnixMs time) {
+  for (Shelved& some : shelved_) {
+    if (mark < some.count) some.corrections.emplace_back(mark, time);
+    mark -= std::min(mark, some.count);
+  }
   for (Command& command : std::span(open_).subspan(mark)) command.holds_until = time;
 }
 
 void Effects::commit(Version version) {
-  if (open_.empty()) return;
+  if (mark() == 0) return;
   if (committed_.empty() || committed_.back().version != version) committed_.push_back({version});
-  std::ranges::move(open_, std::back_inserter(committed_.back().commands));
+  Write& write = committed_.back();
+  if (!shelved_.empty() && !write.commands.empty()) {
+    write.shelved.push_back({.load = shelve_(write.commands), .count = write.commands.size()});
+    write.commands.clear();
+  }
+  std::ranges::move(std::exchange(shelved_, {}), std::back_inserter(write.shelved));
+  shelved_count_ = 0;
+  std::ranges::move(open_, std::back_inserter(write.commands));
   undo_to(0);
+}
+
+size_t Effects::Write::size() const {
+  size_t count = commands.size();
+  for (const Shelved& some : shelved) count += some.count;
+  return count;
+}
+
+void Effects::Write::visit(size_t first, size_t end, Visitor<bool(std::span<const Command>)> visit) const {
+  const auto visit_wanted = [&](std::span<const Command> some) {
+    return visit(some.first(std::min(end, some.size())).subspan(first));
+  };
+  for (const Shelved& some : shelved) {
+    if (first < std::min(end, some.count)) {
+      std::vector<Command> loaded = some.load();
+      for (const auto& [from, time] : some.corrections) {
+        for (Command& command : std::span(loaded).subspan(from)) command.holds_until = time;
+      }
+      if (!visit_wanted(std::span(loaded).first(some.count))) return;
+    }
+    first -= std::min(first, some.count);
+    end -= std::min(end, some.count);
+  }
+  if (first < end) visit_wanted(commands);
 }
 
 size_t memory_bytes(std::span<const Effects::Command> commands) {
