@@ -407,6 +407,7 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [Keys that expired together took a restarted node out of service](mass-expiry-stops-a-cold-node.md)
 - [A pipeline that took dozens of members at a time from a cold sorted set ended in doubt](pops-of-many-cold-members-end-in-doubt.md)
 - [A raised work limit let one write stop the cluster](raised-work-limit-stops-the-cluster.md)
+- [Large jobs](large-jobs.md)
 - [HRANDFIELD was too much work after many fields had expired](reads-of-mostly-expired-hash.md)
 - [A scan that passed a lowered work limit made copies drift, and lost writes](scan-past-the-limit-drifts.md)
 - [A search of tiny radius missed a place at longitude 180](search-misses-a-place-at-longitude-180.md)

@@ -1,5 +1,7 @@
 # A raised work limit let one write stop the cluster
 
+From behaviour 4 the limits are those of [large-jobs.md](large-jobs.md).
+
 Found by: the review of release 0.3.0 (by models), on the real system.
 
 `CONFIG SET work-limit-units` took up to a thousand million, and the error for too much work advised raising it. One script under such a limit held up all writes for as long as it ran, and every node lost

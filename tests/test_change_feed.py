@@ -14,9 +14,9 @@ from harness import PROGRAM, Process, lockstep, wait_until
 from importing import addresses, field_deadlines, held
 
 
-def exporter(cluster, target, tmp_path, name="export"):
+def exporter(cluster, target, tmp_path, name="export", *flags):
     command = [PROGRAM, "export", "--log", cluster.log_list, "--to", target, "--follow", "--dir", tmp_path / "follower"]
-    return Process(command, tmp_path / f"{name}.log")
+    return Process([*command, *flags], tmp_path / f"{name}.log")
 
 
 def feed(cluster, tmp_path, name, *flags):

@@ -37,8 +37,8 @@ def test_sizes_just_under_and_just_over(node):
     assert client("EXISTS", *["b"] * (512 * 1024 - 1)) == 512 * 1024 - 1
     assert "request too large" in str(client.ask("EXISTS", *["b"] * (512 * 1024)))
 
-    replies = client.pipeline([["MULTI"], ["SET", "c", VALUE], ["SET", "d", VALUE], ["EXEC"], ["EXISTS", "c"]])
-    assert "transaction too large" in str(replies[2]) and replies[3].prefix == "EXECABORT" and replies[4] == 0
+    replies = client.pipeline([["MULTI"], *(["SET", key, VALUE] for key in "cde"), ["EXEC"], ["EXISTS", "c"]])
+    assert "transaction too large" in str(replies[3]) and replies[4].prefix == "EXECABORT" and replies[5] == 0
 
     line = b"ECHO " + b"x" * (64 * 1024 - 5)
     client.socket.sendall(line + b"\n")

@@ -36,8 +36,7 @@ def test_deleting_many_large_cold_values(make_cluster):
         client("SET", name, os.urandom(100_000))
     for first in range(0, 1_500_000, 1000):
         client("MSET", *(word for key in range(first, first + 1000) for word in (b"%d" % key, b"v" * 100)))
-    assert "too much work" in str(client.ask("UNLINK", *names))
-    assert client("UNLINK", *names[:1000]) == 1000
+    assert outcome(client, "UNLINK", *names) == 2000
     assert client("UNLINK", *longer) == 600
 
 
@@ -58,7 +57,7 @@ def test_the_largest_operations_on_a_cache_full_of_unwritten_records(full_node):
     client = full_node
     for _ in range(2):
         assert [len(value) for value in client("MGET", "big", "big2", "big3")] == [BIG] * 3
-        assert "too much work" in str(client.ask("EVAL_RO", "redis.call('MGET', 'big', 'big2', 'big3')", 0))
+        assert "too much work" in str(client.ask("EVAL_RO", "redis.call('MGET', unpack(KEYS))", 5, *['big'] * 5))
         fill(client)
         assert isinstance(client.ask("EVAL", "local t = {} while true do t = {t} end", 0), Error)
         fill(client)

@@ -28,12 +28,14 @@ elseif way==1 then c('SET',blob,all:sub(1,cut)) c('APPEND',blob,all:sub(cut+1))
 elseif way==2 then c('SETRANGE',blob,cut,all:sub(cut+1)) c('SETRANGE',blob,0,all:sub(1,cut))
 else c('SET',blob..'2',all) c('RENAME',blob..'2',blob) end
 return c('RPUSH',KEYS[1],token)"""
-# A hash and a sorted set, too large to be written or read at one go. It then reads the hash ARGV[2] times.
+# A hash and a sorted set, too large to be written or read at one go. It then reads the hash ARGV[2] times,
+# and asks for ARGV[3] bytes of memory.
 WIDE_SCRIPT = """local c,token=redis.call,ARGV[1] local n=c('RPUSH',KEYS[1],token)
 for first=1,9000,500 do local words={}
   for i=first,first+499 do words[#words+1]=i words[#words+1]=token end c('HSET',KEYS[1]..':hash',unpack(words)) end
 for i=1,1000 do c('ZADD',KEYS[1]..':board',token,'member of the board '..i) end
 for _=1,ARGV[2] do c('HRANDFIELD',KEYS[1]..':hash',-9000) end
+if ARGV[3] then string.rep('x',ARGV[3]) end
 return n"""
 WIDE_READ_SCRIPT = """local seen,tokens={},{}
 for _,token in ipairs(redis.call('HVALS',KEYS[1])) do
@@ -55,7 +57,7 @@ LOADED: dict[str, tuple[str, Command]] = {
     "loud": (LOUD_SCRIPT, ()),
     "wide": (WIDE_SCRIPT, (0,)),
     "heavy": (WIDE_SCRIPT, (14,)),
-    "excessive": (WIDE_SCRIPT, (1000,)),
+    "excessive": (WIDE_SCRIPT, (60, 900_000_000)),
 }
 
 

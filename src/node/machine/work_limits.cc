@@ -11,7 +11,8 @@ constexpr cache::WorkLimit kLoggedLimit{.bytes = 128 * kMiB};
 // A command always ends, so a larger cluster, with larger data, lets it go on for longer. A script may never end, and
 // so gets only what takes Valkey about a second, unless the setting gives it more.
 constexpr uint64_t kScriptUnits = 5'000'000;
-constexpr uint64_t kMemoryBytesPerUnit = 32;
+// A unit of work may leave a few bytes that are not charged, such as those of an event.
+constexpr uint64_t kMemoryBytesPerUnit = 48;
 // On a smaller node the program and its buffers leave an operation no more than `work_bytes_in`.
 constexpr uint64_t kRoomyMemoryBytes = 136 * kMiB;
 constexpr uint64_t kUsualMemoryBytes = 256 * kMiB;
@@ -26,7 +27,7 @@ cache::WorkLimit automatic_limit(const keyspace::Capacity& capacity, cache::Spac
   const uint64_t sure_bytes = keyspace::work_bytes_in(memory_bytes);
   const uint64_t index_bytes = total.index_bytes() / (16 * kMiB) * (16 * kMiB);  // in steps, so that it seldom moves
   const uint64_t spare_bytes = memory_bytes - std::min(memory_bytes, kRoomyMemoryBytes + index_bytes);
-  return {.units = std::max(memory_bytes / kMemoryBytesPerUnit, kScriptUnits),
+  return {.units = (memory_bytes - (16 * kMiB)) / kMemoryBytesPerUnit,
           .bytes = sure_bytes + std::min(sure_bytes, spare_bytes / 5 * 2)};
 }
 
@@ -61,8 +62,9 @@ cache::WorkLimit work_limit_of(const keyspace::Context& context) {
   cache::WorkLimit limit = usual_work_limit(catalog, context.total_before);
   if (context.stretch != nullptr) return limit_of_lone_read(limit, catalog);
   if (catalog.behaviour >= 4) {
-    if (context.has_script) limit.units = or_automatic(catalog.settings.work.units, kScriptUnits);
-    if (context.writable && catalog.settings.work.units > kScriptUnits)
+    if (context.has_script)
+      limit.units = or_automatic(catalog.settings.work.units, std::min(limit.units, kScriptUnits));
+    if (context.writable && catalog.settings.work.units != keyspace::Settings::kAutomatic)
       limit.units = std::min(limit.units, automatic_limit(catalog.capacity, {}).units);
     return limit;
   }

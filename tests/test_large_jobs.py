@@ -1,0 +1,115 @@
+"""Jobs that Valkey does in about a second run at the default settings, on nodes that are held to their memory."""
+
+import json
+import time
+from contextlib import closing
+
+import pytest
+
+from harness import Cluster, Error, wait_until
+from harness.busy_machine import outcome
+from test_change_feed import await_output, exporter, feed, finish
+
+JOB = "i .. string.rep('j', 1000)"
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with closing(Cluster(tmp_path_factory.mktemp("cluster"), logs=1, nodes=2, cgroup_bytes=256 << 20)) as made:
+        made.form()
+        yield made
+
+
+@pytest.fixture
+def run(cluster):
+    client = cluster.client()
+    outcome(client, "FLUSHALL")
+    yield lambda *command: outcome(client, *command)
+    cluster.agreed_digest()
+
+
+def for_each(run, count, body, step):
+    for first in range(1, count + 1, step):
+        assert run("EVAL", f"for i = {first}, {first + step - 1} do redis.call({body}) end", 0) is None
+
+
+def test_four_boards_are_merged_into_one_of_a_million(run):
+    for_each(run, 1_000_000, "'ZADD', 'week' .. i % 4, i % 977, 'p' .. i", 100_000)
+    assert run("ZUNIONSTORE", "season", 4, "week0", "week1", "week2", "week3") == 1_000_000
+    assert run("ZSCORE", "season", "p978") == b"1"
+
+
+def test_a_month_of_bitmaps_is_combined(run):
+    for_each(run, 30, "'SET', 'day' .. i, string.rep(string.char(i), 6000000)", 5)
+    assert run("BITOP", "OR", "day1", *(f"day{day}" for day in range(1, 31))) == 6_000_000
+    assert run("BITCOUNT", "day1") == 5 * 6_000_000
+
+
+def test_a_script_changes_more_of_a_filter_than_fits_in_memory(cluster, run):
+    before = int(cluster.client().info("lockstep")["overflow_bytes_written"])
+    for bit in range(2):
+        for_each(run, 4000, f"'SETBIT', 'filter', i * 400009 + {bit}, 1", 4000)
+    cluster.nodes[1].kill()
+    assert run("BITCOUNT", "filter") == 8000
+    assert int(cluster.client().info("lockstep")["overflow_bytes_written"]) > before
+    cluster.nodes[1].start()
+    cluster.wait_until_serving()
+
+
+def test_thirty_thousand_similar_jobs_fall_due_together(run):
+    for_each(run, 30_000, f"'ZADD', 'later', 100, {JOB}", 3000)
+    move = """local due = redis.call('ZRANGE', 'later', 0, 100, 'BYSCORE')
+        redis.call('ZREMRANGEBYRANK', 'later', 0, #due - 1)
+        for i = 1, #due, 100 do redis.call('RPUSH', 'ready', unpack(due, i, math.min(#due, i + 99))) end"""
+    assert run("EVAL", move, 0) is None
+    assert run("LLEN", "ready") == 30_000
+
+
+def test_a_backlog_of_old_jobs_is_removed_with_keys_that_they_never_had(run):
+    for_each(run, 100_000, "'HSET', 'job:' .. i, 'data', string.rep('d', 200)", 20_000)
+    for_each(run, 100_000, "'DEL', " + ", ".join(f"'job:{part}' .. i" for part in ["", *"abcdefg"]), 100_000)
+    assert run("DBSIZE") == 0
+
+
+def test_a_consumer_with_a_long_backlog_is_removed(run):
+    run("XGROUP", "CREATE", "orders", "g", 0, "MKSTREAM")
+    for_each(run, 600_000, "'XADD', 'orders', i, 'n', 1", 100_000)
+    for_each(run, 600, "'XREADGROUP', 'GROUP', 'g', tostring(i % 6 > 0), 'COUNT', 1000, 'STREAMS', 'orders', '>'", 50)
+    assert run("XGROUP", "DELCONSUMER", "orders", "g", "true") == 500_000
+    assert run("XPENDING", "orders", "g") == [100_000, b"5001-0", b"600000-0", [[b"false", b"100000"]]]
+    assert run("XGROUP", "DELCONSUMER", "orders", "g", "false") == 100_000
+    assert run("XPENDING", "orders", "g")[0] == 0
+
+
+def test_a_transaction_is_larger_than_a_log_entry(cluster, run):
+    commands = [("MULTI",), *(("SET", key, b"%1000d" % key) for key in range(22_000)), ("EXEC",)]
+
+    def replies():
+        with cluster.client() as client:
+            reply = client.pipeline(commands)[-1]
+        return None if isinstance(reply, Error) and reply.prefix in ("TRYAGAIN", "INDOUBT") else reply
+
+    assert wait_until(replies) == ["OK"] * 22_000
+    assert run("DBSIZE") == 22_000
+
+
+def test_followers_pass_on_a_write_that_is_larger_than_their_memory(make_cluster, redis_server, tmp_path):
+    cluster = make_cluster(logs=1, nodes=1)
+    client, target = cluster.client(), redis_server.client()
+    small = ("--memory", "64mb")
+    with exporter(cluster, redis_server.address, tmp_path, "export", *small) as export:
+        with feed(cluster, tmp_path, "changes", *small) as changes:
+            await_output(export, "following")
+            await_output(changes, "printing")
+            outcome(client, "EVAL", "for i = 1, 4000 do redis.call('SET', i, string.rep('v', 20000)) end", 0)
+            sizes, end = {1}, time.monotonic() + 60
+            while 4001 not in sizes and time.monotonic() < end:
+                sizes.add(target("DBSIZE"))
+                time.sleep(0.005)
+            assert sizes == {1, 4001}  # with the bookmark
+            await_output(changes, "]}\n")
+            assert export.peak_mb() < 160 and changes.peak_mb() < 160
+            finish(changes)
+        finish(export)
+    (line,) = (json.loads(line) for line in changes.output().split("\n") if line.startswith("{"))
+    assert line["commands"] == [[0, "SET", str(key), "v" * 20_000] for key in range(1, 4001)]
