@@ -29,6 +29,7 @@ def importing(make_cluster, redis_server):
 
 def test_a_key_that_passes_the_work_limit_is_named_first(importing, redis_server):
     cluster, run = importing("--memory", "64mb")
+    wait_until(lambda: cluster.client()("CONFIG", "SET", "work-limit-bytes", "8mb"))
     redis_server.client().pipeline([("ZADD", "board", 1, os.urandom(4_760_000)), ("SET", "other", 1)])
     refused = run()
     assert refused.returncode == 1 and "board" in refused.stderr and "too much work" in refused.stderr

@@ -33,8 +33,10 @@ Bytes too_large(const resp::RequestLimits& limits) {
 void make_room(Call& call, Transaction& transaction, size_t more_bytes = 0) {
   const Budget& budget = call.clients.memory.budget();
   const size_t bytes = transaction.held_bytes() + Transaction::weight_of(call.args) + more_bytes;
-  if (bytes > budget.total() / 2 && call.session.in_multi())
-    transaction.pass_budget(call.clients.memory.oversize, budget.total() / 2);
+  const size_t half = budget.total() / 2;
+  const bool is_oversize =
+      bytes > half && call.session.in_multi() && transaction.pass_budget(call.clients.memory.oversize, half);
+  if (is_oversize && budget.admits(bytes, bytes)) return;  // only what others hold can crowd it out
   if (bytes > Budget::kSmallBytes ? budget.crowded(more_bytes) : !budget.admits(bytes)) transaction.shed();
 }
 

@@ -65,10 +65,12 @@ class Transaction {
     return std::min(weight_ + watches_.size() * kWatchBytes + queued_.capacity() * sizeof(Queued), held_bytes_max_);
   }
   // Unless another has set that flag, it sets it, and what it holds beyond so many bytes is taken from the cache.
-  void pass_budget(const std::shared_ptr<std::atomic<bool>>& oversize, size_t held_bytes_max) {
-    if (oversize_ || oversize->exchange(true)) return;
+  // Returns whether it has the flag.
+  bool pass_budget(const std::shared_ptr<std::atomic<bool>>& oversize, size_t held_bytes_max) {
+    if (oversize_ || oversize->exchange(true)) return oversize_ != nullptr;
     oversize_ = oversize;
     held_bytes_max_ = held_bytes_max;
+    return true;
   }
 
   static size_t weight_of(resp::Args args);

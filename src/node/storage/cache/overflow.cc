@@ -2,8 +2,8 @@
 
 namespace lockstep::cache {
 
-Overflow::Overflow(io::Env& env, store::Store& store, Callback<void(const Status&)> on_failure)
-    : loop_(env.loop), store_(store), ground_{env.disk, Bytes(store.directory()), std::move(on_failure)} {}
+Overflow::Overflow(io::Env& env, store::Store& store, Callback<void(const Status&)> on_damage)
+    : loop_(env.loop), store_(store), ground_{env, Bytes(store.directory()), std::move(on_damage)} {}
 
 std::unique_ptr<OverflowFile> Overflow::make_file() {
   if (!ground_.worker) ground_.worker = loop_.worker("overflow", io::Urgency::kPrompt);

@@ -16,7 +16,7 @@ namespace lockstep::cache {
 
 class Overflow {
  public:
-  Overflow(io::Env& env, store::Store& store, Callback<void(const Status&)> on_failure);
+  Overflow(io::Env& env, store::Store& store, Callback<void(const Status&)> on_damage);
 
   bool has_disk() const { return !store_.directory().empty(); }
   std::unique_ptr<OverflowFile> make_file();

@@ -4,6 +4,7 @@
 
 #include "common/base/codec.h"
 #include "node/storage/store/aligned_buffer.h"
+#include "node/storage/store/opening.h"
 
 namespace lockstep::cache {
 namespace {
@@ -73,7 +74,7 @@ OverflowFile::OverflowFile(Ground& ground)
 OverflowFile::~OverflowFile() {
   ground_.bytes -= flushed_bytes_;
   ground_.worker->run(
-      [&disk = ground_.disk, path = path_, file = std::move(file_)] {
+      [&disk = ground_.env.disk, path = path_, file = std::move(file_)] {
         file->reset();
         disk.remove(path).IgnoreError();
       },
@@ -96,7 +97,7 @@ void OverflowFile::flush() {
   ground_.bytes_written += bytes;
   const uint64_t offset = std::exchange(flushed_bytes_, flushed_bytes_ + bytes);
   run(
-      [&disk = ground_.disk, path = path_, file = file_, offset, blocks = std::exchange(buffer_, {})]() -> Status {
+      [&disk = ground_.env.disk, path = path_, file = file_, offset, blocks = std::exchange(buffer_, {})]() -> Status {
         if (!*file) {
           Result<std::unique_ptr<io::File>> made = disk.create(path, io::Access::kDirect);
           RETURN_IF_ERROR(made.status());
@@ -104,7 +105,9 @@ void OverflowFile::flush() {
         }
         return write_blocks(**file, offset, blocks);
       },
-      [] {});
+      [&loop = ground_.env.loop](const Status& status) {
+        if (!status.ok()) store::halt_for(loop, status);
+      });
 }
 
 bool OverflowFile::is_behind() const { return flushed_bytes_ - awaited_bytes_ > kUnwrittenBytesMax; }
@@ -122,15 +125,15 @@ void OverflowFile::read(std::vector<Extent> ascending, Callback<void(store::Owne
         return *file ? read_records(**file, extents, *records)
                      : absl::DataLossError("the changes of a large write could not be put on the disk");
       },
-      [records, done = std::move(done)]() mutable { done(std::move(*records)); });
+      [&ground = ground_, records, done = std::move(done)](const Status& status) mutable {
+        status.ok() ? done(std::move(*records)) : ground.on_damage(status);
+      });
 }
 
-void OverflowFile::run(Callback<Status()> job, Task done) {
+void OverflowFile::run(Callback<Status()> job, Callback<void(const Status&)> done) {
   auto status = std::make_shared<Status>();
   ground_.worker->run([status, job = std::move(job)]() mutable { *status = job(); },
-                      [&ground = ground_, status, done = std::move(done)]() mutable {
-                        status->ok() ? done() : ground.on_failure(*status);
-                      });
+                      [status, done = std::move(done)]() mutable { done(*status); });
 }
 
 }  // namespace lockstep::cache

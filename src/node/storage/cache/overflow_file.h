@@ -19,11 +19,11 @@ class OverflowFile {
   };
   // What all files of one cache share. It outlasts them.
   struct Ground {
-    io::Disk& disk;
+    io::Env& env;
     Bytes directory;
-    Callback<void(const Status&)> on_failure;  // is called in place of any `done`
-    uint64_t bytes = 0;                        // of all files
-    uint64_t bytes_written = 0;                // ever
+    Callback<void(const Status&)> on_damage;  // is called in place of a read's `done`. A failed write stops the process
+    uint64_t bytes = 0;                       // of all files
+    uint64_t bytes_written = 0;               // ever
     uint64_t files_made = 0;
     std::unique_ptr<io::Worker> worker;
   };
@@ -43,7 +43,7 @@ class OverflowFile {
   using Handle = std::shared_ptr<std::unique_ptr<io::File>>;  // only the worker looks inside
 
   void flush();
-  void run(Callback<Status()> job, Task done);
+  void run(Callback<Status()> job, Callback<void(const Status&)> done);
 
   Ground& ground_;
   const Bytes path_;
