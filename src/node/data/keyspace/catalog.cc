@@ -26,10 +26,12 @@ Catalog Catalog::copy_for_reads() {
   Removals other_removals{.versions = {}, .deadlines = {}, .original = &removals};
   std::map<Bytes, uint64_t> other_memory_bytes;
   std::map<Bytes, uint64_t> other_disk_bytes;
+  RecentPrograms other_programs(0);
   const auto swap_large_parts = [&] {
     std::swap(removals, other_removals);
     since2.memory_bytes.swap(other_memory_bytes);
     since3.disk_bytes.swap(other_disk_bytes);
+    std::swap(since3.programs, other_programs);
   };
   swap_large_parts();
   Catalog copy = *this;

@@ -136,8 +136,8 @@ struct Catalog {
     return behaviour >= 2 && !capacity.share(share).holds(txn.size(space));
   }
 
-  // A quick copy for reads. It lacks the members' sizes, which only apply uses, and it refers to these removals, so
-  // only their thread may check watches with it. This catalog is left as it was.
+  // A quick copy for reads. It lacks the members' sizes and the recent programs, which only apply uses, and it refers
+  // to these removals, so only their thread may check watches with it. This catalog is left as it was.
   Catalog copy_for_reads();
 
   Bytes encode() const;

@@ -6,7 +6,7 @@
 #pragma once
 
 #include <algorithm>
-#include <array>
+#include <vector>
 
 #include "common/base/serial.h"
 #include "node/data/keyspace/assign.h"
@@ -15,6 +15,9 @@ namespace lockstep::keyspace {
 
 class RecentPrograms {
  public:
+  RecentPrograms() : RecentPrograms(kNamesMax) {}
+  explicit RecentPrograms(size_t names_max) : names_(names_max) {}
+
   bool lists(uint64_t name) const {
     return std::find(names_.begin(), names_.begin() + count_, name) != names_.begin() + count_;
   }
@@ -29,7 +32,9 @@ class RecentPrograms {
  private:
   friend struct lockstep::Serial<RecentPrograms>;
 
-  std::array<uint64_t, 256> names_{};
+  static constexpr size_t kNamesMax = 256;
+
+  std::vector<uint64_t> names_;
   uint64_t count_ = 0;
   uint64_t bytes_ = 0;
 };

@@ -3,6 +3,8 @@
 namespace lockstep::cache {
 namespace {
 
+constexpr size_t kFetchedTogether = 16;
+
 size_t bytes_of(const OldVersion& version) { return sizeof version + version.item.load()->allocation(); }
 
 }  // namespace
@@ -10,6 +12,7 @@ size_t bytes_of(const OldVersion& version) { return sizeof version + version.ite
 void Versions::add(RetainedSnapshot& snapshot) {
   snapshot.set_number(++last_number_);
   snapshots_.push_back(&snapshot);
+  numbers_.push_back(last_number_);
 }
 
 void Versions::remove(RetainedSnapshot& snapshot) {
@@ -18,9 +21,10 @@ void Versions::remove(RetainedSnapshot& snapshot) {
     snapshots.erase(std::ranges::find(snapshots, &snapshot));
     if (snapshots.empty()) resting_.erase(hash);
   }
-  const auto place = std::ranges::lower_bound(snapshots_, snapshot.number(), {}, &Snapshot::number);
-  if (place == snapshots_.end() || *place != &snapshot) return;
-  snapshots_.erase(place);
+  const ptrdiff_t place = count_before(snapshot.number());
+  if (place == std::ssize(snapshots_) || snapshots_[place] != &snapshot) return;
+  snapshots_.erase(snapshots_.begin() + place);
+  numbers_.erase(numbers_.begin() + place);
   unsettled_.splice_after(unsettled_.last(), snapshot.kept_);
 }
 
@@ -53,15 +57,31 @@ void Versions::fill(OldVersion& version, Item* item) {
   bytes_ += bytes_of(version);
 }
 
+// Removing a version writes to its item and to its cell in the index, and readers may have taken both to their cores.
+void Versions::fetch_unsettled() {
+  absl::InlinedVector<const Item*, kFetchedTogether> items;
+  for (auto next = unsettled_.begin(); next != unsettled_.end() && items.size() < kFetchedTogether; ++next)
+    prefetch_to_write(items.emplace_back(next->item.load()));
+  for (const Item* item : items) {
+    if (const SpaceState* space = find_space_(item->space)) space->table.fetch_cell_to_write(item->hash);
+  }
+}
+
 void Versions::settle(size_t count) {
-  for (; count > 0 && !unsettled_.empty(); --count) {
+  size_t fetched = 0;
+  for (size_t settled = 0; settled < count && !unsettled_.empty(); ++settled) {
     OldVersion& version = unsettled_.front();
+    const bool is_unseen = snapshots_.empty() || numbers_.front() >= version.until;
+    if (is_unseen && settled >= fetched) {
+      fetch_unsettled();
+      fetched = settled + kFetchedTogether;
+    }
     unsettled_.pop_front();
-    if (snapshots_.empty() || snapshots_.front()->number() >= version.until) {
+    if (is_unseen) {
       erase(&version);
       continue;
     }
-    RetainedSnapshot& heir = **std::prev(std::ranges::lower_bound(snapshots_, version.until, {}, &Snapshot::number));
+    RetainedSnapshot& heir = *snapshots_[count_before(version.until) - 1];
     const OldVersion* older = version.older.load();
     older == nullptr || older->until <= heir.number() ? heir.kept_.push_back(version) : erase(&version);
   }

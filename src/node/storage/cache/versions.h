@@ -36,7 +36,7 @@ class Versions {
   bool is_seen(const HashIndex& table, const Item& named) const {
     if (snapshots_.empty()) return false;
     const OldVersion* newest = table.newest_old_version(named);
-    return newest == nullptr || newest->until <= snapshots_.back()->number();
+    return newest == nullptr || newest->until <= numbers_.back();
   }
   void keep(HashIndex& table, Item* item);     // takes a share in one that is seen, and about to be replaced
   void fill(OldVersion& version, Item* item);  // in place of an `unread` one
@@ -48,12 +48,17 @@ class Versions {
 
  private:
   void wake(uint64_t hash);
+  ptrdiff_t count_before(SnapshotNumber number) const {
+    return std::ranges::lower_bound(numbers_, number) - numbers_.begin();
+  }
+  void fetch_unsettled();
   void erase(OldVersion* version);
 
   Epochs& epochs_;
   Heap& heap_;
   Callback<SpaceState*(Space)> find_space_;
   std::deque<RetainedSnapshot*> snapshots_;
+  std::deque<SnapshotNumber> numbers_;  // theirs, so that a search does not wait for memory at each step
   absl::flat_hash_map<uint64_t, absl::InlinedVector<RetainedSnapshot*, 1>> resting_;  // by hash
   OldVersions unsettled_;
   SnapshotNumber last_number_ = 0;
