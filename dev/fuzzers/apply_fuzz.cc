@@ -6,7 +6,7 @@
 
 using namespace lockstep;
 
-// Entries go through two machines: one that holds everything, and one that scouts, suspends and restarts.
+// Entries go through two machines: one that holds everything, and one that reads ahead, suspends and restarts.
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   FuzzedDataProvider input(data, size);
   const auto choose = [&](uint64_t bound) { return input.ConsumeIntegralInRange<uint64_t>(0, bound - 1); };

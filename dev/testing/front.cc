@@ -99,9 +99,9 @@ machine::SnapshotPtr Front::Node::snapshot() {
   return front_.lender_.take();
 }
 
-bool Front::Node::confirm(const machine::Sight& sight, bool timely) {
-  return confirms && sight.is_complete && sight.version >= front_.state_.version &&
-         front_.data.now <= sight.valid_until && (timely || due.empty());
+bool Front::Node::confirm(const machine::ReadStamp& stamp, bool timely) {
+  return confirms && stamp.is_complete && stamp.version >= front_.state_.version &&
+         front_.data.now <= stamp.valid_until && (timely || due.empty());
 }
 
 Front::Node::Read Front::Node::read_aside(const machine::Request& request, Instant now, resp::Reply& reply,

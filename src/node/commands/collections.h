@@ -5,7 +5,7 @@
 #include <ranges>
 
 #include "node/commands/arguments.h"
-#include "node/commands/tally.h"
+#include "node/commands/effect_detector.h"
 #include "node/data/types/collection.h"
 
 namespace lockstep::commands {

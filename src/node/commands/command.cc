@@ -6,7 +6,7 @@
 
 #include "common/base/check.h"
 #include "node/commands/arguments.h"
-#include "node/commands/tally.h"
+#include "node/commands/effect_detector.h"
 
 namespace lockstep::commands {
 namespace {
@@ -177,7 +177,7 @@ bool run(const Command& command, Args args, Scope& scope, resp::Reply& reply) {
     const uint64_t holes = context.txn.holes();
     const cache::SpaceSize size_before = context.txn.total();
     command.run(call);
-    if (context.tally != nullptr) context.tally->note(command, call, savepoint, reply_start);
+    if (context.detector != nullptr) context.detector->note(command, call, savepoint, reply_start);
     if (command.has(kRemoves)) context.note_removal(size_before);
     if (context.txn.cold() && context.txn.holes() != holes && !may_stay_in_a_cold_run(command))
       context.txn.rollback(savepoint);

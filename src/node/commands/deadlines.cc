@@ -3,8 +3,8 @@
 #include <absl/strings/ascii.h>
 
 #include "node/commands/arguments.h"
+#include "node/commands/effect_detector.h"
 #include "node/commands/families.h"
-#include "node/commands/tally.h"
 
 namespace lockstep::commands {
 namespace {

@@ -1,8 +1,8 @@
 // The commands that name a hash's fields behind the word FIELDS. All but HGETDEL concern their deadlines.
 #include "node/commands/collections.h"
 #include "node/commands/deadlines.h"
+#include "node/commands/effect_detector.h"
 #include "node/commands/families.h"
-#include "node/commands/tally.h"
 #include "node/data/types/hash.h"
 
 namespace lockstep::commands {

@@ -2,8 +2,8 @@
 #include <cmath>
 
 #include "node/commands/collections.h"
+#include "node/commands/effect_detector.h"
 #include "node/commands/families.h"
-#include "node/commands/tally.h"
 #include "node/data/geo/grid.h"
 #include "node/data/types/sorted_set.h"
 

@@ -3,8 +3,8 @@
 
 #include <cmath>
 
+#include "node/commands/effect_detector.h"
 #include "node/commands/families.h"
-#include "node/commands/tally.h"
 
 namespace lockstep::commands {
 namespace {

@@ -1,7 +1,7 @@
 // XDELEX and XACKDEL, which delete a stream's entries with regard to its consumer groups.
+#include "node/commands/effect_detector.h"
 #include "node/commands/families.h"
 #include "node/commands/stream_text.h"
-#include "node/commands/tally.h"
 
 namespace lockstep::commands {
 namespace {

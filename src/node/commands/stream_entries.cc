@@ -117,7 +117,7 @@ void xadd(Call& call) {
   Stream stream(call.db, call.args[1]);
   if (!stream && !may_create) return call.reply.null();
   stream.create_if_absent();
-  const Id id = wanted.after(stream.totals().last, call.context().surveyed_at.value_or(call.context().now));
+  const Id id = wanted.after(stream.totals().last, call.context().preflighted_at.value_or(call.context().now));
   call.txn().charge(options.rest().size() / 2);
   stream.append(id, options.rest());
   stream.notify("xadd");

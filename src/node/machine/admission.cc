@@ -34,7 +34,7 @@ Admission::Admission(const DryRun::Ground& ground, Listener& listener)
       listener_(listener),
       chaos_(ground.env.chaos),
       turns_(ground, *this),
-      surveyor_(ground, [this] { alarm_->this_turn(); }),
+      preflighter_(ground, [this] { alarm_->this_turn(); }),
       draws_(ground.state),
       alarm_(ground.env.loop.alarm([this] { advance(); })) {
   alarm_->after(kPeriod);
@@ -47,10 +47,10 @@ void Admission::submit(Request request, uint64_t ticket, Outbox& outbox) {
   const Instant now = loop_.now();
   submission.seed = draws_.seed_for(request, now);
   if (hides_keys(request) && may_meet_cold_records()) submission.kind = Depths::kind_of(request);
-  const bool surveyed = submission.surveyed = needs_survey(request) || was_crowded_out(submission);
-  if (surveyed || queues_.contains(request.connection) || turns_.is_still()) {
+  const bool preflighted = submission.preflighted = needs_preflight(request) || was_crowded_out(submission);
+  if (preflighted || queues_.contains(request.connection) || turns_.is_still()) {
     Waiting waiting{submission, operation_of(request)};
-    if (surveyed) waiting.survey = surveyor_.survey(request, names_many_keys(request), submission.seed);
+    if (preflighted) waiting.preflight = preflighter_.preflight(request, names_many_keys(request), submission.seed);
     Queue& queue = queue_of(request.connection);
     return wait(queue, queue.waiting.size(), std::move(waiting));
   }
@@ -88,24 +88,24 @@ uint8_t Admission::first_scale(uint8_t wanted) {
   return waiting_operations_ > 0 ? kModestScale : wanted;
 }
 
-bool Admission::needs_survey(const Request& request) {
+bool Admission::needs_preflight(const Request& request) {
   const bool foreseen = names_many_keys(request) || (hides_keys(request) && strays_.spend(Depths::kind_of(request)));
-  return foreseen || chaos_.sometimes("a write is surveyed");
+  return foreseen || chaos_.sometimes("a write is preflighted");
 }
 
 // Else links cost nothing.
-bool Admission::may_meet_cold_records() const { return surveyor_.ground().may_meet_cold_records(); }
+bool Admission::may_meet_cold_records() const { return preflighter_.ground().may_meet_cold_records(); }
 
 bool Admission::was_crowded_out(const Submission& own) const {
-  return own.kind && link_needs_.needs_survey(*own.kind, loop_.now());
+  return own.kind && link_needs_.needs_preflight(*own.kind, loop_.now());
 }
 
-void Admission::survey_the_crowded_out(Queue& queue) {
+void Admission::preflight_the_crowded_out(Queue& queue) {
   for (Waiting& waiting : queue.waiting) {
-    if (!was_crowded_out(waiting.submission) || waiting.submission.surveyed) continue;
+    if (!was_crowded_out(waiting.submission) || waiting.submission.preflighted) continue;
     CHECK(operation_.decode(waiting.operation));
-    waiting.submission.surveyed = true;
-    waiting.survey = surveyor_.survey(operation_.request, false, waiting.submission.seed);
+    waiting.submission.preflighted = true;
+    waiting.preflight = preflighter_.preflight(operation_.request, false, waiting.submission.seed);
   }
 }
 
@@ -156,12 +156,13 @@ void Admission::on_bounced(Submission& own, View operation, uint64_t granted_uni
   ++counters_.bounces;
   // In a crowd, first attempts tell how long the next will take. Those from a queue count on their return.
   if (!own.is_from_queue() && queues_.size() > 1) margins_.on_ordinary(loop_.now() - own.sent_at, loop_.now());
-  own.surveyed = own.surveyed || outcome.strayed;
+  own.preflighted = own.preflighted || outcome.strayed;
   CHECK(operation_.decode(operation));
-  const bool left_plan = outcome.strayed && !outcome.crowded_out && operation_.request.terms->is_surveyed();
+  const bool left_plan = outcome.strayed && !outcome.crowded_out && operation_.request.terms->is_preflighted();
   if (outcome.drawn_with) own.seed = outcome.drawn_with;
   own.allows_any_record = left_plan && !own.allows_any_record && !may_meet_cold_records();
-  own.needs_quiet_survey = (left_plan && !own.allows_any_record) || chaos_.sometimes("a write needs a quiet survey");
+  own.needs_quiet_preflight =
+      (left_plan && !own.allows_any_record) || chaos_.sometimes("a write needs a quiet preflight");
   if (outcome.too_long_to_log) {
     own.too_long_to_log = true;
   } else if (outcome.outgrew_room) {
@@ -171,13 +172,13 @@ void Admission::on_bounced(Submission& own, View operation, uint64_t granted_uni
     const bool heavy = granted_units >= Allowances::kOrdinaryUnits;
     own.scale = heavy ? Terms::kUnlimitedScale : std::max(own.scale, scale_above(granted_units));
   }
-  if (own.needs_quiet_survey || chaos_.sometimes("a write seems heavy")) own.scale = Terms::kUnlimitedScale;
+  if (own.needs_quiet_preflight || chaos_.sometimes("a write seems heavy")) own.scale = Terms::kUnlimitedScale;
   Queue& queue = queue_of(own.connection);
   queue.cost = std::max(granted_units, Allowances::kSmallUnits) + 1;
   if (granted_units > 0 && !outcome.outgrew_room) queue.costly = true;  // else it only has to wait for room
   if (own.kind && outcome.crowded_out) {
     link_needs_.on_crowded_out(*own.kind, loop_.now());
-    survey_the_crowded_out(queue);
+    preflight_the_crowded_out(queue);
   } else if (is_measured(own)) {
     measure(own, granted_units, links);
   }
@@ -195,12 +196,12 @@ void Admission::on_voided(Submission& own, View operation) {
   on_return(own, std::nullopt);
   Queue& queue = queue_of(own.connection);
   if (!queue.bounced) return listener_.on_lost(*std::exchange(own.ticket, std::nullopt));
-  own.surveyed = own.surveyed || was_crowded_out(own);
+  own.preflighted = own.preflighted || was_crowded_out(own);
   Waiting waiting{std::exchange(own, {}), Bytes(operation)};
-  if (waiting.submission.surveyed && !waiting.submission.needs_quiet_survey) {
+  if (waiting.submission.preflighted && !waiting.submission.needs_quiet_preflight) {
     CHECK(operation_.decode(operation));
-    waiting.survey = surveyor_.survey(operation_.request, queue.returned == 0 || names_many_keys(operation_.request),
-                                      waiting.submission.seed);
+    waiting.preflight = preflighter_.preflight(
+        operation_.request, queue.returned == 0 || names_many_keys(operation_.request), waiting.submission.seed);
   }
   wait(queue, queue.returned++, std::move(waiting));
 }
@@ -272,13 +273,14 @@ void Admission::advance() {
 void Admission::plan_first(Queue& queue) {
   if (queue.waiting.empty()) return;
   Waiting& first = queue.waiting.front();
-  if (first.survey && first.survey->too_long) {  // it will bounce, and then be surveyed as the first of its connection
-    if (first.survey->drawn_with) first.submission.seed = first.survey->drawn_with;
-    first.survey.reset();
-    first.submission.surveyed = false;
+  if (first.preflight &&
+      first.preflight->too_long) {  // it will bounce, and then be preflighted as the first of its connection
+    if (first.preflight->drawn_with) first.submission.seed = first.preflight->drawn_with;
+    first.preflight.reset();
+    first.submission.preflighted = false;
   }
-  if (!first.survey || !first.survey->findings || std::exchange(first.planned, true)) return;
-  const DryRun::Findings& found = *first.survey->findings;
+  if (!first.preflight || !first.preflight->findings || std::exchange(first.planned, true)) return;
+  const DryRun::Findings& found = *first.preflight->findings;
   queue.cost = found.units + found.disk_units;
   const uint64_t units = std::max(found.units, found.disk_units);
   const bool heavy = found.records > Allowances::kOrdinaryRecords || units > Allowances::kOrdinaryUnits ||
@@ -293,7 +295,7 @@ void Admission::plan_first(Queue& queue) {
 void Admission::find_room(Queue& queue) {
   if (queue.waiting.empty() || queue.fence || queue.bounced) return;
   Waiting& first = queue.waiting.front();
-  if (first.reply_room || (first.survey && !first.planned)) return;
+  if (first.reply_room || (first.preflight && !first.planned)) return;
   first.reply_room = listener_.promise_room(*first.submission.ticket, first.submission.needed_room);
 }
 
@@ -350,8 +352,9 @@ void Admission::refuse_the_late() {
 }
 
 void Admission::refuse(const Waiting& waiting) {
-  const std::optional<uint64_t> surveyed_with = waiting.survey ? surveyor_.leave(waiting.survey) : std::nullopt;
-  if (const std::optional<uint64_t> seed = waiting.submission.seed ? waiting.submission.seed : surveyed_with) {
+  const std::optional<uint64_t> preflighted_with =
+      waiting.preflight ? preflighter_.leave(waiting.preflight) : std::nullopt;
+  if (const std::optional<uint64_t> seed = waiting.submission.seed ? waiting.submission.seed : preflighted_with) {
     const bool has_bytes = !waiting.operation.empty() && operation_.decode(waiting.operation);
     draws_.on_refused(has_bytes ? &operation_.request : nullptr, *seed, loop_.now());
   }
@@ -361,14 +364,14 @@ void Admission::refuse(const Waiting& waiting) {
 bool Admission::may_send(const Queue& queue, bool heavy) {
   if (queue.waiting.empty() || queue.fence || queue.bounced || queue.late) return false;
   const Waiting& first = queue.waiting.front();
-  return first.reply_room && (!first.survey || first.planned) &&
+  return first.reply_room && (!first.preflight || first.planned) &&
          (first.submission.scale > Terms::kOrdinaryScale) == heavy;
 }
 
 // Links are paced only once a plan has spared what it can.
 uint64_t Admission::link_units(const Queue& queue) const {
   const Submission& first = queue.waiting.front().submission;
-  return first.kind && first.surveyed ? link_needs_.units(*first.kind) : 0;
+  return first.kind && first.preflighted ? link_needs_.units(*first.kind) : 0;
 }
 
 uint64_t Admission::expected_units(const Queue& queue) const {
@@ -414,33 +417,33 @@ void Admission::send_ordinary(bool waits) {
 std::optional<Bytes> Admission::choose_heavy() {
   const Queue* queue = longest_waiting(true);
   if (queue == nullptr) return std::nullopt;
-  const Surveyor::SurveyPtr& survey = queue->waiting.front().survey;
-  chosen_ = survey;
-  return survey ? survey->findings->footprint : Bytes();
+  const Preflighter::PreflightPtr& preflight = queue->waiting.front().preflight;
+  chosen_ = preflight;
+  return preflight ? preflight->findings->footprint : Bytes();
 }
 
-bool Admission::next_needs_quiet_survey() {
+bool Admission::next_needs_quiet_preflight() {
   const Queue* queue = longest_waiting(true);
-  return queue != nullptr && queue->waiting.front().submission.needs_quiet_survey;
+  return queue != nullptr && queue->waiting.front().submission.needs_quiet_preflight;
 }
 
-void Admission::begin_quiet_survey() {
+void Admission::begin_quiet_preflight() {
   chosen_.reset();
   Queue* soonest = nullptr;
   for (auto& [connection, queue] : queues_) {
-    if (!may_send(queue, true) || !queue.waiting.front().submission.needs_quiet_survey) continue;
+    if (!may_send(queue, true) || !queue.waiting.front().submission.needs_quiet_preflight) continue;
     if (soonest == nullptr || expiry_of(queue) < expiry_of(*soonest)) soonest = &queue;
   }
   if (soonest == nullptr) return;
   Waiting* first = &soonest->waiting.front();
-  first->submission.needs_quiet_survey = false;
+  first->submission.needs_quiet_preflight = false;
   first->still_at = state_.version;
   CHECK(operation_.decode(first->operation));
-  chosen_ = first->survey = surveyor_.survey(operation_.request, true, first->submission.seed);
+  chosen_ = first->preflight = preflighter_.preflight(operation_.request, true, first->submission.seed);
 }
 
-std::optional<Bytes> Admission::footprint_of_quiet_survey() {
-  const Surveyor::SurveyPtr chosen = chosen_.lock();
+std::optional<Bytes> Admission::footprint_of_quiet_preflight() {
+  const Preflighter::PreflightPtr chosen = chosen_.lock();
   if (!chosen) return Bytes();
   return chosen->findings ? std::optional(chosen->findings->footprint) : std::nullopt;
 }
@@ -449,22 +452,22 @@ std::optional<Bytes> Admission::footprint_of_quiet_survey() {
 bool Admission::take_turn() {
   if (listener_.outbox() == nullptr) return false;
   refuse_the_late();
-  const Surveyor::SurveyPtr chosen = chosen_.lock();
+  const Preflighter::PreflightPtr chosen = chosen_.lock();
   Queue* taker = nullptr;
   const auto rank = [&](const Queue& queue) {
-    return std::pair(queue.waiting.front().survey != chosen, queue.moved_at);
+    return std::pair(queue.waiting.front().preflight != chosen, queue.moved_at);
   };
   for (auto& [connection, queue] : queues_) {
-    if (!may_send(queue, true) || queue.waiting.front().submission.needs_quiet_survey) continue;
-    if (queue.waiting.front().survey && queue.waiting.front().survey != chosen) continue;
+    if (!may_send(queue, true) || queue.waiting.front().submission.needs_quiet_preflight) continue;
+    if (queue.waiting.front().preflight && queue.waiting.front().preflight != chosen) continue;
     if (taker == nullptr || rank(queue) < rank(*taker)) taker = &queue;
   }
   if (taker == nullptr) return false;
   ++counters_.heavy_writes;
   // The same write from another connection may take another way after this one.
   for (auto& [connection, queue] : queues_) {
-    if (&queue == taker || queue.waiting.empty() || !chosen || queue.waiting.front().survey != chosen) continue;
-    queue.waiting.front().survey.reset();
+    if (&queue == taker || queue.waiting.empty() || !chosen || queue.waiting.front().preflight != chosen) continue;
+    queue.waiting.front().preflight.reset();
   }
   send_first(*taker, Terms::kUnlimitedScale);
   return true;
@@ -472,7 +475,7 @@ bool Admission::take_turn() {
 
 void Admission::send_first(Queue& queue, uint8_t scale) {
   const uint64_t expected = expected_units(queue);
-  auto [submission, operation, survey, planned, reply_room, still_at] = take_first(queue);
+  auto [submission, operation, preflight, planned, reply_room, still_at] = take_first(queue);
   if (submission.scale == 0) queue.moved_at = loop_.now();
   submission.sent_at = loop_.now();
   ++queue.sent;
@@ -483,15 +486,15 @@ void Admission::send_first(Queue& queue, uint8_t scale) {
   operation_.request.terms = {submission.connection, scale,
                               state_.allowances.mark(windows * pace_.window_units(loop_.now())), *reply_room,
                               links_seen(submission)};
-  if (survey) {
-    const DryRun::Findings& found = *survey->findings;
+  if (preflight) {
+    const DryRun::Findings& found = *preflight->findings;
     const bool fetched = operation_.request.terms->heavy();
     operation_.request.terms->plan = {found.records, found.seed, fetched ? View() : found.footprint};
     const View filter = submission.allows_any_record ? cache::kFilterOfAll : found.filter;
-    operation_.request.terms->plan->survey = {filter, found.version};
+    operation_.request.terms->plan->preflight = {filter, found.version};
     if (found.version >= still_at) operation_.request.terms->plan->time = found.time;  // else older than the request
     if (found.has_drawn) submission.seed = found.seed;                                 // it may yet be void
-    surveyor_.use_up(survey);
+    preflighter_.use_up(preflight);
   } else if (submission.seed) {
     operation_.request.terms->plan = {.seed = *submission.seed};
   }

@@ -1,7 +1,7 @@
 // Decides when each of this node's requests goes to the log, and on what terms (allowances.h).
 //
 // Nearly all go at once. When one bounces, its connection gets a *queue*, where it waits with those behind it. It is
-// sent again with a larger allowance, with the names of its records if it met too many (surveyor.h), or in a turn of
+// sent again with a larger allowance, with the names of its records if it met too many (preflighter.h), or in a turn of
 // its own (turns.h) once it has proved heavy or has left its plan; or when there is room for its reply or its links.
 // Queues are served cheapest first, by what their requests were measured to cost, with a bounded amount of work on its
 // way at a time. A queue is refused only when its connection has had no reply for too long.
@@ -12,7 +12,7 @@
 #include "node/machine/margins.h"
 #include "node/machine/outbox.h"
 #include "node/machine/pace.h"
-#include "node/machine/surveyor.h"
+#include "node/machine/preflighter.h"
 #include "node/machine/turns.h"
 
 namespace lockstep::machine {
@@ -66,17 +66,17 @@ class Admission final : private Turns::Owner {
 
   size_t waiting_bytes() const { return waiting_bytes_; }
   size_t waiting_operations() const { return waiting_operations_; }
-  uint64_t surveys() const { return surveyor_.begun(); }
+  uint64_t preflights() const { return preflighter_.begun(); }
   const Counters& counters() const { return counters_; }
 
  private:
   struct Waiting {
     Submission submission;
     Bytes operation;
-    Surveyor::SurveyPtr survey;
-    bool planned = false;                     // its survey's findings have been taken into account
+    Preflighter::PreflightPtr preflight;
+    bool planned = false;                     // its preflight's findings have been taken into account
     std::optional<uint64_t> reply_room;       // promised, once it is first
-    keyspace::Version still_at = UINT64_MAX;  // when all held still for its survey
+    keyspace::Version still_at = UINT64_MAX;  // when all held still for its preflight
 
     size_t bytes() const { return sizeof *this + operation.size(); }
   };
@@ -97,9 +97,9 @@ class Admission final : private Turns::Owner {
   bool say(const Word& word) override;
   feed::Incarnation incarnation() const override { return listener_.incarnation(); }
   std::optional<Bytes> choose_heavy() override;
-  bool next_needs_quiet_survey() override;
-  void begin_quiet_survey() override;
-  std::optional<Bytes> footprint_of_quiet_survey() override;
+  bool next_needs_quiet_preflight() override;
+  void begin_quiet_preflight() override;
+  std::optional<Bytes> footprint_of_quiet_preflight() override;
   bool take_turn() override;
 
   static bool is_measured(const Submission& own) { return own.kind || own.is_from_queue(); }
@@ -111,9 +111,9 @@ class Admission final : private Turns::Owner {
   void wait(Queue& queue, size_t place, Waiting waiting);
   Waiting take_first(Queue& queue);
   uint8_t first_scale(uint8_t wanted);
-  bool needs_survey(const Request& request);
+  bool needs_preflight(const Request& request);
   bool was_crowded_out(const Submission& own) const;  // or another of its kind
-  void survey_the_crowded_out(Queue& queue);
+  void preflight_the_crowded_out(Queue& queue);
   std::optional<uint16_t> links_seen(const Submission& own) const;
   void advance();
   void plan_first(Queue& queue);
@@ -135,10 +135,10 @@ class Admission final : private Turns::Owner {
   Listener& listener_;
   io::Chaos& chaos_;
   Turns turns_;
-  Surveyor surveyor_;
+  Preflighter preflighter_;
   Draws draws_;
-  std::weak_ptr<Surveyor::Survey> chosen_;  // of the write whose turn is coming
-  Depths strays_;                           // kinds that had better be surveyed at once
+  std::weak_ptr<Preflighter::Preflight> chosen_;  // of the write whose turn is coming
+  Depths strays_;                                 // kinds that had better be preflighted at once
   LinkNeeds link_needs_;
   std::map<uint32_t, Queue> queues_;
   size_t waiting_bytes_ = 0;

@@ -118,17 +118,17 @@ TEST_F(Admitted, ACostlyPipelineGoesOnForAsLongAsItsTimeIsRenewed) {
 }
 
 // Walking a chain in apply would take 4 s.
-TEST_F(Admitted, AScriptWhosePathChangesAfterEachSurveyHoldsUpNobody) {
+TEST_F(Admitted, AScriptWhosePathChangesAfterEachPreflightHoldsUpNobody) {
   fill_and_go_cold(kChains);
   const uint64_t walk = send({{"EVAL", Bytes(kWalk), "0"}});
-  uint64_t surveys = 0;
+  uint64_t preflights = 0;
   std::function<void()> switch_chains;
   const auto alarm = rig.env.loop.alarm([&] { switch_chains(); });
   switch_chains = [&] {
-    if (surveys < 4 && rig.machine->admission().surveys() > surveys &&
+    if (preflights < 4 && rig.machine->admission().preflights() > preflights &&
         rig.machine->cache().peek(store::Key::of(rig.machine->state().catalog.databases[0].keys,
-                                                 fmt::format("{:c}700", 'a' + surveys))) != nullptr) {
-      send({{"SET", "head", fmt::format("{:c}0", 'a' + ++surveys)}});
+                                                 fmt::format("{:c}700", 'a' + preflights))) != nullptr) {
+      send({{"SET", "head", fmt::format("{:c}0", 'a' + ++preflights)}});
     }
     alarm->after(50ms);
   };
@@ -186,7 +186,7 @@ TEST_F(Admitted, AScriptThatHasOftenLeftItsPlanIsStillHeldToIt) {
     rig.outbox.add(testing::Parsed({{"SET", "head", fmt::format("{}0", chain)}}).request, 0);
     bystanders_wait_for(send({{"EVAL", Bytes(kWalk), "0"}}));
   }
-  for (const char chain : {'a', 'b', 'c', 'e'}) {  // surveyed on arrival, so before the write ahead of it has run
+  for (const char chain : {'a', 'b', 'c', 'e'}) {  // preflighted on arrival, so before the write ahead of it has run
     send({{"SET", "head", fmt::format("{}0", chain)}});
     const uint64_t walk = send({{"EVAL", Bytes(kWalk), "0"}});
     EXPECT_LT(bystanders_wait_for(walk), 700ms);
@@ -233,7 +233,7 @@ TEST_F(Admitted, AScriptThatChoosesItsKeysByTheMicrosecondGetsThrough) {
   EXPECT_EQ(replies[sum], "300");
 }
 
-// The log's time moves on between a survey and its run, even while all hold still.
+// The log's time moves on between a preflight and its run, even while all hold still.
 TEST_F(Admitted, SoDoesOneThatPutsANewStreamIdInManyColdSortedSets) {
   fill_and_go_cold(R"(
     for set = 1, 200 do
@@ -274,7 +274,7 @@ TEST_F(Admitted, AScriptThatChoosesManyColdKeysByATimeToLiveGetsThrough) {
   EXPECT_EQ(replies[sum], "300");
 }
 
-// A script whose entry comes 100 ms after the survey for which all held still. Its plan names `kNamed` keys.
+// A script whose entry comes 100 ms after the preflight for which all held still. Its plan names `kNamed` keys.
 class Backdating : public Admitted {
  protected:
   static constexpr int kNamed = 50;  // so few that it may also meet as many others
@@ -292,7 +292,7 @@ class Backdating : public Admitted {
     ASSERT_TRUE(world.run_until([&] { return replies.contains(ticket); }, 1s));
   }
 
-  // `code` is given the milliseconds from the survey to its TIME as `age`, and TIME itself as `now`.
+  // `code` is given the milliseconds from the preflight to its TIME as `age`, and TIME itself as `now`.
   Bytes run(View code, bool goes_by_time, View meanwhile = "") {
     const Checkpoint& state = rig.machine->state();
     std::vector<cache::Mark> marks;
@@ -308,7 +308,7 @@ class Backdating : public Admitted {
                                          state.time, kNamed, goes_by_time ? "age" : "0", code),
                              "0"}});
     script.request.terms = {.connection = kPipeline, .scale = Terms::kOrdinaryScale, .until = 1};
-    script.request.terms->plan = {.records = 1000, .survey = {filter, state.version}, .time = state.time};
+    script.request.terms->plan = {.records = 1000, .preflight = {filter, state.version}, .time = state.time};
     log.now += 100;
     if (!meanwhile.empty()) write(meanwhile);
     rig.outbox.add(script.request, ++tickets);
@@ -329,7 +329,7 @@ TEST_F(Backdating, AScriptThatKeepsToItsPlanRunsAtItsEntrysTime) {
   EXPECT_EQ(run("return math.min(age, 100)", false), "100");
 }
 
-TEST_F(Backdating, OneThatGoesByTheTimeRunsWhollyAtItsSurveys) {
+TEST_F(Backdating, OneThatGoesByTheTimeRunsWhollyAtItsPreflights) {
   EXPECT_EQ(run(kAgreesWithTime, true), "[0, 5000, 0, 0]");
 }
 
@@ -337,7 +337,7 @@ TEST_F(Backdating, ButNotBehindALaterWrite) {
   EXPECT_EQ(run(kAgreesWithTime, true, "SET other 1"), "[100, 5000, 0, 0]");
 }
 
-TEST_F(Backdating, UnderBehaviour3OnlyTimeAndStreamIdsGoByTheSurvey) {
+TEST_F(Backdating, UnderBehaviour3OnlyTimeAndStreamIdsGoByThePreflight) {
   rig.machine->ground().state.catalog.behaviour = 3;
   EXPECT_EQ(run(kAgreesWithTime, false), "[0, 5101, 0, 0]");
 }
@@ -346,7 +346,7 @@ TEST_F(Backdating, AKeyLivesUntilItsDeadlineAsTimeTellsIt) {
   EXPECT_EQ(run("redis.call('PEXPIREAT', 'old', now + 50) return redis.call('EXISTS', 'old')", true), "1");
 }
 
-TEST_F(Backdating, AKeyThatHasExpiredSinceTheSurveyDoesNotComeBack) {
+TEST_F(Backdating, AKeyThatHasExpiredSinceThePreflightDoesNotComeBack) {
   write("SET brief 1 PX 50");
   EXPECT_EQ(run("return {math.min(age, 100), redis.call('PERSIST', 'brief')}", true), "[100, 0]");
 }
@@ -367,10 +367,10 @@ TEST_F(Backdating, ADeadlineThatOnlyAColdRunMeetsDecidesNothing) {
   EXPECT_EQ(run(kGoesAstrayWhileCold, true), "0");
 }
 
-TEST_F(Admitted, ASurveyedScriptThatSetsTheTimeLeftKeepsTheDeadline) {
+TEST_F(Admitted, APreflightedScriptThatSetsTheTimeLeftKeepsTheDeadline) {
   fill_and_go_cold("redis.call('SET', 'old', 1, 'PX', 9000)");
-  const keyspace::Version surveyed = rig.machine->state().version;
-  const UnixMs surveyed_at = rig.machine->state().time;
+  const keyspace::Version preflighted = rig.machine->state().version;
+  const UnixMs preflighted_at = rig.machine->state().time;
   const Bytes deadline = rig.read("PEXPIRETIME old");
   log.now += 300;
   rig.outbox.add(testing::Parsed({testing::split("SET newer 1 PX 5000")}).request, 1);
@@ -381,7 +381,7 @@ TEST_F(Admitted, ASurveyedScriptThatSetsTheTimeLeftKeepsTheDeadline) {
         "return {redis.call('PEXPIRETIME', 'old'), redis.call('PTTL', 'own'), redis.call('PTTL', 'newer')}",
         "0"}});
   script.request.terms = {.connection = 1, .scale = Terms::kOrdinaryScale, .until = 1};
-  script.request.terms->plan = {.survey = {cache::kFilterOfAll, surveyed}, .time = surveyed_at};
+  script.request.terms->plan = {.preflight = {cache::kFilterOfAll, preflighted}, .time = preflighted_at};
   rig.outbox.add(script.request, 2);
   ASSERT_TRUE(world.run_until([&] { return replies.contains(2); }, 1s));
   EXPECT_EQ(replies[2], fmt::format("[{}, 7000, 5000]", deadline));
@@ -442,7 +442,7 @@ TEST_F(Admitted, ScriptsWhoseUndeclaredKeysCanBeForeseenAreNotPaced) {
   EXPECT_EQ(replies[kScripts], R"("e800")");
 }
 
-TEST_F(Admitted, KeysThatAreNewSinceItsSurveyDoNotUndoAScript) {
+TEST_F(Admitted, KeysThatAreNewSinceItsPreflightDoNotUndoAScript) {
   fill_and_go_cold("for i = 1, 5000 do redis.call('SET', i, 1) end");
   churn([](int round) {
     Words words{"MSET"};
@@ -459,7 +459,7 @@ TEST_F(Admitted, KeysThatAreNewSinceItsSurveyDoNotUndoAScript) {
                               "0"}});
   bystanders_wait_for(sum);
   EXPECT_EQ(replies[sum], "nil");
-  EXPECT_EQ(rig.machine->admission().surveys(), 1);
+  EXPECT_EQ(rig.machine->admission().preflights(), 1);
 }
 
 TEST_F(Admitted, WorkersThatEmptyOneQueueAllGetThrough) {
@@ -472,10 +472,10 @@ TEST_F(Admitted, WorkersThatEmptyOneQueueAllGetThrough) {
   for (int worker = 0; worker < kWorkers; ++worker) send({{"EVAL", Bytes(kWork), "0"}});
   ASSERT_TRUE(world.run_until([&] { return replies.size() > kWorkers; }, 1500ms));
   for (int worker = 1; worker <= kWorkers; ++worker) EXPECT_EQ(replies[worker], "500");
-  EXPECT_LT(rig.machine->admission().surveys(), 3 * kWorkers);
+  EXPECT_LT(rig.machine->admission().preflights(), 3 * kWorkers);
 }
 
-// The keys of one scan: too many to run without a survey, and few enough.
+// The keys of one scan: too many to run without a preflight, and few enough.
 class AdmittedScans : public Admitted, public ::testing::WithParamInterface<int> {};
 INSTANTIATE_TEST_SUITE_P(Counts, AdmittedScans, ::testing::Values(2000, 400));
 
@@ -489,7 +489,7 @@ TEST_P(AdmittedScans, OfColdKeysByManyScriptsHoldUpNobody) {
     cursors.push_back(reply.substr(2, reply.find('"', 2) - 2));
   }
   rig.go_cold();
-  send({{"EVAL", "redis.call('GET', redis.call('GET', 1):len())", "0"}});  // stalls, so that those behind are scouted
+  send({{"EVAL", "redis.call('GET', redis.call('GET', 1):len())", "0"}});  // stalls, so that those behind are prepared
   send({{"EVAL", scan, "0", "0"}});
   uint64_t last = 0;
   for (int client = 0; client < 600; ++client) {
@@ -621,10 +621,10 @@ TEST_P(AdmittedDraws, ComeUpAsOftenAsIfTheyWereCheap) {
   EXPECT_NEAR(wins, 25, 14);
 }
 
-// Whether it is sent in time to be void depends on how long its survey takes, and so on its draw.
-TEST_F(Admitted, ASurveyedWriteKeepsItsDrawWhenItIsVoid) {
+// Whether it is sent in time to be void depends on how long its preflight takes, and so on its draw.
+TEST_F(Admitted, APreflightedWriteKeepsItsDrawWhenItIsVoid) {
   fill_and_go_cold("for i = 1, 50 do redis.call('SET', i, 1) end");
-  Words draw = {"EVAL", "return math.random(10^9)", "5000"};  // so many keys that it is surveyed at once
+  Words draw = {"EVAL", "return math.random(10^9)", "5000"};  // so many keys that it is preflighted at once
   draw.resize(5003, "key");
   std::vector<std::optional<uint64_t>> seeds;
   rig.on_proposal = [&, propose = std::move(rig.on_proposal)](Bytes payload) mutable {
@@ -646,17 +646,17 @@ TEST_F(Admitted, ASurveyedWriteKeepsItsDrawWhenItIsVoid) {
   EXPECT_EQ(seeds.front(), seeds.back());
 }
 
-TEST_F(Admitted, EqualScriptsThatShareASurveyDrawApart) {
+TEST_F(Admitted, EqualScriptsThatShareAPreflightDrawApart) {
   constexpr View kDraw = "for i = 1, 3000 do redis.call('GET', i) end return math.random(10^9)";
   constexpr int kClients = 8;
   fill_and_go_cold("for i = 1, 3000 do redis.call('SET', i, 1) end");
-  world.chaos().force("a survey seems long", 1);
+  world.chaos().force("a preflight seems long", 1);
   for (int client = 0; client < kClients; ++client) {
     send({{"EVAL", Bytes(kDraw), "0"}});
     world.run_for(2ms);
   }
   ASSERT_TRUE(world.run_until([&] { return replies.size() > kClients; }, 60s));
-  EXPECT_LT(rig.machine->admission().surveys(), kClients);
+  EXPECT_LT(rig.machine->admission().preflights(), kClients);
   std::set<Bytes> draws;
   for (int client = 1; client <= kClients; ++client) draws.insert(replies[client]);
   EXPECT_EQ(draws.size(), kClients);

@@ -3,13 +3,13 @@
 namespace lockstep::machine {
 namespace {
 
-constexpr UnixMs kSurveyAgeMsMax = 1000;
+constexpr UnixMs kPreflightAgeMsMax = 1000;
 
 }  // namespace
 
-void keep_time_of_survey(const Terms& terms, keyspace::Context& context) {
-  if (context.catalog.behaviour != 3 || !terms.plan || context.now - terms.plan->time > kSurveyAgeMsMax) return;
-  context.surveyed_at = terms.plan->time;
+void keep_time_of_preflight(const Terms& terms, keyspace::Context& context) {
+  if (context.catalog.behaviour != 3 || !terms.plan || context.now - terms.plan->time > kPreflightAgeMsMax) return;
+  context.preflighted_at = terms.plan->time;
   keyspace::ToldTime& told = context.catalog.since3.told_time;
   keyspace::assign(context.txn, told, {context.version, std::max(terms.plan->time * 1000, told.microseconds + 1)});
 }
@@ -24,7 +24,7 @@ std::optional<UnixMs> backdate_of(const Request* request, UnixMs now, const keys
   if (request == nullptr || !request->terms || !request->terms->plan || catalog.behaviour < 4) return std::nullopt;
   const UnixMs time = request->terms->plan->time;
   const bool is_barred = (catalog.since3.told_time.microseconds + 1) / 1000 > time;
-  if (is_barred || time >= now || now - time > kSurveyAgeMsMax) return std::nullopt;
+  if (is_barred || time >= now || now - time > kPreflightAgeMsMax) return std::nullopt;
   return time;
 }
 

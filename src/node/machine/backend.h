@@ -2,7 +2,7 @@
 #pragma once
 
 #include "log/feed/log_client.h"
-#include "node/machine/sight.h"
+#include "node/machine/read_stamp.h"
 
 namespace lockstep::machine {
 
@@ -110,8 +110,8 @@ class Backend {
   // Lets client threads see all that has been applied. It must be called before a write's reply may leave.
   virtual void publish() {}
   // Whether a trial's reply is what its read would give now. Now and then it is wrongly false.
-  virtual bool confirm(const Sight& sight, bool timely) = 0;
-  virtual bool confirm_aside(const Sight& /*sight*/, bool /*timely*/, Instant /*now*/, size_t /*thread*/) {
+  virtual bool confirm(const ReadStamp& stamp, bool timely) = 0;
+  virtual bool confirm_aside(const ReadStamp& /*stamp*/, bool /*timely*/, Instant /*now*/, size_t /*thread*/) {
     return false;
   }
   // Whether the node serves, as far as a client thread can tell.

@@ -126,7 +126,7 @@ TEST(ColdRun, UsesItsOwnCopyOfACollection) {
   EXPECT_EQ(copies.last_reply(), R"([1, 2900, ["2900", "2900"], ["2999"]])");
 }
 
-TEST(ColdRun, ScoutsMovesOfLongMembersInABufferedSet) {
+TEST(ColdRun, PreparesMovesOfLongMembersInABufferedSet) {
   Copies copies(1, kTinyMemory);
   Rng& rng = copies.world.rng();
   const auto long_member = [](int index) { return fmt::format("{:x<3500}", index); };

@@ -18,18 +18,18 @@ class LinkNeeds {
   }
   void on_crowded_out(uint16_t kind, Instant now) {
     kinds_[kind].units = std::max(kinds_[kind].units, kUnitsPerLink);
-    kinds_[kind].surveyed_until = now + kSurveyedFor;
+    kinds_[kind].preflighted_until = now + kPreflightedFor;
   }
 
   // A plan spares it the links that do not depend on the writes just before it.
-  bool needs_survey(uint16_t kind, Instant now) const { return now < kinds_[kind].surveyed_until; }
+  bool needs_preflight(uint16_t kind, Instant now) const { return now < kinds_[kind].preflighted_until; }
   uint64_t units(uint16_t kind) const { return kinds_[kind].units; }  // that its links count for in a node's window
 
  private:
-  static constexpr Duration kSurveyedFor = 2s;
+  static constexpr Duration kPreflightedFor = 2s;
 
   struct Need {
-    Instant surveyed_until;
+    Instant preflighted_until;
     uint32_t units = 0;
   };
   std::array<Need, Depths::kKinds> kinds_{};

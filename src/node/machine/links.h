@@ -3,7 +3,7 @@
 // up.
 //
 // A request says how many links its node had applied when it sent it. The latest such word shows how many the log still
-// holds for that node. If those are too many, a script that needs another bounces. A survey then names what can be
+// holds for that node. If those are too many, a script that needs another bounces. A preflight then names what can be
 // foreseen, and the rest is sent a little at a time (admission.h).
 #pragma once
 

@@ -120,12 +120,12 @@ Runner& Machine::runner_for(Snapshot* snapshot) {
   return *snapshot_runner_;
 }
 
-bool Machine::confirm(const Sight& sight, UnixMs latest_time, size_t thread) {
+bool Machine::confirm(const ReadStamp& stamp, UnixMs latest_time, size_t thread) {
   const auto stands_in = [&](const auto& state) {
-    const auto has_changed = [&](uint64_t hash) { return cache_.recent_changes().any_since(hash, sight.version); };
-    return sight.is_complete && std::max(latest_time, state.time) <= sight.valid_until &&
-           sight.version <= state.version && state.catalog.upheavals[sight.database].swap <= sight.version &&
-           (strikes(trials_always_stand_) || std::ranges::none_of(sight.keys, has_changed));
+    const auto has_changed = [&](uint64_t hash) { return cache_.recent_changes().any_since(hash, stamp.version); };
+    return stamp.is_complete && std::max(latest_time, state.time) <= stamp.valid_until &&
+           stamp.version <= state.version && state.catalog.upheavals[stamp.database].swap <= stamp.version &&
+           (strikes(trials_always_stand_) || std::ranges::none_of(stamp.keys, has_changed));
   };
   if (thread == 0 && !stands_in(state_)) return false;
   if (thread != 0) {
@@ -133,7 +133,7 @@ bool Machine::confirm(const Sight& sight, UnixMs latest_time, size_t thread) {
     const Snapshot* latest = publisher_.latest(guard);
     if (latest == nullptr || !stands_in(*latest)) return false;
   }
-  shared_counts_[thread].add({sight.hits, sight.misses});
+  shared_counts_[thread].add({stamp.hits, stamp.misses});
   return true;
 }
 

@@ -39,15 +39,16 @@ Terms::Plan decode_plan(Decoder& in) {
   if ((plan.records & kPlanGoesOn) == 0) return plan;
   plan.records &= ~kPlanGoesOn;
   plan.seed |= uint64_t{in.fixed<uint32_t>()} << 32;
-  plan.survey = {in.string(), in.varint()};
+  plan.preflight = {in.string(), in.varint()};
   plan.time = static_cast<UnixMs>(std::min<uint64_t>(in.varint(), INT64_MAX / 1000));
   return plan;
 }
 
 void encode_plan(const Terms::Plan& plan, Encoder& out) {
-  const bool goes_on = plan.seed > UINT32_MAX || !plan.survey.filter.empty();
+  const bool goes_on = plan.seed > UINT32_MAX || !plan.preflight.filter.empty();
   out.varint(plan.records | (goes_on ? kPlanGoesOn : 0)).fixed<uint32_t>(plan.seed).string(plan.footprint);
-  if (goes_on) out.fixed<uint32_t>(plan.seed >> 32).string(plan.survey.filter).varint(plan.survey.at).varint(plan.time);
+  if (goes_on)
+    out.fixed<uint32_t>(plan.seed >> 32).string(plan.preflight.filter).varint(plan.preflight.at).varint(plan.time);
 }
 
 void decode_terms(Decoder& in, bool has_links_seen, Terms& terms) {

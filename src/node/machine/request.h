@@ -66,12 +66,12 @@ struct Request {
   bool timely = false;  // a read that was sent before the last entry applied, whose time is therefore late enough
 };
 
-// A write, or a whole request, that came to nothing, and so must come to nothing in a replay (precedent.h).
+// A write, or a whole request, that came to nothing, and so must come to nothing in a replay (first_run.h).
 struct NoEffect {
   static constexpr uint32_t kWhole = UINT32_MAX;
   enum class Kind : uint8_t {
     kFailed,
-    kIdle,     // see commands::Tally
+    kIdle,     // see commands::EffectDetector
     kPartial,  // it is run again, but some of its pops found nothing, or some of its conditions were unmet
   };
 
@@ -79,8 +79,8 @@ struct NoEffect {
   Kind kind = Kind::kFailed;
   Bytes resp2;  // its reply, if ONCE has to remember that
   Bytes resp3;
-  std::vector<uint64_t> pops;   // see commands::Tally::vain_pops
-  std::vector<uint64_t> unmet;  // see commands::Tally::unmet
+  std::vector<uint64_t> pops;   // see commands::EffectDetector::vain_pops
+  std::vector<uint64_t> unmet;  // see commands::EffectDetector::unmet
   FIELDS(step, kind, resp2, resp3, pops, unmet)
 };
 

@@ -65,7 +65,7 @@ void Runner::open_keys(const Request& request) {
 }
 
 void Runner::limit_footprint(const Request& request, bool allows_links) {
-  footprint_limit_.reset(request.terms->plan ? request.terms->plan->survey : cache::FootprintLimit::Survey(),
+  footprint_limit_.reset(request.terms->plan ? request.terms->plan->preflight : cache::FootprintLimit::Preflight(),
                          allows_links);
   for_each_declared_key(request, *catalog_,
                         [&](store::Space space, View key) { footprint_limit_.name(store::Key::of(space, key)); });
@@ -118,7 +118,7 @@ keyspace::Context Runner::context_for(const Run& how) {
 }
 
 // A script that chooses its keys by the time cannot follow its plan at the entry's time. It is then *backdated*: it
-// runs wholly at the time of its survey, unless it meets a deadline between the two, which a read may have shown as
+// runs wholly at the time of its preflight, unless it meets a deadline between the two, which a read may have shown as
 // passed.
 Runner::End Runner::run(const Request* request, const Run& how, resp::Reply& reply, Outcome& outcome,
                         Visitor<cache::Hold&()> make_hold) {
@@ -156,7 +156,7 @@ Runner::End Runner::try_run(const Request* request, const Run& how, resp::Reply&
   may_give_up_ = how.patience.units != UINT64_MAX || how.purpose == Purpose::kPrepare;
   uint64_t fingerprint = fingerprint_;
   if (how.purpose == Purpose::kApply) txn_.fingerprint_into(fingerprint);
-  context.scouting = how.purpose == Purpose::kPrepare && is_lone(request, commands::kHidden);
+  context.only_loads = how.purpose == Purpose::kPrepare && is_lone(request, commands::kHidden);
   const bool may_stream = is_lone(request, commands::kNoScript) && !request->transaction && !request->once;
   requests_.begin(step_options(how), {may_stream ? how.spill : nullptr, &reply, &context});
   const resp::Reply::Mark start = reply.mark();
@@ -185,7 +185,7 @@ Runner::End Runner::try_run(const Request* request, const Run& how, resp::Reply&
     const bool limits_footprint = request->terms && catalog_->behaviour >= 3 && hides_keys(*request);
     if (limits_footprint) {
       limit_footprint(*request, how.allows_links);
-      keep_time_of_survey(*request->terms, context);
+      keep_time_of_preflight(*request->terms, context);
     }
     requests_.run(*request, context, reply, outcome);
     if (limits_footprint && how.allows_links) outcome.unnamed = footprint_limit_.others();

@@ -123,7 +123,7 @@ TEST(AScanPastTheWorkLimit, CostsTheSameHotAndCold) {
     log.write({{"LOCKSTEP", "SET", "work-limit-units", std::to_string(limit)}});
     testing::Parsed listing({{"EVAL", "return redis.call('KEYS', 'nothing')", "0"}});
     listing.request.terms = {.connection = 1, .scale = Terms::kOrdinaryScale, .until = 100};
-    listing.request.terms->plan = {.survey = {.filter = cache::kFilterOfAll}};
+    listing.request.terms->plan = {.preflight = {.filter = cache::kFilterOfAll}};
     Bytes payload;
     encode_request(listing.request, payload);
     log.propose(std::move(payload));

@@ -152,14 +152,14 @@ TEST(Sliced, AFlushOvertakesALongReadThoughALaterPlanNamesWhatItDropped) {
     MachineRig rig(world, {});
     rig.play(log);
     const testing::Parsed walk({{"EVAL", "redis.call('LINDEX', 'list', 20000)", "0"}});
-    DryRun survey(rig.machine->ground(), [] {});
-    ASSERT_EQ(survey.run(rig.machine->ground().runner, &walk.request, {}), Runner::End::kDone);
+    DryRun preflight(rig.machine->ground(), [] {});
+    ASSERT_EQ(preflight.run(rig.machine->ground().runner, &walk.request, {}), Runner::End::kDone);
     const keyspace::Contents dropped = rig.machine->state().catalog.databases[0];
     Bytes out;
     const Backend::Read end = read_in_parts(world, rig, "LRANGE list 0 -1", Backend::Footing::kSnapshot, out, [&] {
       Request planned = walk.request;
       planned.terms = {.connection = 1, .scale = Terms::kOrdinaryScale, .until = 100};
-      planned.terms->plan = {.records = survey.findings.records, .footprint = survey.findings.footprint};
+      planned.terms->plan = {.records = preflight.findings.records, .footprint = preflight.findings.footprint};
       Bytes payload;
       encode_request(testing::Parsed({{flush}}).request, payload);
       encode_request(planned, payload);

@@ -2,7 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
-#include "node/commands/tally.h"
+#include "node/commands/effect_detector.h"
 
 namespace lockstep::machine {
 
@@ -28,32 +28,33 @@ bool StepRunner::run_weighed(const Request& request, uint32_t number, commands::
     reply.raw(no_effect->resp2, no_effect->resp3);
     return false;
   }
-  commands::Tally tally = no_effect != nullptr ? commands::Tally(no_effect->pops) : commands::Tally();
-  scope.context.tally = &tally;
-  const absl::Cleanup ends = [&] { scope.context.tally = nullptr; };
+  commands::EffectDetector detector =
+      no_effect != nullptr ? commands::EffectDetector(no_effect->pops) : commands::EffectDetector();
+  scope.context.detector = &detector;
+  const absl::Cleanup ends = [&] { scope.context.detector = nullptr; };
   const cache::Txn::Savepoint before = txn_.mark();
   const resp::Reply::Mark start = reply.mark();
   bool ran = commands::run(*step.command, step.args, scope, reply);
   // A script may have seen the elements by other commands.
-  if (tally.has_emptied() && !commands::is_pop(*step.command) && (!ran || tally.has_failed())) {
+  if (detector.has_emptied() && !commands::is_pop(*step.command) && (!ran || detector.has_failed())) {
     txn_.rollback(before);
     reply.rewind(start);
-    tally = commands::Tally();
+    detector = commands::EffectDetector();
     ran = commands::run(*step.command, step.args, scope, reply);
   }
   if (no_effect != nullptr && no_effect->kind == NoEffect::Kind::kIdle) {
-    if (tally.has_effect()) txn_.rollback(before);
+    if (detector.has_effect()) txn_.rollback(before);
     reply.rewind(start);
     reply.raw(no_effect->resp2, no_effect->resp3);
   }
   txn_.release(before);
   if (!step.command->has(commands::kWrite)) return ran;
-  if (!ran || !tally.has_effect()) {
+  if (!ran || !detector.has_effect()) {
     note_no_effect(request, number, ran ? NoEffect::Kind::kIdle : NoEffect::Kind::kFailed, reply, start);
-    if (lists_no_effects_ && commands::is_pop(*step.command)) no_effects_.back().pops = tally.vain_pops();
+    if (lists_no_effects_ && commands::is_pop(*step.command)) no_effects_.back().pops = detector.vain_pops();
   } else if (lists_no_effects_) {
     NoEffect partial{
-        .step = number, .kind = NoEffect::Kind::kPartial, .pops = tally.vain_pops(), .unmet = tally.unmet()};
+        .step = number, .kind = NoEffect::Kind::kPartial, .pops = detector.vain_pops(), .unmet = detector.unmet()};
     if (!partial.pops.empty() || !partial.unmet.empty()) no_effects_.push_back(std::move(partial));
   }
   return ran;

@@ -7,7 +7,7 @@
 
 namespace lockstep::machine {
 
-// What a request that has run is held to in a replay, besides having room (precedent.h).
+// What a request that has run is held to in a replay, besides having room (first_run.h).
 struct Rerun {
   std::span<const uint32_t> refused_steps;
   std::span<const NoEffect> no_effects;

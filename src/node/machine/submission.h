@@ -40,12 +40,12 @@ struct Submission {
   resp::Protocol protocol = resp::Protocol::kResp2;
   bool traced = false;
   // Admission's notes.
-  uint8_t scale = 0;       // that it has proved to need; 0 until it has bounced
-  uint8_t times_late = 0;  // for the allowance that it asked for
-  bool probe = false;      // it was sent ahead of the other queues, to learn whether it is heavy
-  bool surveyed = false;   // it is run dry each time before it is sent
-  // If it has left its plan, its next survey waits until no node writes. Where nothing is cold, the second will do.
-  bool needs_quiet_survey = false;
+  uint8_t scale = 0;         // that it has proved to need; 0 until it has bounced
+  uint8_t times_late = 0;    // for the allowance that it asked for
+  bool probe = false;        // it was sent ahead of the other queues, to learn whether it is heavy
+  bool preflighted = false;  // it is run dry each time before it is sent
+  // If it has left its plan, its next preflight waits until no node writes. Where nothing is cold, the second will do.
+  bool needs_quiet_preflight = false;
   bool allows_any_record = false;  // its next plan does
   bool too_long_to_log = false;    // see Outcome. It is refused at once
   std::optional<uint16_t> kind;    // if it may need links

@@ -21,16 +21,16 @@ struct Terms {
   // What its node found by running it dry.
   struct Plan {
     uint64_t records = 0;
-    uint64_t seed = 0;                     // it draws with this, as it did then. 32 bits until behaviour 3
-    View footprint;                        // a heavy request's has been fetched in its turn instead
-    cache::FootprintLimit::Survey survey;  // from behaviour 3, if it hides keys
-    UnixMs time = 0;                       // of its survey, if all held still for that. It may be backdated to this
+    uint64_t seed = 0;                           // it draws with this, as it did then. 32 bits until behaviour 3
+    View footprint;                              // a heavy request's has been fetched in its turn instead
+    cache::FootprintLimit::Preflight preflight;  // from behaviour 3, if it hides keys
+    UnixMs time = 0;  // of its preflight, if all held still for that. It may be backdated to this
   };
   std::optional<Plan> plan;
 
   // A plan may also be there only for its seed.
-  bool is_surveyed() const {
-    return plan && (plan->records > 0 || !plan->footprint.empty() || !plan->survey.filter.empty());
+  bool is_preflighted() const {
+    return plan && (plan->records > 0 || !plan->footprint.empty() || !plan->preflight.filter.empty());
   }
   bool heavy() const { return scale > kOrdinaryScale; }
 };

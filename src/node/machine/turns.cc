@@ -13,7 +13,7 @@ constexpr Duration kKept = 2s;
 constexpr Duration kKeptWhileOthersWait = 300ms;
 constexpr Duration kRightOfWayMax = 600ms;
 constexpr Duration kStillMax = 400ms;
-constexpr Duration kSurveyPollPeriod = 1ms;
+constexpr Duration kPreflightPollPeriod = 1ms;
 constexpr Duration kOfferPeriod = 5ms;
 constexpr Duration kSilenceMax = 3s;  // then the caller is taken to be gone
 
@@ -107,23 +107,23 @@ bool Turns::go_on(const OpenCall& call, Turn& turn) {
     if (turn.stills) still_until_ = ground_.env.loop.now() + kStillMax;
   }
   if (!turn.given_at && !await_others(turn)) return false;
-  if (own && !turn.taken) turn.stills ? survey(call, turn) : offer(turn);
+  if (own && !turn.taken) turn.stills ? preflight(call, turn) : offer(turn);
   return !own || turn.taken;
 }
 
 void Turns::announce(const OpenCall& call, Turn& turn) {
-  if (owner_.next_needs_quiet_survey()) return void(owner_.say(Still{call.version}));
+  if (owner_.next_needs_quiet_preflight()) return void(owner_.say(Still{call.version}));
   std::optional<Bytes> footprint = owner_.choose_heavy();
   turn.taken = !footprint;
   owner_.say(footprint ? Word(List{call.version, *std::move(footprint)}) : Pass{});
 }
 
 // One that takes too long goes on by itself, and its write gets another turn.
-void Turns::survey(const OpenCall& call, Turn& turn) {
-  if (!std::exchange(turn.surveying, true)) owner_.begin_quiet_survey();
-  std::optional<Bytes> footprint = owner_.footprint_of_quiet_survey();
+void Turns::preflight(const OpenCall& call, Turn& turn) {
+  if (!std::exchange(turn.preflighting, true)) owner_.begin_quiet_preflight();
+  std::optional<Bytes> footprint = owner_.footprint_of_quiet_preflight();
   turn.taken = footprint || !is_still();
-  if (!turn.taken) return alarm_->after(kSurveyPollPeriod);
+  if (!turn.taken) return alarm_->after(kPreflightPollPeriod);
   owner_.say(footprint ? Word(List{call.version, *std::move(footprint)}) : Pass{});
 }
 

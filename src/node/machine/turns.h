@@ -5,8 +5,8 @@
 // have, the caller logs the write. A node that does not answer in time is not waited for again until it does, and
 // stragglers are waited for only within a budget. Nothing here decides an outcome.
 //
-// A script whose way other writes keep changing is surveyed in its turn. Before that, every node says that it is ready
-// and holds *still*: it logs no write until the turn is over, or for a few hundred milliseconds.
+// A script whose way other writes keep changing is preflighted in its turn. Before that, every node says that it is
+// ready and holds *still*: it logs no write until the turn is over, or for a few hundred milliseconds.
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
@@ -27,9 +27,9 @@ class Turns {
     virtual bool say(const Word& word) = 0;  // false if this node may not propose
     virtual feed::Incarnation incarnation() const = 0;
     virtual std::optional<Bytes> choose_heavy() = 0;  // the write for the coming turn: its footprint
-    virtual bool next_needs_quiet_survey() = 0;       // then, instead, these two are called while all hold still
-    virtual void begin_quiet_survey() = 0;
-    virtual std::optional<Bytes> footprint_of_quiet_survey() = 0;  // once it is known
+    virtual bool next_needs_quiet_preflight() = 0;    // then, instead, these two are called while all hold still
+    virtual void begin_quiet_preflight() = 0;
+    virtual std::optional<Bytes> footprint_of_quiet_preflight() = 0;  // once it is known
     // Logs that write and returns true, if it can. Asked again and again during this node's turn.
     virtual bool take_turn() = 0;
   };
@@ -59,7 +59,7 @@ class Turns {
     Instant heard_at;  // of it, last
     bool announced = false;
     bool stills = false;  // and its list is yet to come
-    bool surveying = false;
+    bool preflighting = false;
     std::optional<Instant> listed_at;
     std::shared_ptr<const Bytes> footprint;
     View unread;
@@ -82,7 +82,7 @@ class Turns {
   bool read(const OpenCall& call, Turn& turn);
   bool await_others(Turn& turn);
   void announce(const OpenCall& call, Turn& turn);
-  void survey(const OpenCall& call, Turn& turn);
+  void preflight(const OpenCall& call, Turn& turn);
   void offer(Turn& turn);
   bool has_come(Instant time);
   bool is_first(keyspace::Version call) const { return turn_ && calls_.front().version == call; }

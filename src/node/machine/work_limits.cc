@@ -76,7 +76,7 @@ void choose_accounting(const keyspace::Context& context, bool may_give_up) {
   cache::Txn& txn = context.txn;
   if (context.catalog.behaviour < 4) return;
   if (may_give_up) return txn.overcount_up_to(cache::WorkingSet::surely_within(txn.limit().bytes));
-  // One file may be drained while the next write and a survey fill two more.
+  // One file may be drained while the next write and a preflight fill two more.
   const uint64_t disk_bytes = context.catalog.capacity.share(keyspace::Share::kOneWrite).stored_bytes / 2;
   txn.track_working_set({.memory_bytes = work_limit_of(context).bytes, .disk_bytes = disk_bytes});
 }

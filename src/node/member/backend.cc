@@ -93,20 +93,20 @@ void Node::share_copy() {
   may_serve ? shared_copy_.offer({&copy_->machine(), lease_.terms()}) : shared_copy_.withdraw();
 }
 
-bool Node::confirm(const machine::Sight& sight, bool timely) {
-  const bool needs_clock = !timely && sight.valid_until != keyspace::kNever;
+bool Node::confirm(const machine::ReadStamp& stamp, bool timely) {
+  const bool needs_clock = !timely && stamp.valid_until != keyspace::kNever;
   return usable() && !disputed() &&
          copy_->machine().confirm(
-             sight, needs_clock ? lease_.log_time(now_) + lease_.terms().log_time_doubt_ms(now_, wall_at(now_, 0)) : 0,
+             stamp, needs_clock ? lease_.log_time(now_) + lease_.terms().log_time_doubt_ms(now_, wall_at(now_, 0)) : 0,
              0);
 }
 
-bool Node::confirm_aside(const machine::Sight& sight, bool timely, Instant now, size_t thread) {
+bool Node::confirm_aside(const machine::ReadStamp& stamp, bool timely, Instant now, size_t thread) {
   const SharedCopy::Reader copy(shared_copy_, thread);
   if (!copy) return false;
   const UnixMs latest_time =
       timely ? 0 : copy->lease.log_time(now) + copy->lease.log_time_doubt_ms(now, wall_at(now, thread));
-  return copy->machine->confirm(sight, latest_time, thread);
+  return copy->machine->confirm(stamp, latest_time, thread);
 }
 
 // Many reads are asked for with one reading of the other clock.
@@ -284,7 +284,7 @@ std::vector<machine::Figure> Node::figures() const {
                      {"lockstep", "apply_suspensions", applier.counters().suspensions, true},
                      {"lockstep", "bounced_writes", copy_->machine().admission().counters().bounces, true},
                      {"lockstep", "heavy_writes", copy_->machine().admission().counters().heavy_writes, true},
-                     {"lockstep", "surveyed_writes", copy_->machine().admission().surveys(), true},
+                     {"lockstep", "surveyed_writes", copy_->machine().admission().preflights(), true},
                      {"lockstep", "apply_busy_us", static_cast<uint64_t>(applier.counters().busy.count()), true},
                      {"lockstep", "apply_backlog_bytes", applier.backlog_bytes()},
                      {"lockstep", "stored_bytes", cache.stored_bytes()},

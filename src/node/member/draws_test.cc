@@ -74,7 +74,7 @@ TEST_F(CrowdedDraws, KnownFaultACrowdOfOneWideScriptIsRefusedMoreOftenIfItDraws)
   world.run_for(15s);
   const int with = call("math.random() " + wide, 24, 4).refusals;
   if (with > without + without / 2)
-    GTEST_SKIP() << "known fault: each needs a survey of its own; " << with << " refusals, not " << without;
+    GTEST_SKIP() << "known fault: each needs a preflight of its own; " << with << " refusals, not " << without;
 }
 
 }  // namespace

@@ -47,8 +47,8 @@ class Node final : public machine::Backend,
   void publish() override {
     if (copy_) copy_->machine().publish();
   }
-  bool confirm(const machine::Sight& sight, bool timely) override;
-  bool confirm_aside(const machine::Sight& sight, bool timely, Instant now, size_t thread) override;
+  bool confirm(const machine::ReadStamp& stamp, bool timely) override;
+  bool confirm_aside(const machine::ReadStamp& stamp, bool timely, Instant now, size_t thread) override;
   bool serves_aside(Instant now, size_t thread) override;
   Read read_aside(const machine::Request& request, Instant now, resp::Reply& reply, size_t thread,
                   machine::ColdReads* cold_reads, Waiter& waiter, machine::Outcome& outcome) override;

@@ -6,16 +6,16 @@
 
 namespace lockstep::node {
 
-using machine::Foresight;
 using machine::OperationId;
+using machine::SkipAgreement;
 
 Status Skipper::prepare(machine::Machine& machine) {
-  RETURN_IF_ERROR(Foresight::check(machine.state(), options_.skips.wanted));
+  RETURN_IF_ERROR(SkipAgreement::check(machine.state(), options_.skips.wanted));
   on_trial_.reset();
-  if (foresight_.emplace(machine.state(), options_.skips.wanted).is_needed()) {
-    machine.applier().follow(&*foresight_);
+  if (skip_agreement_.emplace(machine.state(), options_.skips.wanted).is_needed()) {
+    machine.applier().follow(&*skip_agreement_);
   } else {
-    foresight_.reset();
+    skip_agreement_.reset();
     options_.skips.on_nothing_to_try();
   }
   return {};
@@ -27,38 +27,38 @@ Status Skipper::announce(machine::Outbox& outbox, feed::Incarnation incarnation)
     if (id.position >= incarnation_) return failure("the log has no operation {} to skip", id);
   }
   for (const OperationId& id : options_.skips.crashed)
-    outbox.add_signal(machine::Kind::kPlace, Foresight::announcement_of(id));
+    outbox.add_signal(machine::Kind::kPlace, SkipAgreement::announcement_of(id));
   return {};
 }
 
 Result<bool> Skipper::holds_back(const feed::Entry& entry, machine::Machine& machine, Position received) {
-  for (const OperationId& id : Foresight::confirmed_in(entry)) {
+  for (const OperationId& id : SkipAgreement::confirmed_in(entry)) {
     const machine::Checkpoint& state = machine.state();
     machine.store().forget_before({entry.position});  // a peer that was away may have applied it
     const bool is_past = id.position <= state.position;
-    if (is_past ? !Foresight::has_passed(state, id) : foresight_ && foresight_->skips(id)) continue;
+    if (is_past ? !SkipAgreement::has_passed(state, id) : skip_agreement_ && skip_agreement_->skips(id)) continue;
     return failure(
         "the other nodes have skipped operation {0}, and this one has not. Start it with --skip {0} on an "
         "empty directory",
         id);
   }
-  if (!foresight_) return false;
-  if (!foresight_->is_reading()) {
+  if (!skip_agreement_) return false;
+  if (!skip_agreement_->is_reading()) {
     const bool is_behind_trial = on_trial_ && entry.position > on_trial_->position;
-    return !foresight_->has_gone_on() || entry.position != received + 1 || is_behind_trial;
+    return !skip_agreement_->has_gone_on() || entry.position != received + 1 || is_behind_trial;
   }
-  const bool admitted = foresight_->admits(entry.position);
-  foresight_->read(entry, incarnation_);
+  const bool admitted = skip_agreement_->admits(entry.position);
+  skip_agreement_->read(entry, incarnation_);
   if (entry.position >= incarnation_) RETURN_IF_ERROR(weigh());
   return !admitted;
 }
 
 // Once it has read all that was logged before it joined.
 Status Skipper::weigh() {
-  RETURN_IF_ERROR(foresight_->obstacle());
-  if (!on_trial_) on_trial_ = foresight_->drop_untried(options_.skips.crashed);
+  RETURN_IF_ERROR(skip_agreement_->obstacle());
+  if (!on_trial_) on_trial_ = skip_agreement_->drop_untried(options_.skips.crashed);
   if (!on_trial_) options_.skips.on_nothing_to_try();
-  std::vector<Bytes> awaited = foresight_->awaited();
+  std::vector<Bytes> awaited = skip_agreement_->awaited();
   std::erase(awaited, options_.self.peer_address);  // its announcement is on its way
   if (awaited != std::exchange(awaited_, awaited) && !awaited.empty())
     log_warning("waiting until these nodes start with the same --skip, or are removed: {}", fmt::join(awaited, ", "));
@@ -66,13 +66,13 @@ Status Skipper::weigh() {
 }
 
 void Skipper::go_on(machine::Machine& machine, machine::Outbox& outbox) {
-  foresight_->go_on();
+  skip_agreement_->go_on();
   machine.store().forget_before({incarnation_});
   machine::Applier& applier = machine.applier();
-  applier.skip(foresight_->skipped());
-  for (const OperationId& id : foresight_->skipped()) {
+  applier.skip(skip_agreement_->skipped());
+  for (const OperationId& id : skip_agreement_->skipped()) {
     log_warning("skipping operation {}, as told", id);
-    outbox.add_signal(machine::Kind::kPlace, Foresight::confirmation_of(id));
+    outbox.add_signal(machine::Kind::kPlace, SkipAgreement::confirmation_of(id));
   }
   if (on_trial_) {
     log_warning("running operation {} first, to see whether it crashes this node", *on_trial_);
@@ -82,7 +82,7 @@ void Skipper::go_on(machine::Machine& machine, machine::Outbox& outbox) {
 
 // The node has survived. It saves its copy, since the others may need that to get past, and tells those that wait.
 void Skipper::end_trial(machine::Machine& machine, machine::Outbox& outbox, Callback<void(const Status&)> fail) {
-  outbox.add_signal(machine::Kind::kPlace, Foresight::survival_of(*on_trial_));
+  outbox.add_signal(machine::Kind::kPlace, SkipAgreement::survival_of(*on_trial_));
   machine.checkpoint([fail = std::move(fail), id = *on_trial_](const auto& /*snapshot*/) mutable {
     fail(failure(
         "operation {} does not crash this node, which has now applied it, so it cannot be skipped. Take --skip off "

@@ -1,10 +1,10 @@
-// What a node does about --skip. It reads the log ahead (machine/foresight.h), and skips an operation only if every
-// member has crashed on it. One that this process has yet to crash on is put *on trial*: it is run, with the log held
-// back behind it, and the flag is refused if the node survives.
+// What a node does about --skip. It reads the log ahead (machine/skip_agreement.h), and skips an operation only if
+// every member has crashed on it. One that this process has yet to crash on is put *on trial*: it is run, with the log
+// held back behind it, and the flag is refused if the node survives.
 #pragma once
 
-#include "node/machine/foresight.h"
 #include "node/machine/machine.h"
+#include "node/machine/skip_agreement.h"
 #include "node/member/options.h"
 
 namespace lockstep::node {
@@ -16,13 +16,13 @@ class Skipper {
 
   Status prepare(machine::Machine& machine);                                // of a copy that has just been opened
   Status announce(machine::Outbox& outbox, feed::Incarnation incarnation);  // once the node has joined
-  bool is_needed() const { return foresight_.has_value(); }
+  bool is_needed() const { return skip_agreement_.has_value(); }
 
   // Whether the entry is not for the copy now, which has had all up to `received`. It will then be read again.
   Result<bool> holds_back(const feed::Entry& entry, machine::Machine& machine, Position received);
 
   // Once the members agree, the copy goes past the operations. The log must then be read again from its position.
-  bool may_go_on() const { return has_read_ahead() && !foresight_->has_gone_on(); }
+  bool may_go_on() const { return has_read_ahead() && !skip_agreement_->has_gone_on(); }
   void go_on(machine::Machine& machine, machine::Outbox& outbox);
 
   bool has_survived_trial(Position applied) const {
@@ -31,13 +31,13 @@ class Skipper {
   void end_trial(machine::Machine& machine, machine::Outbox& outbox, Callback<void(const Status&)> fail);
 
  private:
-  bool has_read_ahead() const { return foresight_ && !foresight_->is_reading(); }
+  bool has_read_ahead() const { return skip_agreement_ && !skip_agreement_->is_reading(); }
   Status weigh();
 
   const Options& options_;
   feed::Incarnation incarnation_ = 0;
-  std::optional<machine::Foresight> foresight_;  // the copy's applier refers to it
-  std::vector<Bytes> awaited_;                   // the nodes that have yet to agree, as last logged
+  std::optional<machine::SkipAgreement> skip_agreement_;  // the copy's applier refers to it
+  std::vector<Bytes> awaited_;                            // the nodes that have yet to agree, as last logged
   std::optional<machine::OperationId> on_trial_;
 };
 

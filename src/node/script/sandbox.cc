@@ -1,7 +1,7 @@
 #include "node/script/sandbox.h"
 
 #include "common/base/check.h"
-#include "node/commands/tally.h"
+#include "node/commands/effect_detector.h"
 #include "node/script/convert.h"
 #include "node/script/lib/modules.h"
 #include "node/script/vm/instructions.h"
@@ -257,7 +257,7 @@ void Sandbox::run(const Program& program, const Invocation& invocation, commands
     pop_reply(lua_, host_.protocol, call.reply);
   } else {
     reply_with_error(invocation.name, call.reply);
-    if (commands::Tally* tally = call.context().tally) tally->note_failed_script();
+    if (commands::EffectDetector* detector = call.context().detector) detector->note_failed_script();
   }
   meter.settle();
   if (meter.since3())

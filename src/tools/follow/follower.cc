@@ -1,7 +1,7 @@
 #include "tools/follow/follower.h"
 
 #include "common/io/memory.h"
-#include "node/machine/foresight.h"
+#include "node/machine/skip_agreement.h"
 #include "tools/follow/shelf.h"
 
 namespace lockstep::follow {
@@ -108,7 +108,7 @@ void Follower::feed() {
 }
 
 Status Follower::check_skips(const feed::Entry& entry) const {
-  for (const machine::OperationId& id : machine::Foresight::confirmed_in(entry)) {
+  for (const machine::OperationId& id : machine::SkipAgreement::confirmed_in(entry)) {
     if (options_.skipped.contains(id) || id.position <= opened_) continue;
     return failure(
         "the nodes skipped operation {}.{}, which ran here, so later effects may be wrong. Remove {}, and start from "

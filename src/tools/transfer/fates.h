@@ -2,7 +2,7 @@
 // they go through a file, which has no name.
 #pragma once
 
-#include "node/machine/precedent.h"
+#include "node/machine/first_run.h"
 
 namespace lockstep::transfer {
 
@@ -10,7 +10,7 @@ class Fates {
  public:
   struct Record {
     keyspace::Version version = 0;
-    machine::Precedent::Fate fate = machine::Precedent::Fate::kRan;
+    machine::FirstRun::Fate fate = machine::FirstRun::Fate::kRan;
     std::vector<machine::NoEffect> no_effects;
     FIELDS(version, fate, no_effects)
   };

@@ -87,7 +87,7 @@ Hindsight::Evidence Hindsight::examine(Errand& errand, const Archive& archive,
   };
   const Status whole = read_log(errand, archive, [&](const feed::Entry& entry) {
     machine::each_operation(entry, state.roster, visit);
-    for (const machine::OperationId& id : machine::Foresight::confirmed_in(entry)) {
+    for (const machine::OperationId& id : machine::SkipAgreement::confirmed_in(entry)) {
       if (skipped.contains(id)) evidence.confirmed.insert(id);
     }
     if (state.roster.seats().contains(entry.position) && machine::is_vague(state.roster, entry.position))
@@ -103,7 +103,7 @@ Hindsight::Evidence Hindsight::examine(Errand& errand, const Archive& archive,
   return evidence;
 }
 
-machine::Precedent::Fate Hindsight::fate_of(machine::OperationId operation_id, const Attempt& attempt) const {
+machine::FirstRun::Fate Hindsight::fate_of(machine::OperationId operation_id, const Attempt& attempt) const {
   if (rehearsal_) return nodes().fate_of(operation_id, attempt);
   if (operation_id < first_skipped_) return Fate::kOpen;
   if (!is_known(operation_id)) return noted_fate_of(attempt);
@@ -114,7 +114,7 @@ machine::Precedent::Fate Hindsight::fate_of(machine::OperationId operation_id, c
 machine::Rerun Hindsight::rerun_of(machine::OperationId operation_id, keyspace::Version version,
                                    const machine::Request& request) const {
   if (rehearsal_) return nodes().rerun_of(operation_id, version, request);
-  machine::Rerun rerun = Precedent::rerun_of(operation_id, version, request);
+  machine::Rerun rerun = FirstRun::rerun_of(operation_id, version, request);
   if (!is_known(operation_id)) return rerun;
   rerun.is_exact = true;
   rerun.refused_steps = {};

@@ -6,13 +6,13 @@
 
 #include <set>
 
-#include "node/machine/foresight.h"
+#include "node/machine/skip_agreement.h"
 #include "tools/transfer/archive.h"
 #include "tools/transfer/fates.h"
 
 namespace lockstep::transfer {
 
-class Hindsight final : public machine::Precedent {
+class Hindsight final : public machine::FirstRun {
  public:
   // Reads the backup's whole log, and throws unless that has each of the operations. `dares`: the rehearsal also runs
   // those that no node is known to have survived.
@@ -47,12 +47,12 @@ class Hindsight final : public machine::Precedent {
   }
   void on_outcome(machine::OperationId operation_id, const Attempt& attempt, const machine::Outcome& outcome) override;
   bool is_known(machine::OperationId id) const { return first_skipped_ <= id && id < first_unsure_; }
-  const Precedent& nodes() const { return *nodes_; }
+  const FirstRun& nodes() const { return *nodes_; }
   void check_effect(machine::OperationId operation_id, const machine::Outcome& outcome);
 
   machine::OperationId first_skipped_;
   machine::OperationId first_unsure_{UINT64_MAX};  // that the rehearsal skips, though the nodes may have run it
-  std::optional<machine::Foresight> nodes_;        // what they went by, where they skipped
+  std::optional<machine::SkipAgreement> nodes_;    // what they went by, where they skipped
   mutable Fates fates_;
   machine::ScriptCalls calls_;
   std::set<Attempt> vague_;  // named by fences

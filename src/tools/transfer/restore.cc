@@ -1,8 +1,8 @@
 #include "tools/transfer/restore.h"
 
 #include "common/base/logging.h"
-#include "node/machine/foresight.h"
 #include "node/machine/machine.h"
+#include "node/machine/skip_agreement.h"
 #include "node/member/identity.h"
 #include "tools/transfer/archive.h"
 #include "tools/transfer/export.h"
@@ -82,7 +82,7 @@ class Replay final : private machine::Machine::Listener {
   // Returns whether to go on.
   bool take(feed::Entry entry, const RestoreOptions& options) {
     if (entry.time > options.time.value_or(INT64_MAX)) return false;
-    for (const machine::OperationId& id : machine::Foresight::confirmed_in(entry)) {
+    for (const machine::OperationId& id : machine::SkipAgreement::confirmed_in(entry)) {
       if (options.skipped.contains(id) || id.position <= archive_.snapshot().position) continue;
       fail(
           "the nodes skipped operation {0}.{1}, and running it could lose or double later writes. Empty the directory, "

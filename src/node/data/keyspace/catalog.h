@@ -65,7 +65,7 @@ struct SortedSetRepair {
   bool under_way() const { return stage != Stage::kOver; }
 };
 
-// The operations that the nodes were told to skip (machine/foresight.h).
+// The operations that the nodes were told to skip (machine/skip_agreement.h).
 struct Skips {
   struct Made {
     uint64_t position = 0;

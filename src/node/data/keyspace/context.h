@@ -7,7 +7,7 @@
 #include "node/data/keyspace/events.h"
 
 namespace lockstep::commands {
-class Tally;
+class EffectDetector;
 }
 
 namespace lockstep::keyspace {
@@ -37,18 +37,18 @@ struct Context {
   UnixMs clock = 0;
   int64_t clock_doubt_ms = 0;  // how far the true log time may be ahead of `clock`
   Version version = 0;         // of this operation; in a local read, of the last one applied
-  // Only under behaviour 3, of a script that must take the way of its survey: new stream ids go by that time.
-  std::optional<UnixMs> surveyed_at;
+  // Only under behaviour 3, of a script that must take the way of its preflight: new stream ids go by that time.
+  std::optional<UnixMs> preflighted_at;
   Rng rng{0};
   cache::SpaceSize total_before;  // the size of all data
   bool writable = false;          // a local read changes nothing, not even an expired key
   bool has_script = false;        // its request has
   bool dry = false;               // it will be undone
   // A dry run of a lone command, which only has to meet its records: nothing will see its writes, so it may skip them.
-  bool scouting = false;
+  bool only_loads = false;
   bool full = false;           // the cluster is at its limit of stored data: commands that can add data are refused
   bool met_full = false;       // one was, so the whole operation is undone: its OOM promises no effect
-  bool has_room = false;       // however much is stored, since it had when it first ran (machine/precedent.h)
+  bool has_room = false;       // however much is stored, since it had when it first ran (machine/first_run.h)
   bool keeps_scripts = false;  // through a SCRIPT FLUSH, since that replay has calls to come
   bool is_skipped = false;     // so it only marks the libraries that it would remove
   bool lacked = false;         // the command was refused for its script or function, or for room in a share
@@ -67,7 +67,7 @@ struct Context {
   Events* events = nullptr;    // null when nobody here listens
   Effects* effects = nullptr;  // null but in a follower of the log
   Stretch* stretch = nullptr;  // only for a local read of one command and no script, since it differs between nodes
-  commands::Tally* tally = nullptr;
+  commands::EffectDetector* detector = nullptr;
   // Only in the log's turn, and only to read ahead by: how many operations behind this one name that key.
   Callback<size_t(View key)>* followers = nullptr;
   KeyCounts counts;

@@ -84,14 +84,14 @@ TEST_F(Large, ManyColdElementsAreFoundInAFewRounds) {
   }
 }
 
-TEST_F(Large, ScoutingAMoveReadsAllThatItWillNeedAndChangesNothing) {
+TEST_F(Large, PreparingAMoveReadsAllThatItWillNeedAndChangesNothing) {
   redis_.options.all_cold = false;
   for (int index = 0; index < 600; ++index) {  // neighbours, so that leaves run low and are joined
     const Bytes member = fmt::format("player:{}", index);
     redis_.go_cold();
     redis_.transact([&](keyspace::Context& context) {
       const cache::Txn::Savepoint start = context.txn.mark();
-      context.scouting = true;
+      context.only_loads = true;
       SortedSet set(keyspace::Database(context, 0), "z");
       set.set(member, index * 150 + 1000);
       EXPECT_EQ(set.score(member).value_or(index), index);

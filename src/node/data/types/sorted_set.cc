@@ -19,7 +19,7 @@ constexpr uint64_t kUnindexedMembersMax = 128;
 constexpr size_t kGatheredTwiceBytesMax = 4 * kMiB;
 constexpr uint64_t kMembersPerStep = 1024;
 constexpr uint64_t kMembersAheadMax = 4096;  // a few milliseconds of lookups
-constexpr uint64_t kMembersScoutedMax = 512;
+constexpr uint64_t kMembersLoadedAheadMax = 512;
 constexpr uint64_t kMembersOfPacedErasure = 8;
 constexpr uint64_t kUnseenPerFollower = 32;  // paced writes wait outside the log
 constexpr uint64_t kUnitsPerMember = 2;
@@ -85,7 +85,7 @@ class Order {
     to_edit().insert(tree().seek(key.view()));
   }
   // Meets the pages that `move` needs, but for those that a buffered set may have to settle.
-  void scout_move(View member, std::optional<double> from, double to) {
+  void load_for_move(View member, std::optional<double> from, double to) {
     tree().seek(item(to, member).view());
     if (!from) return;
     const tree::Scratch key = item(*from, member);
@@ -144,7 +144,7 @@ void SortedSet::move_buffered(tree::Home& index_home, View key, View member, std
   };
   if (from) write(ScoreBytes(*from), indexed_from, ordered_from);
   if (to) write(ScoreBytes(*to), indexed_to, ordered_to);
-  const tree::Writing writing = db_.context().scouting && to ? tree::Writing::kNever : tree::Writing::kAlways;
+  const tree::Writing writing = db_.context().only_loads && to ? tree::Writing::kNever : tree::Writing::kAlways;
   swap_items({index_home, shape_for(object_, true)}, indexed_from.view(), indexed_to.view(), writing);
   swap_items(Order(db_, object_).to_edit(), ordered_from.view(), ordered_to.view(), writing);
 }
@@ -199,9 +199,9 @@ View SortedSet::member_of(View key) { return NameTree::name_of(key); }
 
 void SortedSet::update(View member, Rescore rescore) {
   txn().charge(1);
-  const bool scouting = db_.context().scouting;
+  const bool only_loads = db_.context().only_loads;
   if (!indexed()) {
-    if (scouting) return;
+    if (only_loads) return;
     const std::optional<double> before = Order(db_, object_).search(member);
     const std::optional<double> after = rescore(before);
     if (!after || after == before) return;
@@ -229,8 +229,8 @@ void SortedSet::update(View member, Rescore rescore) {
   const std::optional<double> after = rescore(before);
   // With the old score unknown, a guess at the new one would only read the wrong pages.
   if (!after || after == before || !place.reached() || home.root().empty()) return;
-  if (scouting) {
-    Order(db_, object_).scout_move(member, before, *after);
+  if (only_loads) {
+    Order(db_, object_).load_for_move(member, before, *after);
     return;
   }
   record_score(member, *after);
@@ -285,7 +285,7 @@ void SortedSet::update(size_t count, MemberAt member_at, RescoreAt rescore) {
     }
   });
   if (home.root().empty()) return;
-  const tree::Writing writing = db_.context().scouting ? tree::Writing::kNever : tree::Writing::kWhileWarm;
+  const tree::Writing writing = db_.context().only_loads ? tree::Writing::kNever : tree::Writing::kWhileWarm;
   indexed.apply_to({home, shape_for(object_, true)}, writing);
   ordered.apply_to(Order(db_, object_).to_edit(), writing);
   buffer_if_huge();
@@ -324,7 +324,7 @@ void SortedSet::erase(Range range) {
     return;
   }
   // Most of it may be gone by its turn, as with rising bounds on the score. If not, few such fit in the log at once.
-  if (db_.context().scouting && range.count > kMembersScoutedMax) return;
+  if (db_.context().only_loads && range.count > kMembersLoadedAheadMax) return;
   if (object_.is_recorded())
     object_.record(
         {"ZREMRANGEBYRANK", key(), fmt::to_string(range.first), fmt::to_string(range.first + range.count - 1)});
@@ -357,7 +357,7 @@ void SortedSet::erase(Range range) {
 }
 
 // The log waits for the disk. If more operations on this set are queued, they are likely to take the next members, and
-// each of those has a page of its own in the index. No scout finds them, since it sees the members that go now.
+// each of those has a page of its own in the index. No dry run finds them, since it sees the members that go now.
 void SortedSet::look_past(Range erased, const tree::Tree& index) const {
   if (db_.context().followers == nullptr || is_buffered(object_)) return;
   const uint64_t followers =

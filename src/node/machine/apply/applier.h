@@ -31,7 +31,7 @@ class Applier {
   void set_memory(uint64_t bytes) { executor_.set_memory(bytes); }
   bool outgrown() const { return outgrown_; }
   void record_into(keyspace::Effects& effects) { executor_.record_into(effects); }
-  void follow(Precedent* precedent) { replay_.follow(precedent); }  // null: every fate is decided here
+  void follow(FirstRun* first_run) { replay_.follow(first_run); }  // null: every fate is decided here
 
   Position shown() const { return in_entry_ ? state_.position + 1 : state_.position; }
   bool between_entries() const { return !in_entry_; }

@@ -3,7 +3,7 @@
 
 #include <set>
 
-#include "node/machine/precedent.h"
+#include "node/machine/first_run.h"
 
 namespace lockstep::machine {
 

@@ -7,7 +7,7 @@ namespace {
 
 constexpr uint64_t kPreparedAheadMax = 4096;
 constexpr int kOperationsPerClockReading = 8;
-constexpr int kWaitsMax = 2 * cache::FootprintLimit::kOthersMaxIfSurveyed;  // or queued scripts' chains would add up
+constexpr int kWaitsMax = 2 * cache::FootprintLimit::kOthersMaxIfPreflighted;  // or queued scripts' chains would add up
 constexpr uint8_t kFutileRunsMax = 8;  // writes that work off one queue all wait for each page at its head
 constexpr size_t kRevisitedMax = 256;
 constexpr size_t kRevisitedLookupsMax = 16 * kRevisitedMax;  // at each stall, or large ones cost far more than it does
@@ -69,7 +69,7 @@ void Preparer::prepare(QueuedOperation& queued, bool has_keys) {
   if (operation->kind == Kind::kSweep) {
     run_dry(queued, *operation);
   } else if (has_keys || runner_.load_keys(request, [&]() -> cache::Hold& { return queue_.hold_of(queued); })) {
-    const bool names_all_records = request.terms && request.terms->is_surveyed() && !hides_keys(request);
+    const bool names_all_records = request.terms && request.terms->is_preflighted() && !hides_keys(request);
     if (!names_all_records && depths_.spend(queued.kind) && run_dry(queued, *operation)) depths_.went_deep(queued.kind);
   }
   suspects_.set_running({});

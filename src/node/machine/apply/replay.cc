@@ -1,30 +1,30 @@
 #include "node/machine/apply/replay.h"
 
-#include "node/commands/tally.h"
+#include "node/commands/effect_detector.h"
 #include "node/machine/apply/accounting.h"
 
 namespace lockstep::machine {
 
 void Replay::on_entry_applied() {
   keyspace::Skips& skips = state_.catalog.since3.skips;
-  if (is_under_way()) precedent_->on_entry_applied(state_.position, skips);
+  if (is_under_way()) first_run_->on_entry_applied(state_.position, skips);
   if (state_.catalog.behaviour >= 3 && skips.known_from == 0) skips.known_from = state_.position + 1;
 }
 
 void Replay::recall_request(const QueuedOperation& queued, const Request& request) {
-  const Precedent::Attempt attempt = attempt_of(queued, request);
-  fate_ = precedent_->fate_of(queued.id, attempt);
-  if (fate_ == Precedent::Fate::kRan) {
-    rerun_ = precedent_->rerun_of(queued.id, attempt.version, request);
-  } else if (fate_ != Precedent::Fate::kOpen) {
-    precedent_->on_left_out(queued.id, attempt, fate_);
+  const FirstRun::Attempt attempt = attempt_of(queued, request);
+  fate_ = first_run_->fate_of(queued.id, attempt);
+  if (fate_ == FirstRun::Fate::kRan) {
+    rerun_ = first_run_->rerun_of(queued.id, attempt.version, request);
+  } else if (fate_ != FirstRun::Fate::kOpen) {
+    first_run_->on_left_out(queued.id, attempt, fate_);
   }
-  if (fate_ == Precedent::Fate::kBounced && !is_void(queued, request, state_))
+  if (fate_ == FirstRun::Fate::kBounced && !is_void(queued, request, state_))
     state_.allowances.bounce(queued.origin, attempt.connection, attempt.version);
 }
 
 bool Replay::keep_remains(Operation& operation) {
-  if (fate_ != Precedent::Fate::kRan) return false;
+  if (fate_ != FirstRun::Fate::kRan) return false;
   rerun_ = {.is_exact = rerun_.is_exact,
             .scripts = std::move(rerun_.scripts),
             .keeps_scripts = rerun_.keeps_scripts,

@@ -87,9 +87,10 @@ void PendingWrites::count(const Effect& effect, int sign) {
 }
 
 // A read that names no keys may see any.
-PendingWrites::Bound PendingWrites::bound_of(const machine::Request& read, const machine::Sight& sight, View reply) {
-  Sum sum = sight.keys.empty() ? total_ : on_all_keys_;
-  for (const uint64_t key : sight.keys) {
+PendingWrites::Bound PendingWrites::bound_of(const machine::Request& read, const machine::ReadStamp& stamp,
+                                             View reply) {
+  Sum sum = stamp.keys.empty() ? total_ : on_all_keys_;
+  for (const uint64_t key : stamp.keys) {
     if (const auto entry = by_key_.find(key); entry != by_key_.end()) sum.add(entry->second);
   }
   if (sum.bytes == 0 || is_always_short(read, reply)) return {};

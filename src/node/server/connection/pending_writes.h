@@ -10,7 +10,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "node/machine/sight.h"
+#include "node/machine/read_stamp.h"
 
 namespace lockstep::server {
 
@@ -41,7 +41,7 @@ class PendingWrites {
     Growth growth = Growth::kByArguments;  // never kUncovers
     size_t argument_bytes = 0;
   };
-  Bound bound_of(const machine::Request& read, const machine::Sight& sight, View reply);
+  Bound bound_of(const machine::Request& read, const machine::ReadStamp& stamp, View reply);
 
   void on_bounce() { modest_writes_left_ = 0; }
 

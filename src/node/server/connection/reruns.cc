@@ -54,7 +54,7 @@ void Pipeline::settle_reads_from(Started* start, Point point, keyspace::Version 
   while (TriedRead* read = as_open_read(start)) {
     start = unanswered_.after(*read);
     // It may have arrived when the point was past already, and after later writes were acknowledged.
-    if (read->sight.version >= version) point.snapshot.reset();
+    if (read->stamp.version >= version) point.snapshot.reset();
     if (read->awaits_point || !settle_at(point, *read, units)) return wake();
   }
 }
@@ -85,7 +85,7 @@ void Pipeline::before_apply(uint64_t number, const Point& point) {
 
 // `units` counts the work that is done at the point.
 bool Pipeline::settle_at(const Point& point, TriedRead& read, uint64_t& units) {
-  if (home_->confirm(read.sight, read.is_timely)) {
+  if (home_->confirm(read.stamp, read.is_timely)) {
     answer(read, read.reply.view(), nullptr, false);
     return true;
   }

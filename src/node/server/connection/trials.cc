@@ -62,7 +62,7 @@ void Pipeline::run_trial(machine::Request request, Tally& tally, std::unique_ptr
                                    request.steps.size() == 1 && request.steps[0].command->has(commands::kFast));
   now_.reset();
   request.trial = true;
-  request.timely = true;  // its sight says for how long that is right
+  request.timely = true;  // its stamp says for how long that is right
   View reply;
   machine::Outcome outcome;
   const Read result = run_briefly(request, *trial, reply, outcome);
@@ -76,7 +76,7 @@ void Pipeline::run_trial(machine::Request request, Tally& tally, std::unique_ptr
   trial->protocol = request.protocol;
   trial->privilege = request.privilege;
   trial->units = outcome.units + 1;
-  machine::note_sight(request, outcome, trial->sight);
+  machine::stamp_read(request, outcome, trial->stamp);
 }
 
 // Trials keep memory, in the cache too, so they are only for a connection that will soon go on.
@@ -108,7 +108,7 @@ void Pipeline::look_ahead() {
 // One that was made further back in the queue had to guess what the commands ahead of it would do to the session.
 bool Pipeline::has_short_trial(const machine::Request& request) const {
   const TriedRead* trial = first_.trial.get();
-  return trial != nullptr && trial->verdict == Verdict::kShort && trial->sight.database == request.database &&
+  return trial != nullptr && trial->verdict == Verdict::kShort && trial->stamp.database == request.database &&
          trial->protocol == request.protocol && trial->privilege == request.privilege;
 }
 
@@ -116,7 +116,7 @@ bool Pipeline::has_short_trial(const machine::Request& request) const {
 bool Pipeline::use_trial(const machine::Request& request) {
   const bool is_short = has_short_trial(request) && !first_.asking;
   const std::unique_ptr<TriedRead> trial = std::move(first_.trial);
-  if (!is_short || !home_->confirm(trial->sight, is_timely())) {
+  if (!is_short || !home_->confirm(trial->stamp, is_timely())) {
     first_.waiter.hold = std::move(trial->waiter.hold);
     first_.waiter.seed = trial->waiter.seed;
     return false;

@@ -10,7 +10,7 @@ namespace lockstep::server {
 struct TriedRead final : Started {
   enum class Verdict : uint8_t {
     kOpen,   // it has not run, or it was cold
-    kShort,  // `reply` and `sight` are its trial's
+    kShort,  // `reply` and `stamp` are its trial's
     kLong,   // or large. Nothing may pass it
   };
 
@@ -23,7 +23,7 @@ struct TriedRead final : Started {
   resp::Protocol protocol = resp::Protocol::kResp2;
   commands::Privilege privilege = commands::Privilege::kReadOnly;
   uint32_t units = 0;
-  machine::Sight sight;
+  machine::ReadStamp stamp;
   machine::Backend::Waiter waiter;
 
   // Once the requests behind it may pass it.

@@ -110,7 +110,7 @@ PendingWrites::Bound Unanswered::bound_of(const machine::Request& request, const
     if (effect.is_added) break;
     pending_writes_.add(effect);
   }
-  return pending_writes_.bound_of(request, read.sight, read.reply.view());
+  return pending_writes_.bound_of(request, read.stamp, read.reply.view());
 }
 
 void Unanswered::promise(InFlight& request, size_t bytes) {

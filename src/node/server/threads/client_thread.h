@@ -47,7 +47,7 @@ class ClientThread final : public Home {
   void send_counts();
 
   Read read(const machine::Request& request, resp::Reply& reply, Waiter& waiter, machine::Outcome& outcome) override;
-  bool confirm(const machine::Sight& sight, bool timely) override;
+  bool confirm(const machine::ReadStamp& stamp, bool timely) override;
   std::optional<machine::Refusal> read_refusal() override;
   uint64_t request_barrier() override;
   std::optional<machine::Refusal> write_refusal() override;

@@ -77,8 +77,8 @@ class Fetcher {
   // For a later transaction: it is not charged, and leaves this one warm. Returns whether a read began.
   enum class Urge : uint8_t { kIfRoom, kAlways };
   bool read_ahead(const store::Key& key, Lookup::Expect expect, Urge urge);
-  // The same for operations that are in the log already, however much scouts hold. Gives the value if it is in memory,
-  // as it is now whatever this transaction sees. The view ends with the next charge or lookup.
+  // The same for operations that are in the log already, however much dry runs hold. Gives the value if it is in
+  // memory, as it is now whatever this transaction sees. The view ends with the next charge or lookup.
   View look_ahead(Space space, View name);
   size_t looks_ahead_max() const { return cache_.budget_bytes() / kBudgetBytesPerLookAhead; }  // that the cache keeps
   size_t huge_reads_at_once() const { return cache_.load_queue_.huge_at_once(); }

@@ -51,26 +51,26 @@ Bytes filter_of(std::span<const Mark> marks, uint64_t salt) {
   return filter;
 }
 
-void FootprintLimit::reset(Survey survey, bool allows_others) {
-  survey_ = survey;
+void FootprintLimit::reset(Preflight preflight, bool allows_others) {
+  preflight_ = preflight;
   if (named_.capacity() > kNamesKept) named_ = std::vector<Mark>();
   named_.clear();
   sorted_ = false;
   others_.clear();
-  others_max_ = !allows_others ? 0 : survey.filter.empty() ? kOthersMax : kOthersMaxIfSurveyed;
+  others_max_ = !allows_others ? 0 : preflight.filter.empty() ? kOthersMax : kOthersMaxIfPreflighted;
   may_excuse_ = false;
 }
 
 bool FootprintLimit::allows(Mark mark) {
   if (!std::exchange(sorted_, true)) std::ranges::sort(named_);
-  if (std::ranges::binary_search(named_, mark) || holds(survey_.filter, mark)) return true;
+  if (std::ranges::binary_search(named_, mark) || holds(preflight_.filter, mark)) return true;
   others_.push_back(mark);
   may_excuse_ = true;
   return others_.size() <= others_max_;
 }
 
 void FootprintLimit::excuse_if_new(Space space, View name, uint64_t written_by) {
-  if (written_by > survey_.at && std::exchange(may_excuse_, false) &&
+  if (written_by > preflight_.at && std::exchange(may_excuse_, false) &&
       others_.back() == mark_of(store::Key::of(space, name)))
     others_.pop_back();
 }

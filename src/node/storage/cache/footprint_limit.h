@@ -23,23 +23,23 @@ class FootprintLimit {
  public:
   static constexpr uint64_t kOthersMax = 32;
   // With those that the filter lets through, a batch of 100 jobs. From a disk of 5 ms, they may take half a second.
-  static constexpr uint64_t kOthersMaxIfSurveyed = 96;
+  static constexpr uint64_t kOthersMaxIfPreflighted = 96;
 
   // What a dry run of the transaction met, in the state after operation `at`.
-  struct Survey {
+  struct Preflight {
     View filter;  // must outlast the transaction
     uint64_t at = UINT64_MAX;
   };
-  void reset(Survey survey, bool allows_others);
+  void reset(Preflight preflight, bool allows_others);
   void name(const store::Key& key) { named_.push_back(mark_of(key)); }  // before the first `allows`
 
   bool allows(Mark mark);
-  // The record just met does not count if it has been written since the survey, since every node has just had it.
+  // The record just met does not count if it has been written since the preflight, since every node has just had it.
   void excuse_if_new(Space space, View name, uint64_t written_by);
   std::span<const Mark> others() const { return others_; }
 
  private:
-  Survey survey_;
+  Preflight preflight_;
   std::vector<Mark> named_;
   bool sorted_ = false;
   std::vector<Mark> others_;

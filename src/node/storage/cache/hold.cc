@@ -103,7 +103,7 @@ void Hold::await_listing(Space space, uint64_t from, size_t count) {
     windows_.clear();
     cache_.held_bytes_ -= std::exchange(listed_bytes_, 0);
   }
-  // Counted before it is read, or scouts would ask for thousands while the operation ahead of them waits.
+  // Counted before it is read, or dry runs would ask for thousands while the operation ahead of them waits.
   const size_t bytes = urgent_ ? 0 : std::min(count, Windows::kListedMax) * Windows::kBytesPerListed;
   listed_bytes_ += bytes;
   cache_.held_bytes_ += bytes;

@@ -42,7 +42,7 @@ class Hold {
   void make_urgent();
   // Likewise, and others keep as much as if it were not there. Call it first, and for one hold at a time.
   void set_apart() { urgent_ = apart_ = true; }
-  // Its operation is in the log, and all behind it wait for it, so its scans go before those of reads and surveys.
+  // Its operation is in the log, and all behind it wait for it, so its scans go before those of reads and preflights.
   void set_logged() { logged_ = true; }
 
   std::shared_ptr<const Bytes> footprint;  // of a run that has explored (see Fetcher), for later ones to read ahead by

@@ -10,7 +10,7 @@ namespace lockstep::machine {
 
 using KeyHashes = absl::InlinedVector<uint64_t, 2>;
 
-struct Sight {
+struct ReadStamp {
   KeyHashes keys;
   keyspace::Version version = 0;
   UnixMs valid_until = 0;  // see keyspace::Context
@@ -24,17 +24,17 @@ inline void add_key_hashes(const Step& step, KeyHashes& hashes) {
   commands::for_each_key(*step.command, step.args, [&](size_t index) { hashes.push_back(hash64(step.args[index])); });
 }
 
-inline void note_sight(const Request& read, const Outcome& outcome, Sight& sight) {
-  sight = {.version = outcome.version,
+inline void stamp_read(const Request& read, const Outcome& outcome, ReadStamp& stamp) {
+  stamp = {.version = outcome.version,
            .valid_until = outcome.valid_until,
            .hits = static_cast<uint32_t>(outcome.counts.hits),
            .misses = static_cast<uint32_t>(outcome.counts.misses),
            .database = read.database,
            .is_complete = read.watches.empty()};
   for (const Step& step : read.steps) {
-    const size_t keys_before = sight.keys.size();
-    add_key_hashes(step, sight.keys);
-    if (sight.keys.size() == keys_before || step.command->has(commands::kHidden)) sight.is_complete = false;
+    const size_t keys_before = stamp.keys.size();
+    add_key_hashes(step, stamp.keys);
+    if (stamp.keys.size() == keys_before || step.command->has(commands::kHidden)) stamp.is_complete = false;
   }
 }
 

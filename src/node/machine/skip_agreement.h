@@ -6,17 +6,17 @@
 // operation.
 //
 // Nodes of 0.4.0 announce any operation, and so may have answered those requests. That is why all are held to what
-// the log shows of their fates (precedent.h).
+// the log shows of their fates (first_run.h).
 #pragma once
 
 #include <set>
 
 #include "node/machine/checkpoint.h"
-#include "node/machine/precedent.h"
+#include "node/machine/first_run.h"
 
 namespace lockstep::machine {
 
-class Foresight final : public Precedent {
+class SkipAgreement final : public FirstRun {
  public:
   static Status check(const Checkpoint& state, const std::set<OperationId>& skipped);  // fails if the copy has run one
   // Whether the copy is past it, and not by way of its horizon. An older release may have skipped it.
@@ -27,7 +27,7 @@ class Foresight final : public Precedent {
   static Bytes survival_of(OperationId skipped);  // says that it did not crash a node that tried it
   static std::vector<OperationId> confirmed_in(const feed::Entry& entry);
 
-  Foresight(const Checkpoint& state, const std::set<OperationId>& skipped);
+  SkipAgreement(const Checkpoint& state, const std::set<OperationId>& skipped);
 
   // Ignores an entry that it has had. `own` is this process.
   void read(const feed::Entry& entry, feed::Incarnation own);

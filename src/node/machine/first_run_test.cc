@@ -1,10 +1,10 @@
 // Replays that skip operations in a log with notices, against a model: each other write counts once if its reply said
 // so, and else never.
-#include "node/machine/precedent.h"
+#include "node/machine/first_run.h"
 
 #include <gmock/gmock.h>
 
-#include "node/machine/foresight.h"
+#include "node/machine/skip_agreement.h"
 #include "testing/machine_rig.h"
 
 namespace lockstep::machine {
@@ -158,10 +158,10 @@ std::set<OperationId> choose_skips(FirstRun& first) {
 }
 
 void replay(testing::MachineRig& rig, const testing::WrittenLog& log, const std::set<OperationId>& skipped, size_t to) {
-  Foresight foresight(rig.machine->state(), skipped);
-  for (const feed::Entry& entry : log.entries) foresight.read(entry, 1);
-  ASSERT_FALSE(foresight.is_reading());
-  rig.machine->applier().follow(&foresight);
+  SkipAgreement skip_agreement(rig.machine->state(), skipped);
+  for (const feed::Entry& entry : log.entries) skip_agreement.read(entry, 1);
+  ASSERT_FALSE(skip_agreement.is_reading());
+  rig.machine->applier().follow(&skip_agreement);
   rig.machine->applier().skip(skipped);
   testing::WrittenLog part = log;
   part.entries.resize(to);
@@ -176,7 +176,7 @@ TEST_P(Replays, GiveEveryOtherWriteTheFateThatItHad) {
   FirstRun first(GetParam());
   const std::set<OperationId> skipped = choose_skips(first);
   Bytes announcements;
-  for (const OperationId& id : skipped) encode_signal(Kind::kPlace, Foresight::announcement_of(id), announcements);
+  for (const OperationId& id : skipped) encode_signal(Kind::kPlace, SkipAgreement::announcement_of(id), announcements);
   first.log.propose(std::move(announcements));
   const size_t end = first.log.entries.size();
 
@@ -235,7 +235,7 @@ class Story : public ::testing::Test {
 
   Bytes read_without_mistake(const Bytes& command) {
     Bytes announcement;
-    encode_signal(Kind::kPlace, Foresight::announcement_of(mistake), announcement);
+    encode_signal(Kind::kPlace, SkipAgreement::announcement_of(mistake), announcement);
     log.propose(std::move(announcement));
     testing::MachineRig second(world, {});
     replay(second, log, {mistake}, log.entries.size());

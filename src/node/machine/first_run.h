@@ -60,7 +60,7 @@ class ScriptCalls {
 // Which scripts a replay happens to hold therefore decides nothing. A call that a notice names is refused. Any other
 // had found its script, and finds it again, because a replay stores each script that is called later as soon as a
 // request brings it, and forgets none while any call is still to come.
-class Precedent {
+class FirstRun {
  public:
   enum class Fate : uint8_t { kOpen, kRan, kBounced, kTurnedDown };
   struct Attempt {
@@ -70,7 +70,7 @@ class Precedent {
     auto operator<=>(const Attempt&) const = default;
   };
 
-  virtual ~Precedent() = default;
+  virtual ~FirstRun() = default;
   virtual Fate fate_of(OperationId operation_id, const Attempt& attempt) const = 0;
   // For kRan.
   virtual Rerun rerun_of(OperationId operation_id, keyspace::Version version, const Request& request) const;

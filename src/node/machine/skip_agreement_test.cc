@@ -1,4 +1,4 @@
-#include "node/machine/foresight.h"
+#include "node/machine/skip_agreement.h"
 
 #include <gtest/gtest.h>
 
@@ -7,20 +7,20 @@
 namespace lockstep::machine {
 namespace {
 
-using Fate = Precedent::Fate;
+using Fate = FirstRun::Fate;
 
 constexpr OperationId kSkipped{2, 0};
 constexpr feed::Incarnation kBefore = 1;  // the process that ran it
 constexpr feed::Incarnation kAfter = 5;
 constexpr Position kHorizon = 6;
 
-class ForesightTest : public testing::Test {
+class SkipAgreementTest : public testing::Test {
  protected:
-  ForesightTest() {
+  SkipAgreementTest() {
     const Bytes member = serialize(feed::Member{.behaviour_version = 3});
     join_ = serialize(raft::Control(raft::Join{.address = "a", .description = member}));
     encode_signal(Kind::kAdmission, serialize(Word(Fence{7, 30})), fence_);
-    encode_signal(Kind::kPlace, Foresight::announcement_of(kSkipped), announcement_);
+    encode_signal(Kind::kPlace, SkipAgreement::announcement_of(kSkipped), announcement_);
     log_ = {{.position = kBefore, .control = join_},
             {.position = 2},
             {.position = 3},
@@ -31,11 +31,11 @@ class ForesightTest : public testing::Test {
     state_.catalog.since3.skips.known_from = 1;
   }
 
-  static void expect_fates(const Precedent& precedent) {
-    EXPECT_EQ(precedent.fate_of({1, 0}, {10, kBefore, 7}), Fate::kOpen);
-    EXPECT_EQ(precedent.fate_of({3, 0}, {29, kBefore, 7}), Fate::kRan);
-    EXPECT_EQ(precedent.fate_of({3, 1}, {30, kBefore, 7}), Fate::kBounced);
-    EXPECT_EQ(precedent.fate_of({kHorizon + 1, 0}, {40, kAfter, 7}), Fate::kOpen);
+  static void expect_fates(const FirstRun& first_run) {
+    EXPECT_EQ(first_run.fate_of({1, 0}, {10, kBefore, 7}), Fate::kOpen);
+    EXPECT_EQ(first_run.fate_of({3, 0}, {29, kBefore, 7}), Fate::kRan);
+    EXPECT_EQ(first_run.fate_of({3, 1}, {30, kBefore, 7}), Fate::kBounced);
+    EXPECT_EQ(first_run.fate_of({kHorizon + 1, 0}, {40, kAfter, 7}), Fate::kOpen);
   }
 
   Bytes join_, fence_, announcement_;
@@ -43,8 +43,8 @@ class ForesightTest : public testing::Test {
   Checkpoint state_;
 };
 
-TEST_F(ForesightTest, ACopyFromBeforeTheHorizonGoesOnAlikeWithoutTheFlag) {
-  Foresight first(state_, {kSkipped});
+TEST_F(SkipAgreementTest, ACopyFromBeforeTheHorizonGoesOnAlikeWithoutTheFlag) {
+  SkipAgreement first(state_, {kSkipped});
   for (const feed::Entry& entry : log_) {
     EXPECT_EQ(first.is_reading(), entry.position <= kHorizon);
     first.read(entry, kAfter);
@@ -53,31 +53,31 @@ TEST_F(ForesightTest, ACopyFromBeforeTheHorizonGoesOnAlikeWithoutTheFlag) {
 
   state_.roster.observe(log_[0]);
   state_.position = kSkipped.position;
-  EXPECT_FALSE(Foresight::check(state_, {kSkipped}).ok());
-  static_cast<Precedent&>(first).on_entry_applied(kSkipped.position, state_.catalog.since3.skips);
-  EXPECT_TRUE(Foresight::check(state_, {kSkipped}).ok());
+  EXPECT_FALSE(SkipAgreement::check(state_, {kSkipped}).ok());
+  static_cast<FirstRun&>(first).on_entry_applied(kSkipped.position, state_.catalog.since3.skips);
+  EXPECT_TRUE(SkipAgreement::check(state_, {kSkipped}).ok());
 
-  Foresight second(state_, {});
+  SkipAgreement second(state_, {});
   EXPECT_FALSE(second.admits(kSkipped.position + 1));
   for (const feed::Entry& entry : log_) second.read(entry, log_.back().position);
   EXPECT_FALSE(second.is_reading());
   expect_fates(second);
 }
 
-TEST_F(ForesightTest, ACopyFromBeforeBehaviour3KeepsItsHorizon) {
+TEST_F(SkipAgreementTest, ACopyFromBeforeBehaviour3KeepsItsHorizon) {
   for (const uint32_t behaviour : {1, 2}) {
     Checkpoint state;
     state.catalog.behaviour = behaviour;
     state.position = kSkipped.position;
-    EXPECT_TRUE(Foresight::has_passed(*Checkpoint::decode(state.encode()), kSkipped));
+    EXPECT_TRUE(SkipAgreement::has_passed(*Checkpoint::decode(state.encode()), kSkipped));
     state.catalog.since3.skips.made = {{kSkipped.position, kSkipped.index, kHorizon}};
     const Checkpoint opened = *Checkpoint::decode(state.encode());
-    EXPECT_FALSE(Foresight::has_passed(opened, kSkipped));
-    EXPECT_TRUE(Foresight(opened, {}).is_needed());
+    EXPECT_FALSE(SkipAgreement::has_passed(opened, kSkipped));
+    EXPECT_TRUE(SkipAgreement(opened, {}).is_needed());
   }
 }
 
-TEST_F(ForesightTest, AnOperationIsRefusedIfANodeGotPastItUnlessOneHasSkippedIt) {
+TEST_F(SkipAgreementTest, AnOperationIsRefusedIfANodeGotPastItUnlessOneHasSkippedIt) {
   state_.version = 29;  // so the first operation, that of entry 4, is number 30
   const auto signal = [](Kind kind, View detail) {
     Bytes bytes;
@@ -91,15 +91,15 @@ TEST_F(ForesightTest, AnOperationIsRefusedIfANodeGotPastItUnlessOneHasSkippedIt)
     log_[3].proposals[0].payload = evidence;
     const Bytes announced = announcement_ + ending;
     log_[5].proposals[0].payload = announced;
-    Foresight foresight(state_, {kSkipped});
-    for (const feed::Entry& entry : log_) foresight.read(entry, kAfter);
-    return !foresight.obstacle().ok();
+    SkipAgreement skip_agreement(state_, {kSkipped});
+    for (const feed::Entry& entry : log_) skip_agreement.read(entry, kAfter);
+    return !skip_agreement.obstacle().ok();
   };
   for (const Bytes& past : {fence(30), fence(30 | Fence::kNoBounce), signal(Kind::kPlace, "refused 30"),
                             signal(Kind::kFinding, serialize(kSkipped.position) + "s"),
-                            signal(Kind::kPlace, Foresight::survival_of(kSkipped))}) {
+                            signal(Kind::kPlace, SkipAgreement::survival_of(kSkipped))}) {
     EXPECT_TRUE(is_refused(past, ""));
-    EXPECT_FALSE(is_refused(past, signal(Kind::kPlace, Foresight::confirmation_of(kSkipped))));
+    EXPECT_FALSE(is_refused(past, signal(Kind::kPlace, SkipAgreement::confirmation_of(kSkipped))));
   }
   for (const Bytes& before : {fence(29), fence(29 | Fence::kNoBounce), signal(Kind::kPlace, "refused 29"),
                               signal(Kind::kFinding, serialize(kSkipped.position - 1) + "s")}) {
@@ -107,16 +107,16 @@ TEST_F(ForesightTest, AnOperationIsRefusedIfANodeGotPastItUnlessOneHasSkippedIt)
   }
 }
 
-TEST_F(ForesightTest, OnlyWhatHasNoHorizonAndHasNotCrashedThisProcessIsTried) {
+TEST_F(SkipAgreementTest, OnlyWhatHasNoHorizonAndHasNotCrashedThisProcessIsTried) {
   constexpr OperationId kSecond{3, 0};
   constexpr OperationId kThird{3, 1};
   for (const bool has_crashed : {false, true}) {
-    Foresight foresight(state_, {kSkipped, kSecond, kThird});
-    for (const feed::Entry& entry : log_) foresight.read(entry, log_.back().position);
-    EXPECT_EQ(foresight.drop_untried(has_crashed ? std::set{kSecond} : std::set<OperationId>()),
+    SkipAgreement skip_agreement(state_, {kSkipped, kSecond, kThird});
+    for (const feed::Entry& entry : log_) skip_agreement.read(entry, log_.back().position);
+    EXPECT_EQ(skip_agreement.drop_untried(has_crashed ? std::set{kSecond} : std::set<OperationId>()),
               has_crashed ? kThird : kSecond);
-    EXPECT_EQ(foresight.skipped(), has_crashed ? (std::set{kSkipped, kSecond}) : std::set{kSkipped});
-    EXPECT_EQ(foresight.is_reading(), has_crashed);  // for the other members to crash on it too
+    EXPECT_EQ(skip_agreement.skipped(), has_crashed ? (std::set{kSkipped, kSecond}) : std::set{kSkipped});
+    EXPECT_EQ(skip_agreement.is_reading(), has_crashed);  // for the other members to crash on it too
   }
 }
 

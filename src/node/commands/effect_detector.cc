@@ -1,9 +1,10 @@
-#include "node/commands/tally.h"
+#include "node/commands/effect_detector.h"
 
 namespace lockstep::commands {
 namespace {
 
-// These ask Tally::lets_take themselves, since they have several keys or must not draw. Others are judged by replies.
+// These ask EffectDetector::lets_take themselves, since they have several keys or must not draw. Others are judged by
+// replies.
 constexpr auto kPopsThatAsk = std::to_array<View>(
     {"blmpop", "blpop", "brpop", "bzmpop", "bzpopmax", "bzpopmin", "lmpop", "spop", "xreadgroup", "zmpop"});
 constexpr auto kOtherPops = std::to_array<View>({"blmove", "brpoplpush", "getdel", "getex", "hgetdel", "lmove", "lpop",
@@ -46,7 +47,7 @@ void reply_empty(const Command& command, const Call& call) {
 bool is_pop(const Command& command) { return has(kOtherPops, command.name) || has(kPopsThatAsk, command.name); }
 
 // Its other arguments may differ in a replay, if a script makes them from the data.
-bool Tally::lets_take(const Call& call, View key, View group, bool has_any) {
+bool EffectDetector::lets_take(const Call& call, View key, View group, bool has_any) {
   const uint64_t pop = hash64(key, hash64(group, call.scope.database));
   if (!has_any) {
     vain_.push_back(pop);
@@ -62,17 +63,18 @@ bool Tally::lets_take(const Call& call, View key, View group, bool has_any) {
   return false;
 }
 
-std::vector<uint64_t> Tally::vain_pops() const {
+std::vector<uint64_t> EffectDetector::vain_pops() const {
   std::vector<uint64_t> pops = vain_;
   std::erase_if(pops, [&](uint64_t pop) { return fruitful_.contains(pop); });
   return pops;
 }
 
-void Tally::note_unmet(const Call& call, View element) {
+void EffectDetector::note_unmet(const Call& call, View element) {
   unmet_.insert(hash64(element, hash64(call.args[1], call.scope.database)));
 }
 
-void Tally::note(const Command& command, const Call& call, cache::Txn::Savepoint before, resp::Reply::Mark start) {
+void EffectDetector::note(const Command& command, const Call& call, cache::Txn::Savepoint before,
+                          resp::Reply::Mark start) {
   if (!command.has(kWrite) || runs_script(command)) return;
   cache::Txn& txn = call.txn();
   if (!is_pop(command)) {

@@ -12,10 +12,10 @@ namespace lockstep::commands {
 
 bool is_pop(const Command& command);
 
-class Tally {
+class EffectDetector {
  public:
   // Each of these pops, if it comes again and finds something, is undone once and says that it found nothing.
-  explicit Tally(std::span<const uint64_t> pops_to_empty = {})
+  explicit EffectDetector(std::span<const uint64_t> pops_to_empty = {})
       : to_empty_(pops_to_empty.begin(), pops_to_empty.end()) {}
 
   // Asked for each key that a pop looks at. Returns whether it is to take from this one.
@@ -42,13 +42,14 @@ class Tally {
 };
 
 inline bool may_take(const Call& call, View key, bool has_any, View group = {}) {
-  Tally* tally = call.context().tally;
-  return tally != nullptr ? tally->lets_take(call, key, group, has_any) : has_any;
+  EffectDetector* detector = call.context().detector;
+  return detector != nullptr ? detector->lets_take(call, key, group, has_any) : has_any;
 }
 
 // A command passes here the verdict of each NX, XX, GT or LT, and gets it back.
 inline bool condition(const Call& call, bool holds, View element = {}) {
-  if (Tally* tally = call.context().tally; !holds && tally != nullptr) tally->note_unmet(call, element);
+  if (EffectDetector* detector = call.context().detector; !holds && detector != nullptr)
+    detector->note_unmet(call, element);
   return holds;
 }
 

@@ -1,4 +1,4 @@
-#include "node/machine/precedent.h"
+#include "node/machine/first_run.h"
 
 #include <ranges>
 
@@ -84,7 +84,7 @@ bool ScriptCalls::awaits(const script::Digest& digest, keyspace::Version from) c
   return last != last_.end() && last->second >= from;
 }
 
-Rerun Precedent::rerun_of(OperationId operation_id, keyspace::Version version, const Request& request) const {
+Rerun FirstRun::rerun_of(OperationId operation_id, keyspace::Version version, const Request& request) const {
   Rerun rerun;
   if (const auto notice = notices_.find(version); notice != notices_.end()) rerun.refused_steps = notice->second;
   for (const Step& step : request.steps) {
@@ -101,7 +101,7 @@ Rerun Precedent::rerun_of(OperationId operation_id, keyspace::Version version, c
 
 // Nodes of 0.4.0 tell a client that a request had no effect only after its fence or notice. So any other request ran,
 // or was never answered.
-Precedent::Fate Precedent::noted_fate_of(const Attempt& attempt) const {
+FirstRun::Fate FirstRun::noted_fate_of(const Attempt& attempt) const {
   if (fenced_.contains(attempt)) return Fate::kBounced;
   const auto notice = notices_.find(attempt.version);
   return notice != notices_.end() && notice->second.empty() ? Fate::kTurnedDown : Fate::kRan;

@@ -1,4 +1,4 @@
-#include "node/machine/foresight.h"
+#include "node/machine/skip_agreement.h"
 
 #include "common/base/codec.h"
 #include "common/base/numbers.h"
@@ -13,7 +13,7 @@ constexpr View kAdvice =
 
 }  // namespace
 
-Status Foresight::check(const Checkpoint& state, const std::set<OperationId>& skipped) {
+Status SkipAgreement::check(const Checkpoint& state, const std::set<OperationId>& skipped) {
   const Position known_from = state.catalog.since3.skips.known_from;
   for (const OperationId& id : skipped) {
     if (!has_passed(state, id) || known_from == 0 || id.position < known_from) continue;
@@ -25,18 +25,18 @@ Status Foresight::check(const Checkpoint& state, const std::set<OperationId>& sk
   return {};
 }
 
-bool Foresight::has_passed(const Checkpoint& state, OperationId skipped) {
+bool SkipAgreement::has_passed(const Checkpoint& state, OperationId skipped) {
   const auto is_it = [&](const auto& made) { return OperationId{made.position, made.index} == skipped; };
   return skipped.position <= state.position && std::ranges::none_of(state.catalog.since3.skips.made, is_it);
 }
 
-Bytes Foresight::announcement_of(OperationId skipped) { return fmt::format("skip {}", skipped); }
+Bytes SkipAgreement::announcement_of(OperationId skipped) { return fmt::format("skip {}", skipped); }
 
-Bytes Foresight::confirmation_of(OperationId skipped) { return fmt::format("{}{}", kConfirmation, skipped); }
+Bytes SkipAgreement::confirmation_of(OperationId skipped) { return fmt::format("{}{}", kConfirmation, skipped); }
 
-Bytes Foresight::survival_of(OperationId skipped) { return fmt::format("survived {}", skipped); }
+Bytes SkipAgreement::survival_of(OperationId skipped) { return fmt::format("survived {}", skipped); }
 
-std::vector<OperationId> Foresight::confirmed_in(const feed::Entry& entry) {
+std::vector<OperationId> SkipAgreement::confirmed_in(const feed::Entry& entry) {
   std::vector<OperationId> confirmed;
   for (const feed::Proposal& proposal : entry.proposals) {
     for (Decoder in(proposal.payload); !in.empty();) {
@@ -51,7 +51,7 @@ std::vector<OperationId> Foresight::confirmed_in(const feed::Entry& entry) {
   return confirmed;
 }
 
-Foresight::Foresight(const Checkpoint& state, const std::set<OperationId>& skipped)
+SkipAgreement::SkipAgreement(const Checkpoint& state, const std::set<OperationId>& skipped)
     : roster_(state.roster), read_to_(state.position), version_(state.version) {
   for (const OperationId& id : skipped) {
     if (id.position > state.position) skips_[id];
@@ -62,7 +62,7 @@ Foresight::Foresight(const Checkpoint& state, const std::set<OperationId>& skipp
   if (!skips_.empty()) first_held_ = skips_.begin()->first.position;
 }
 
-void Foresight::read(const feed::Entry& entry, feed::Incarnation own) {
+void SkipAgreement::read(const feed::Entry& entry, feed::Incarnation own) {
   if (!reading_ || entry.position != read_to_ + 1) return;
   read_to_ = entry.position;
   Operation operation;
@@ -92,18 +92,18 @@ void Foresight::read(const feed::Entry& entry, feed::Incarnation own) {
 }
 
 // A horizon that came with the copy may still lie ahead.
-bool Foresight::awaits_horizon() const {
+bool SkipAgreement::awaits_horizon() const {
   const auto is_ahead = [&](const auto& skip) { return skip.second.horizon == 0 || skip.second.horizon > read_to_; };
   return std::ranges::any_of(skips_, is_ahead);
 }
 
-std::set<OperationId> Foresight::skipped() const {
+std::set<OperationId> SkipAgreement::skipped() const {
   std::set<OperationId> skipped;
   for (const auto& [id, skip] : skips_) skipped.insert(id);
   return skipped;
 }
 
-std::vector<Bytes> Foresight::awaited() const {
+std::vector<Bytes> SkipAgreement::awaited() const {
   std::vector<Bytes> addresses;
   for (const auto& seat : roster_.seats()) {
     if (std::ranges::any_of(skips_, [&](const auto& skip) { return skip.second.awaits(seat.first); }))
@@ -112,7 +112,7 @@ std::vector<Bytes> Foresight::awaited() const {
   return addresses;
 }
 
-Status Foresight::obstacle() const {
+Status SkipAgreement::obstacle() const {
   for (const auto& [id, skip] : skips_) {
     if (!skip.was_survived || skip.is_confirmed) continue;
     return failure(
@@ -123,7 +123,7 @@ Status Foresight::obstacle() const {
   return {};
 }
 
-std::optional<OperationId> Foresight::drop_untried(const std::set<OperationId>& crashed) {
+std::optional<OperationId> SkipAgreement::drop_untried(const std::set<OperationId>& crashed) {
   const auto is_untried = [&](const auto& skip) { return skip.second.horizon == 0 && !crashed.contains(skip.first); };
   const auto first = std::ranges::find_if(skips_, is_untried);
   if (first == skips_.end()) return std::nullopt;
@@ -134,7 +134,7 @@ std::optional<OperationId> Foresight::drop_untried(const std::set<OperationId>& 
 }
 
 // Whoever sent a request before a horizon has left by then, so all its fences and notices have been read.
-Precedent::Fate Foresight::fate_of(OperationId operation_id, const Attempt& attempt) const {
+FirstRun::Fate SkipAgreement::fate_of(OperationId operation_id, const Attempt& attempt) const {
   for (const auto& [id, skip] : skips_) {
     if (id <= operation_id && operation_id.position <= skip.horizon) return noted_fate_of(attempt);
   }
@@ -142,13 +142,13 @@ Precedent::Fate Foresight::fate_of(OperationId operation_id, const Attempt& atte
 }
 
 // Each skip has its own calls, since a copy may have been saved before the next was given.
-void Foresight::visit_calls(OperationId operation_id, Visitor<void(const ScriptCalls&)> visit) const {
+void SkipAgreement::visit_calls(OperationId operation_id, Visitor<void(const ScriptCalls&)> visit) const {
   for (const auto& [id, skip] : skips_) {
     if (id <= operation_id) visit(skip.calls);
   }
 }
 
-void Foresight::on_entry_applied(Position position, keyspace::Skips& skips) {
+void SkipAgreement::on_entry_applied(Position position, keyspace::Skips& skips) {
   for (const auto& [id, skip] : skips_) {
     if (id.position == position) skips.made.push_back({id.position, id.index, skip.horizon});
   }

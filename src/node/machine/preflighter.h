@@ -4,9 +4,9 @@
 // records only one by one it sleeps at each. That may take longer than a write may wait, so it goes on for a while
 // after its client has been refused, and the same write sent again takes it over.
 //
-// Running a large job twice would take it past its deadline. So while nothing is cold, a survey that goes on and on is
-// cut short, and its write may then meet any records. So is one that follows a like survey which ended too late, as
-// when a worker tries the same script again with a new time.
+// Running a large job twice would take it past its deadline. So while nothing is cold, a preflight that goes on and on
+// is cut short, and its write may then meet any records. So is one that follows a like preflight which ended too late,
+// as when a worker tries the same script again with a new time.
 #pragma once
 
 #include <list>
@@ -16,17 +16,17 @@
 
 namespace lockstep::machine {
 
-class Surveyor {
+class Preflighter {
  public:
-  // Ends before the surveyor does. Holding it shows that somebody waits for it.
-  class Survey {
+  // Ends before the preflighter does. Holding it shows that somebody waits for it.
+  class Preflight {
    public:
     std::optional<DryRun::Findings> findings;
     bool too_long = false;               // instead
     std::optional<uint64_t> drawn_with;  // by then
 
    private:
-    friend class Surveyor;
+    friend class Preflighter;
     struct Sliced {
       Sliced(io::Env& env, cache::Cache& cache) : lane(env, cache) {}
       Operation operation;
@@ -47,40 +47,40 @@ class Surveyor {
     bool has_own_seed_ = false;
     Instant wanted_at_;
   };
-  using SurveyPtr = std::shared_ptr<Survey>;
+  using PreflightPtr = std::shared_ptr<Preflight>;
 
-  // `on_found` is called when some survey has its findings.
-  Surveyor(const DryRun::Ground& ground, Task on_found)
+  // `on_found` is called when some preflight has its findings.
+  Preflighter(const DryRun::Ground& ground, Task on_found)
       : ground_(ground), on_found_(std::move(on_found)), alarm_(ground.env.loop.alarm([this] { advance(); })) {}
 
   // A long one is worth its time only if the writes before it have run, since they may change its way.
   // One that must draw with `seed` is shared with no other, but may take over one that has been left with that seed.
-  SurveyPtr survey(const Request& request, bool may_be_long, std::optional<uint64_t> seed = std::nullopt);
+  PreflightPtr preflight(const Request& request, bool may_be_long, std::optional<uint64_t> seed = std::nullopt);
   // The next such write needs a new one. Those that share this one keep its findings, but draw other numbers.
-  void use_up(const SurveyPtr& survey) {
-    long_.remove(survey);
-    survey->findings->seed = DryRun::new_seed(ground_);
+  void use_up(const PreflightPtr& preflight) {
+    long_.remove(preflight);
+    preflight->findings->seed = DryRun::new_seed(ground_);
   }
   // Its holder has been refused. If nobody else waits for it and it has drawn, returns its seed, which it is then kept
   // for.
-  std::optional<uint64_t> leave(const SurveyPtr& survey);
+  std::optional<uint64_t> leave(const PreflightPtr& preflight);
   const DryRun::Ground& ground() const { return ground_; }
   uint64_t begun() const { return begun_; }
 
  private:
   void advance();
-  void run_short(const SurveyPtr& survey);
-  Survey* choose_long(Instant now);
-  Survey* bulky() const;
-  void run_a_slice(Survey& survey, Instant deadline);
-  const Survey* forerunner_of(const Survey& survey) const;
-  bool is_needless(Survey& survey) const;
-  void finish(Survey& survey);
+  void run_short(const PreflightPtr& preflight);
+  Preflight* choose_long(Instant now);
+  Preflight* bulky() const;
+  void run_a_slice(Preflight& preflight, Instant deadline);
+  const Preflight* forerunner_of(const Preflight& preflight) const;
+  bool is_needless(Preflight& preflight) const;
+  void finish(Preflight& preflight);
 
   DryRun::Ground ground_;
   Task on_found_;
-  std::deque<std::weak_ptr<Survey>> due_;  // short ones
-  std::list<SurveyPtr> long_;
+  std::deque<std::weak_ptr<Preflight>> due_;  // short ones
+  std::list<PreflightPtr> long_;
   Operation operation_;
   uint64_t begun_ = 0;
   std::unique_ptr<io::Alarm> alarm_;
