@@ -145,6 +145,21 @@ TEST_F(ALargeWrite, LeavesNothingIfItFails) {
   EXPECT_EQ(rig.digest(), before);
 }
 
+// ONCE keeps the error, so the transaction commits after its rollback.
+TEST_F(ALargeWrite, LeavesTheSizesRightIfItFailsUnderOnce) {
+  const auto size_of_keys = [&] {
+    return rig.machine->cache().sizes().at(rig.machine->state().catalog.keys_of(0)).bytes;
+  };
+  const uint64_t before = size_of_keys();
+  testing::Parsed failing({set_all('b', kFailure)});
+  failing.request.once = Once{"client", 1};
+  Bytes payload;
+  encode_request(failing.request, payload);
+  log.propose(std::move(payload));
+  rig.play(log);
+  EXPECT_EQ(size_of_keys(), before);
+}
+
 TEST(ALargeWriteInAnOldLog, IsStillRefused) {
   sim::World world(1);
   WrittenLog log;

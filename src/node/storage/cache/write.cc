@@ -227,7 +227,7 @@ void Write::rollback(Savepoint savepoint) {
     Change& change = change_of(slot);
     --change.writes;
     if (undo.moved) {
-      recount(change, slot.original->value_bytes, slot.original->present != 0);
+      recount(change, Stub::value_bytes_of(*slot.original), slot.original->present != 0);
       drop_copy(slot);
       change.allocation = slot.item->allocation();
       continue;
