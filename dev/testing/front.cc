@@ -92,6 +92,7 @@ Front::Node::Read Front::Node::read(const machine::Request& request, resp::Reply
 }
 
 machine::SnapshotPtr Front::Node::snapshot() {
+  ++snapshots;
   if (next_snapshot) return std::exchange(next_snapshot, nullptr);
   const Alone alone;
   front_.state_.catalog = front_.data.catalog.copy_for_reads();

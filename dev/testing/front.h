@@ -90,6 +90,7 @@ class Front {
     std::vector<Bytes> fetched;  // the cold keys that reads have met
     uint64_t submitted = 0;
     uint64_t barriers = 0;
+    uint64_t snapshots = 0;
     Position published = 0;
 
    private:

@@ -26,7 +26,7 @@ ClientThreads::Hold::~Hold() {
 }
 
 ClientThreads::ClientThreads(Clients& clients, io::Chaos& chaos)
-    : writes(clients),
+    : writes(clients, chaos),
       clients_(clients),
       chaos_(chaos),
       threads_max_(std::min(clients.loop.cores(), io::kClientThreadsMax)),

@@ -58,6 +58,16 @@ TEST_F(Threads, OnlyALargeWriteTakesItsConnectionStraightBackAfterAWaitForRoom) 
   }
 }
 
+TEST_F(Threads, ConnectionsWhoseWritesArriveTogetherShareTheSnapshotsForTheirReads) {
+  std::vector<Client*> clients(8);
+  for (Client*& client : clients) client = &on_a_thread();
+  keep_loop_busy(20ms);
+  for (size_t index = 0; index < clients.size(); ++index)
+    clients[index]->send(fmt::format("INCR {0}; GET {0}; INCR {0}; INCR {0}; GET {0}; INCR {0}", index));
+  for (Client* client : clients) EXPECT_EQ(client->receive(6), R"(1; "1"; 2; 3; "3"; 4)");
+  EXPECT_EQ(node_.snapshots, 2);
+}
+
 TEST_F(Threads, AReadDoesNotWaitForTheLoop) {
   client_("SET k v");
   keep_loop_busy(1s);

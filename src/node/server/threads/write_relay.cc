@@ -1,6 +1,7 @@
 #include "node/server/threads/write_relay.h"
 
 #include "common/base/codec.h"
+#include "common/base/planted.h"
 #include "common/base/prefetch.h"
 #include "node/server/clients.h"
 
@@ -19,8 +20,9 @@ constexpr Duration kGatheringMax = 1ms;
 
 }  // namespace
 
-WriteRelay::WriteRelay(Clients& clients)
+WriteRelay::WriteRelay(Clients& clients, io::Chaos& chaos)
     : clients_(clients),
+      announces_early_(chaos.planted("announced-a-round-early")),
       submit_alarm_(clients.loop.alarm([this] {
         std::ranges::sort(noticed_);
         noticed_.erase(std::ranges::unique(noticed_).begin(), noticed_.end());
@@ -125,7 +127,7 @@ void WriteRelay::before_apply(Connection& connection, uint64_t ticket, const Tic
     const BehindReads& next = unannounced_.front();
     Connection* other = next.group == group ? clients_.locate(next.request.connection) : nullptr;
     if (other == nullptr || other->placement.thread == nullptr ||
-        other->placement.last_replied + 1 != next.request.number) {
+        (other->placement.last_replied + 1 != next.request.number && !strikes(announces_early_))) {
       return;
     }
     announce(*other, next.request, snapshot);

@@ -7,6 +7,7 @@
 
 #include <deque>
 
+#include "common/io/env.h"
 #include "node/machine/operation.h"
 #include "node/server/threads/exchange.h"
 #include "node/server/tickets.h"
@@ -18,7 +19,7 @@ class Connection;
 
 class WriteRelay {
  public:
-  explicit WriteRelay(Clients& clients);
+  WriteRelay(Clients& clients, io::Chaos& chaos);
 
   void on_notice(uint64_t connection);  // it has put something into its exchange
   // For a connection that was fetched from its thread.
@@ -52,6 +53,7 @@ class WriteRelay {
   std::vector<Exchange::Reply>& gathered_for(Connection& connection, uint64_t id);
 
   Clients& clients_;
+  const bool announces_early_;  // a planted bug
   std::vector<uint64_t> noticed_;
   uint64_t group_ = 0;
   Instant group_at_;
