@@ -255,6 +255,23 @@ TEST(Tree, AThousandNodesCostTheLeaderLikeTwelveAndMendWhenATenthDieWithIt) {
   EXPECT_LE(large.levels().size(), 6);
 }
 
+TEST(Tree, ALargeClusterFillsItsLevelsAndReportsLessOften) {
+  Tree tree({.nodes = 250});
+  tree.world.run_for(15s);
+  EXPECT_GE(tree.levels().at(2), 185) << "of 190";
+  tree.load(2500, 10);
+  tree.world.run_for(1s);
+  std::map<Bytes, std::set<Position>> reports;
+  for (Duration time{}; time < 1s; time += 20ms) {
+    tree.world.run_for(20ms);
+    for (const log::NodeStanding& node : tree.leader().nodes)
+      reports[node.member.peer_address].insert(node.vitals.value().seen.position);
+  }
+  size_t count = 0;
+  for (const auto& [node, positions] : reports) count += positions.size();
+  EXPECT_NEAR(count, 1000, 250);
+}
+
 TEST(Tree, AWriteClimbsInTwoHopsFromAnyDepth) {
   Tree tree({.nodes = 400});
   tree.world.run_for(2s);

@@ -503,6 +503,20 @@ TEST_F(ThreeNodes, OneThatMetABadFileWhileCatchingUpTrustsItsCopyAfterwards) {
   EXPECT_EQ(Identity::read(disk, "data")->health, Identity::Health::kSound);
 }
 
+TEST_F(ThreeNodes, AnAuditThatSeveralProposeOverASlowLogIsMadeOnce) {
+  for (int node = 0; node < 3; ++node) {
+    const Duration delay = 200ms + (30ms * node);
+    for (sim::Member& replica : cluster.replicas())
+      world.network().set_delay(cluster.node(node).machine.name(), replica.machine.name(), {delay, delay});
+  }
+  world.run_for(10s);
+  const uint64_t agreed = cluster.node(0).figure("audits_agreed");
+  const uint64_t checkpoints = cluster.node(0).figure("checkpoints");
+  world.run_for(40s);
+  EXPECT_GE(cluster.node(0).figure("audits_agreed") - agreed, 10);
+  EXPECT_LE(cluster.node(0).figure("checkpoints") - checkpoints, 21) << "an audit is due 2 s after the last";
+}
+
 TEST_F(ThreeNodes, OneWhoseTablesWereDamagedWhileItWasAwayEndsWithASoundCopy) {
   sim::Member& member = cluster.node(0);
   sim::Disk& disk = member.machine.disk();
