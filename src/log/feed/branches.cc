@@ -1,6 +1,7 @@
 #include "log/feed/branches.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace lockstep::feed {
 namespace {
@@ -18,6 +19,9 @@ constexpr uint64_t kStallsHarmless = 10;  // per mille
 constexpr uint64_t kTimesUsualStalls = 3;
 constexpr Duration kLimpsAfter = 500ms;  // when all begin to stall, one is the first
 constexpr Duration kOustedStaysFor = 2500ms;
+
+// The few children that take entries are kept first, since a follower may have hundreds that only send.
+constexpr auto kFed = std::views::take_while([](const auto& child) { return child.takes_entries(); });
 
 }  // namespace
 
@@ -74,7 +78,7 @@ bool Branches::is_kin(const Child& child, View zone) const {
 
 // Another zone gets one child here, which feeds the rest of it.
 uint32_t Branches::room_for(View zone) const {
-  const size_t kin = std::ranges::count_if(children_, [&](const Child& child) { return is_kin(child, zone); });
+  const size_t kin = std::ranges::count_if(children_ | kFed, [&](const Child& child) { return is_kin(child, zone); });
   const size_t limit = is_local(zone) ? fanout_ : 1;
   return limit - std::min(limit, kin);
 }
@@ -94,15 +98,13 @@ bool Branches::hears_any_of(const std::vector<Address>& addresses) const {
 
 uint32_t Branches::weight() const {
   uint32_t weight = 1;
-  for (const Child& child : children_) weight += child.takes_entries() ? child.place->weight : 0;
+  for (const Child& child : children_ | kFed) weight += child.place->weight;
   return weight;
 }
 
 Position Branches::next_wanted() const {
   Position next = UINT64_MAX;
-  for (const Child& child : children_) {
-    if (child.takes_entries()) next = std::min(next, child.place->next);
-  }
+  for (const Child& child : children_ | kFed) next = std::min(next, child.place->next);
   return next;
 }
 
@@ -117,7 +119,7 @@ void Branches::place(Child& child, Attach attach) {
   const size_t insisting =
       std::ranges::count_if(children_, [](const Child& other) { return other.place && other.place->insist; });
   Child* lightest = nullptr;
-  for (Child& other : children_) {
+  for (Child& other : children_ | kFed) {
     if (!is_kin(other, attach.zone) || other.place->address == attach.avoid || same(other)) continue;
     if (lightest == nullptr || other.burden() < lightest->burden()) lightest = &other;
   }
@@ -132,6 +134,10 @@ void Branches::place(Child& child, Attach attach) {
   if (usable && (fits || (attach.insist && insisting < kInsistingMax))) {
     children_.remove_if(same);
     attach.insist &= !fits || fanout_ == 0;  // a leader that feeds nobody would send it away again
+    if (!attach.up_only) {
+      children_.splice(std::ranges::find_if_not(children_, &Child::takes_entries), children_,
+                       std::ranges::find(children_, child.number, &Child::number));
+    }
     child.place = std::move(attach);
     child.channel.send(ToChild(Route{depth_ + 1, upward_->is_root()}));
     stream(child);
@@ -268,11 +274,11 @@ void Branches::publish(uint32_t epoch, Position through) {
   if (epoch == epoch_ && through == through_) return;
   epoch_ = epoch;
   through_ = through;
-  for (Child& child : children_) stream(child);
+  for (Child& child : children_ | kFed) stream(child);
 }
 
 void Branches::send_now() {
-  for (Child& child : children_) child.channel.link().flush();
+  for (Child& child : children_ | kFed) child.channel.link().flush();
 }
 
 void Branches::stream(Child& child) {
