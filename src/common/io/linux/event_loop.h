@@ -93,7 +93,7 @@ class EventLoop final : public Loop, SharedSends::Helper {
   void free_new_thread();  // on one that this loop has started, from what it has inherited of the loop's scheduling
 
  private:
-  static constexpr size_t kEventsPerTurn = 32;  // so replies leave while others wait to be read
+  static constexpr size_t kEventsPerTurn = 64;  // so replies leave while others wait to be read
   // One message may be for thousands of subscribers, and apply must not wait for all those sends.
   static constexpr size_t kCrowdSendsPerTurn = 2 * kEventsPerTurn;
 
