@@ -19,10 +19,10 @@ void CoreClaims::claim_until(Instant end) {
   own.claim_end = end;
 }
 
-void CoreClaims::avoid_claims_of_others(Instant now) {
+bool CoreClaims::avoid_claims_of_others(Instant now) {
   std::unique_lock lock(mutex_);
   Thread& own = threads_[std::this_thread::get_id()];
-  if (threads_.size() == 1) return;
+  if (threads_.size() == 1) return false;
   const cpu_set_t all = all_cores();
   cpu_set_t wanted = all;
   int claims = 0;
@@ -32,10 +32,12 @@ void CoreClaims::avoid_claims_of_others(Instant now) {
     if (&thread != &own) CPU_CLR(thread.core, &wanted);
   }
   if (2 * claims <= CPU_COUNT(&all) || CPU_COUNT(&wanted) == 0) wanted = all;
-  if (const cpu_set_t present = own.affinity.value_or(all); CPU_EQUAL(&wanted, &present)) return;
-  own.affinity = wanted;
-  lock.unlock();  // since the thread may have to wait for its new core
-  sched_setaffinity(0, sizeof wanted, &wanted);
+  if (const cpu_set_t present = own.affinity.value_or(all); !CPU_EQUAL(&wanted, &present)) {
+    own.affinity = wanted;
+    lock.unlock();  // since the thread may have to wait for its new core
+    sched_setaffinity(0, sizeof wanted, &wanted);
+  }
+  return claims >= CPU_COUNT(&all);
 }
 
 void CoreClaims::allow_all() {

@@ -24,7 +24,7 @@ class CoreClaims {
 
   // Each call is about the thread that makes it. A claim is on the core where the thread is now.
   void claim_until(Instant end);
-  void avoid_claims_of_others(Instant now);
+  bool avoid_claims_of_others(Instant now);  // returns whether several threads have claimed all the cores
   void allow_all();  // for a new thread, which inherits the affinity of the one that has started it
 
  private:

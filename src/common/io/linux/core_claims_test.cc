@@ -55,10 +55,10 @@ class TwoCores : public ::testing::Test {
 TEST_F(TwoCores, ThreadsKeepApartOnlyWhileBothAreBusy) {
   CoreClaims claims;
   claim_second_core(claims);
-  claims.avoid_claims_of_others(kNow);
+  EXPECT_FALSE(claims.avoid_claims_of_others(kNow));
   EXPECT_EQ(own_cores(), two_);
   claims.claim_until(kEnd + 1s);
-  claims.avoid_claims_of_others(kNow);
+  EXPECT_TRUE(claims.avoid_claims_of_others(kNow));
   EXPECT_EQ(own_cores(), Cores{two_[0]});
   claims.avoid_claims_of_others(kEnd);
   EXPECT_EQ(own_cores(), two_);
@@ -103,11 +103,12 @@ TEST_F(TwoCores, ABusyLoopLeavesACoreToABusyThread) {
   spin();
   const Instant limit = loop.now() + 60s;
   const std::function<void()> look = [&] {
-    own_cores().size() == 1 || loop.now() > limit ? loop.stop(0) : loop.post(look);
+    (own_cores().size() == 1 && loop.is_short_of_cores(loop.now())) || loop.now() > limit ? loop.stop(0)
+                                                                                          : loop.post(look);
   };
   look();
   loop.run();
-  EXPECT_EQ(own_cores().size(), 1);
+  EXPECT_LE(loop.now(), limit);
 }
 
 }  // namespace

@@ -195,13 +195,24 @@ int EventLoop::look_for_events() {
   const Instant began = now();
   weigh_load(began);
   const bool may_sleep = leave_turn(free && !group_->sends.wants_help() ? std::optional(began) : std::nullopt);
-  int count = ask_epoll(may_sleep);
+  int count = may_sleep ? await_events(began) : ask_epoll(false);
   if (enter_turn()) {  // the holder may have destroyed watches, so those events are void, the timer's too
     armed_for_ = Instant::max();
     count = exit_status_ ? -1 : ask_epoll(false);
   }
   if (free && count == 0) help_with_sends();
   return count == kEventsPerTurn ? add_prompt_events() : count;
+}
+
+// Sleeping and being woken take about as long as `kPollMax`, so that is spent only while waits are that short anyway.
+int EventLoop::await_events(Instant began) {
+  constexpr Duration kPollMax = 40us;
+  if (!group_->polls.load(std::memory_order_relaxed)) return ask_epoll(true);
+  int count = 0;
+  while (usual_wait_ < 2 * kPollMax && count == 0 && now() < began + kPollMax) count = ask_epoll(false);
+  if (count == 0) count = ask_epoll(true);
+  usual_wait_ += (std::min(now() - began, 8 * kPollMax) - usual_wait_) / 4;
+  return count;
 }
 
 int EventLoop::ask_epoll(bool may_sleep) {
@@ -214,10 +225,10 @@ int EventLoop::ask_epoll(bool may_sleep) {
 void EventLoop::weigh_load(Instant now) {
   constexpr Duration kPeriod = 10ms;
   if (now - weighed_at_ < kPeriod) return;
-  group_->cores.avoid_claims_of_others(now);
+  const Instant until = now + (5 * kPeriod);
+  if (group_->cores.avoid_claims_of_others(now)) group_->short_of_cores_until.store(until, std::memory_order_relaxed);
   const Duration idle = idle_time();
   if (2 * (idle - idle_then_) < now - weighed_at_) {
-    const Instant until = now + (5 * kPeriod);
     busy_until_.store(until, std::memory_order_relaxed);
     group_->busy_until.store(until, std::memory_order_relaxed);
     group_->cores.claim_until(until);
@@ -256,7 +267,9 @@ void EventLoop::turn() {
   send(crowd_of_senders_, kCrowdSendsPerTurn);
 }
 
+// A thread that helps may lose its core in the middle of a send, so it takes a spare core to be worth that.
 void EventLoop::share_sends() {
+  if (is_short_of_cores(weighed_at_)) return;
   for (size_t count = 0; Sender & sender : crowd_of_senders_) {
     if (++count > kCrowdSendsPerTurn) break;
     if (const std::optional<Send> due = sender.due_send()) {

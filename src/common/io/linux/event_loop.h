@@ -58,6 +58,8 @@ class EventLoop final : public Loop, SharedSends::Helper {
     SharedSends sends;
     CoreClaims cores;
     std::atomic<Instant> busy_until;  // any of them
+    std::atomic<Instant> short_of_cores_until;
+    std::atomic<bool> polls = false;  // for a moment, before each sleep
   };
 
   explicit EventLoop(size_t cores = 1, std::shared_ptr<Group> group = std::make_shared<Group>());
@@ -90,6 +92,10 @@ class EventLoop final : public Loop, SharedSends::Helper {
   }
   bool busy(Instant now) const { return now < busy_until_.load(std::memory_order_relaxed); }  // from any thread
   bool any_busy(Instant now) const { return now < group_->busy_until.load(std::memory_order_relaxed); }
+  // Every core has a busy loop, so all other work is at the cost of their clients.
+  bool is_short_of_cores(Instant now) const {
+    return now < group_->short_of_cores_until.load(std::memory_order_relaxed);
+  }
   void free_new_thread();  // on one that this loop has started, from what it has inherited of the loop's scheduling
 
  private:
@@ -106,6 +112,7 @@ class EventLoop final : public Loop, SharedSends::Helper {
   int look_for_events();
   void weigh_load(Instant now);
   int add_prompt_events();
+  int await_events(Instant began);
   int ask_epoll(bool may_sleep);
   bool leave_turn(std::optional<Instant> asleep_since);
   bool enter_turn();
@@ -130,6 +137,7 @@ class EventLoop final : public Loop, SharedSends::Helper {
   Bytes input_;
   Instant weighed_at_ = now();
   Duration idle_then_{0};
+  Duration usual_wait_{0};  // for events, of late
   std::atomic<Instant> busy_until_{};
   std::optional<int> exit_status_;
 

@@ -6,6 +6,8 @@
 namespace lockstep::io {
 namespace {
 
+constexpr size_t kCoresForPolling = 8;  // with fewer, merges and other programs need the pauses
+
 class LoopThread final : public Thread {
  public:
   LoopThread(const std::shared_ptr<EventLoop::Group>& group, const Bytes& name)
@@ -33,6 +35,9 @@ class LoopThread final : public Thread {
 
 }  // namespace
 
-std::unique_ptr<Thread> EventLoop::start_thread(View name) { return std::make_unique<LoopThread>(group_, Bytes(name)); }
+std::unique_ptr<Thread> EventLoop::start_thread(View name) {
+  group_->polls = cores_ >= kCoresForPolling;
+  return std::make_unique<LoopThread>(group_, Bytes(name));
+}
 
 }  // namespace lockstep::io

@@ -17,6 +17,7 @@ constexpr unsigned kBatchMax = 128;
 constexpr size_t kPinnedBuffers = 64;
 constexpr size_t kPinnedBytes = 2 * kBlockBytes;  // each
 constexpr Duration kBatchSpacing = 400us;
+constexpr Duration kBatchSpacingWhenShortOfCores = 1ms;
 constexpr size_t kFullBatch = 32;
 constexpr Duration kCrowdedFor = 2ms;
 
@@ -88,7 +89,7 @@ class RingReader final : public AsyncReader, EventLoop::Sender {
       return true;
     }
     batch_due_->cancel();
-    next_batch_ = now + kBatchSpacing;
+    next_batch_ = now + (loop_.is_short_of_cores(now) ? kBatchSpacingWhenShortOfCores : kBatchSpacing);
     return false;
   }
 

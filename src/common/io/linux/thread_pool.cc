@@ -9,6 +9,7 @@ constexpr size_t kThreadNameBytesMax = 15;
 constexpr int kBackgroundNiceness = 4;
 constexpr Duration kStint = 250us;
 constexpr Duration kRest = 500us;
+constexpr Duration kRestWhenShortOfCores = 1500us;
 
 // What the job on this thread needs in order to give way.
 struct Running {
@@ -25,7 +26,7 @@ void give_way() {
   if (pool == nullptr || running.job < pool->hurried_jobs_) return;
   const Instant now = pool->loop_.now();
   if (now - running.rested_at < kStint || !pool->loop_.any_busy(now)) return;
-  std::this_thread::sleep_for(kRest);
+  std::this_thread::sleep_for(pool->loop_.is_short_of_cores(now) ? kRestWhenShortOfCores : kRest);
   running.rested_at = pool->loop_.now();
 }
 
