@@ -25,3 +25,41 @@ So a node keeps up, and three hops hold on real machines. The last row has a bac
 takes a third of a core on a node's machine and a whole one on the leader's, so three cores are too few for a node and a generator that spins.
 
 Our first try hung for five minutes: a step ends sooner on the replicas' machines, which went on to `stop`. That step needs a call of its own.
+
+## 253 machines
+
+Three replicas of 8 cores, and 250 nodes on 2 of their machine's 3, in three zones, with the same data. The build is dea49833, without a profile. We held them for about 12 minutes, or 150 core-hours. All 250 served 5 s after they were started.
+
+**The hosts were busy.** They took 12% of the median node's time, and over 30% from a tenth of them; 13% of the leader's, and 33% and 8% of the followers'. A bare round trip to a replica had a p99 of 11 to 25 ms from the one node that we read.
+Afterwards, in a quieter minute (6% taken), a lone Valkey with the same 2,400 operations a second kept the limits on 164 of the 250.
+
+| 40 s of 600,000 operations a second, 32 connections a node | nodes | the median node's write p50, ms | its p99 |
+| --- | --- | --- | --- |
+| all | 250 | 17.9 | 47 |
+| under 1% of the time taken | 15 | 15.7 | 38 |
+| under 4%, at depth 1, 2 and 3 | 4, 15, 19 | 13.7, 16.0, 16.3 | 33, 40, 42 |
+
+**No node met 20 ms.** The best had 28. A write was visible elsewhere in 4.7 ms at the median and 118 at p99. Every answer was right. One operation in a hundred was never sent, nearly all at five nodes whose clients queued for 2 to 10 s.
+0.2.0 had 9 and 50 ms on 250 machines, but nobody recorded what its hosts took, so the two cannot be compared.
+
+Since a write makes one and a half round trips between replicas that lose time, and one such trip alone has a p99 near the limit, these machines could not have shown 20 ms. The simulator had predicted 12, with a fifth of the nodes losing time.
+Depth costs about 9 ms at p99. The rest is already there at the top.
+
+Then one run of 140 s with faults, and 128 connections a node. The figure is the median healthy node's write p99 in each second. It was 40 to 90 ms between the first faults, and about 30 in the last minute.
+
+| second | fault | what the others saw |
+| --- | --- | --- |
+| 0 | the leader and 25 nodes are killed | 90 to 213 ms for 9 s. No pause in the whole run passed 33 ms. |
+| 25 | five nodes are stopped 70% of the time, for 12 s | no change |
+| 63 | a zone is cut off for 15 s, with the leader in it | 590 and 850 ms for 2 s |
+| 80 | the 25 join with empty disks | no change. They served after 17 to 69 s, half of them by 22. |
+
+**Nothing was lost or wrong** in 81 million operations and 4.3 million reads afterwards, and all 250 digests agreed. But 3% of the operations failed, most at the nodes that were cut off or joining, and at about ten whose hosts took much of their time.
+
+### What it showed to mend
+
+- 22 nodes sat at the top of the tree, where 12 belong, and each sends to the leader.
+- During the 36 s of loading, nodes fell so far behind that they copied a peer, 142 times. The loaders were not slowed to the pace of most nodes.
+- A node on a starved host can lag by less than the 2 s at which it would stop serving. Its clients' pools then fill, and they wait for many seconds with no error to move them.
+
+We did not try 1,000 machines, since 250 did not hold.
