@@ -13,11 +13,6 @@
 #include "common/io/linux/thread_pool.h"
 #include "common/io/linux/time_slice.h"
 
-#include <sys/prctl.h>
-#include <sys/syscall.h>
-
-#include "common/io/knob.h"
-
 namespace lockstep::io {
 namespace {
 
@@ -200,17 +195,7 @@ int EventLoop::look_for_events() {
   const Instant began = now();
   weigh_load(began);
   const bool may_sleep = leave_turn(free && !group_->sends.wants_help() ? std::optional(began) : std::nullopt);
-  thread_local const bool is_main = gettid() == getpid();
-  thread_local Instant last;
-  thread_local int last_count = 0;
-  if (const Duration nap(knob(is_main ? kLoopNap : kNap)); may_sleep && last_count < 32 && began + 30us < last + nap) {
-    thread_local const int slack = prctl(PR_SET_TIMERSLACK, 1000);
-    (void)slack;
-    std::this_thread::sleep_for(last + nap - began);
-  }
   int count = may_sleep ? await_events(began) : ask_epoll(false);
-  last = now();
-  last_count = count;
   if (enter_turn()) {  // the holder may have destroyed watches, so those events are void, the timer's too
     armed_for_ = Instant::max();
     count = exit_status_ ? -1 : ask_epoll(false);
@@ -275,11 +260,9 @@ void EventLoop::turn() {
     if (event.data.ptr != nullptr) static_cast<Watch*>(event.data.ptr)->ready_(event.events);
   }
   run_posted();
-  if (knob(kA) && cores_ > 1) send(crowd_of_senders_, kCrowdSendsPerTurn);
   schedule_.run_timers();
   schedule_.run_deferred();
   send(senders_, SIZE_MAX);
-  if (knob(kB)) crowd_of_senders_.sort([](const Sender& a, const Sender& b) { return a.peer_core < b.peer_core; });
   share_sends();
   send(crowd_of_senders_, kCrowdSendsPerTurn);
 }

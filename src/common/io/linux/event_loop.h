@@ -46,8 +46,6 @@ class EventLoop final : public Loop, SharedSends::Helper {
   class Sender : public ChainLink {
    public:
     virtual ~Sender() = default;
-    int peer_core = -1;
-    unsigned sends = 0;
     virtual void send_gathered() = 0;
     // Before that, one of a crowd may be asked for the system call that it would make, and be given its outcome.
     // Neither of these may run a callback.

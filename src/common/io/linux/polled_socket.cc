@@ -98,10 +98,6 @@ void PolledSocket::on_sent(const Send& send) {
     if (handler_ != nullptr) send_later();
     return;
   }
-  if (sends++ % 256 == 0) {
-    socklen_t n = 4;
-    getsockopt(*descriptor_, SOL_SOCKET, SO_INCOMING_CPU, &peer_core, &n);
-  }
   blocked_ = send.sent < send.bytes.size();
   sent_ += send.sent;
   output_.consume(send.sent);

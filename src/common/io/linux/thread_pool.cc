@@ -2,11 +2,6 @@
 
 #include <sys/resource.h>
 
-#include <sys/prctl.h>
-#include <sys/syscall.h>
-
-#include "common/io/knob.h"
-
 namespace lockstep::io {
 namespace {
 
@@ -29,21 +24,6 @@ thread_local Running running;
 void give_way() {
   const ThreadPool* pool = running.pool;
   if (pool == nullptr || running.job < pool->hurried_jobs_) return;
-  thread_local long idle = 0;
-  if (const long want = knob(kIdle); want != std::exchange(idle, want)) {
-    struct {
-      uint32_t size, policy;
-      uint64_t flags;
-      int32_t nice;
-      uint32_t prio;
-      uint64_t runtime, deadline, period;
-    } attr{48, uint32_t(want >= 3 ? SCHED_BATCH : want ? SCHED_IDLE : SCHED_OTHER),
-           0,  getpriority(PRIO_PROCESS, gettid()),
-           0,  want == 4 ? 20000000UL : 0UL,
-           0,  0};
-    syscall(SYS_sched_setattr, 0, &attr, 0);
-  }
-  if (idle == 2) return;
   const Instant now = pool->loop_.now();
   if (now - running.rested_at < kStint || !pool->loop_.any_busy(now)) return;
   std::this_thread::sleep_for(pool->loop_.is_short_of_cores(now) ? kRestWhenShortOfCores : kRest);
