@@ -68,6 +68,7 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [Preparing writes off the loop](prepare.md)
 - [What applying one write costs](cost-of-apply.md)
 - [Client threads that own their connections](connections-on-threads.md)
+- [A node on busy cores](busy-cores.md)
 - [Cold reads on client threads](cold-reads-on-threads.md)
 - [Huge pages for the cache](huge-pages.md)
 - [What limits large values](large-values.md)

@@ -92,3 +92,5 @@ Subscribers' sends are now all the loop's. A write behind a message for 3,000 of
 - Three planted bugs: a stale barrier on a thread, a fetched connection that passes its own earlier writes, and a write that goes in behind a bounced one. The first tests found only the third, and were sharpened until they found all.
   The cluster simulator was tried on the stale barrier, and found it at seed 59.
 - ThreadSanitizer found no race under the history test's load.
+
+[A node on busy cores](busy-cores.md) goes on from here.

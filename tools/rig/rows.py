@@ -42,15 +42,17 @@ class Group:
 def one_of_twelve(name: str) -> Row | None:
     """`p50` is 50,000 a second from pooled clients, and `m50` the same from multiplexing ones.
 
+    `s50` is `p50` with a generator that never sleeps, so that the node does not pay for waking it.
     `a50` is apply alone: 50,000 writes a second through other nodes, while this one's clients are nearly idle.
     """
-    if not (match := re.fullmatch(r"([pma])(\d+)", name)):
+    if not (match := re.fullmatch(r"([psma])(\d+)", name)):
         return None
     kind, rate = match[1], int(match[2]) * 1000
     if kind == "a":
         nodes = 1000
         return Row(name, f"--one-of {nodes} --rate {rate * WRITES_IN // nodes}", for_valkey=False, applied_rate=rate)
-    return Row(name, f"--one-of 12 --rate {rate}{' --multiplexed' if kind == 'm' else ''}", for_valkey=False)
+    manner = {"p": "", "s": " --spin", "m": " --multiplexed"}[kind]
+    return Row(name, f"--one-of 12 --rate {rate}{manner}", for_valkey=False)
 
 
 def whole_cluster(name: str) -> Row | None:
