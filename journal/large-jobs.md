@@ -36,6 +36,9 @@ Reads of drained records wait for the drain and do not look in the file. That sp
 - **Running again does not work beyond memory.** A script that read 150,000 keys of 1 KB made 5 million disk reads in 33 s and never finished its survey, since each cold run lost what the last had read. Such a run now waits at each miss.
   A dry run that misses often goes on once without reading, only to list names, and later runs read ahead by that list.
 - **Cutting a survey short because its start was warm** put a cold tail of 100,000 single reads into the log. It is now cut only if at most 4,096 records are cold, or a like survey has just finished too late.
+- **A shed record is not free either.** At 270 bytes for each changed record, a script that rewrote 150,000 cold keys got a node of 256 MB killed. With its two stubs and what the commit adds, such a record takes about 530.
+  That is now charged, and the commit has the cache make room first. That was not enough: the cache stayed at 130 MB, since it cannot empty a slab that has a pinned record or a transaction's copy in it.
+  A large operation now unpins what is idle, and keeps its copies outside the slabs.
 
 ## Units
 
@@ -63,4 +66,4 @@ Two nodes of 256 MB and a replica on three cores of a very busy machine, with fi
 | a script calls `INCR` a million times | 0.43 | 0.39 |
 | `XGROUP DELCONSUMER` of 300,000, every other pending entry | 0.44 | 0.10 |
 
-Still refused in 256 MB, though Valkey needs under a second: an `XAUTOCLAIM` of 300,000 in a script, and a script that changes more than about 350,000 keys, whose slots do not go to the file.
+Still refused in 256 MB, though Valkey needs under a second: an `XAUTOCLAIM` of 300,000 in a script, and a script that changes more than about 300,000 small keys or 180,000 of 1 KB, whose slots do not go to the file.

@@ -91,7 +91,13 @@ void Turns::drop_first() {
 void Turns::advance() {
   for (; !calls_.empty(); drop_first()) {
     if (!turn_) begin_turn();
-    if (!go_on(calls_.front(), *turn_) || !has_come(turn_->heard_at + kSilenceMax)) return;
+    if (!go_on(calls_.front(), *turn_)) return;
+    if (!has_come(turn_->heard_at + kSilenceMax)) {
+      // A write that comes to hold much needs the memory of what was read for it.
+      if (turn_->is_read && *ground_.cache.large_operation != nullptr) turn_->hold.reset();
+      if (turn_->hold && turn_->footprint->size() > kKiB) alarm_->after(kOfferPeriod);
+      return;
+    }
     if (calls_.front().origin == owner_.incarnation() && !turn_->taken) owner_.say(Pass{});
   }
 }

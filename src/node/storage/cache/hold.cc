@@ -19,7 +19,7 @@ Hold::~Hold() {
 
 View Hold::fetch(View footprint) {
   // A write that needs more reads the rest as it runs.
-  bytes_max_ = std::max(cache_.work_bytes_, cache_.budget_bytes() / 4);
+  bytes_max_ = std::max(cache_.work_bytes_ / 3 * 2, cache_.budget_bytes() / 6);
   if (bytes_ >= bytes_max_) return {};
   const auto on_record = [&](const store::Key& key) {
     SpaceState* space = cache_.find_space(key.space);

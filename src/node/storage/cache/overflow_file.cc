@@ -105,8 +105,10 @@ void OverflowFile::flush() {
         }
         return write_blocks(**file, offset, blocks);
       },
-      [&loop = ground_.env.loop](const Status& status) {
-        if (!status.ok()) store::halt_for(loop, status);
+      [&ground = ground_](const Status& status) {
+        if (status.ok()) return;
+        ground.on_damage = [](const Status& /*of the reads behind this*/) {};
+        store::halt_for(ground.env.loop, status);
       });
 }
 

@@ -20,7 +20,7 @@ void Shedder::end() {
 
 void Shedder::shed_original(Slot& slot) {
   if (!may_shed() || !is_worth_shedding(*slot.original)) return;
-  Item* stub = Stub::make(cache_.heap_, *slot.original, 0);
+  Item* stub = Stub::make(*slot.original, 0);
   stubs_.insert(stub);
   snapshot_->release(slot);
   if (slot.item == slot.original) slot.item = stub;
@@ -32,13 +32,13 @@ void Shedder::shed(Slot& slot) {
   if (!may_shed() || !is_worth_shedding(*slot.item) || !cache_.overflow_.has_disk() || !write_->may_shed(slot)) return;
   if (!file_) file_ = cache_.overflow_.make_file();
   const uint64_t offset = file_->append(slot.item->key(), slot.item->value());
-  write_->replace_copy(slot, Stub::make(cache_.heap_, *slot.item, offset));
+  write_->replace_copy(slot, Stub::make(*slot.item, offset));
   if (file_->is_behind()) fetcher_.wait_for_job([&](Task done) { file_->after_writes(std::move(done)); });
 }
 
 void Shedder::restore(Slot& slot) {
   if (!Stub::is(*slot.item)) return;
-  if (fetcher_.cold()) throw OverWorkLimit{};  // it cannot wait any more, and has to run again in any case
+  if (!fetcher_.may_wait_for_jobs()) throw OverWorkLimit{};  // it is cold, and has to run again in any case
   slot.item == slot.original ? restore_original(slot) : restore_change(slot);
 }
 
@@ -61,7 +61,7 @@ void Shedder::restore_change(Slot& slot) {
                   done();
                 });
   });
-  write_->replace_copy(slot, cache_.make_item(slot.item->key(), read->at(0).value));
+  write_->replace_copy(slot, make_lone_item(slot.item->key(), read->at(0).value).release());
 }
 
 }  // namespace lockstep::cache

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "common/base/codec.h"
-#include "node/storage/cache/heap.h"
+#include "node/storage/cache/item.h"
 
 namespace lockstep::cache {
 
@@ -18,11 +18,10 @@ struct Stub {
   static Stub of(const Item& stub) { return load<Stub>(stub.value().data() + store::Listing::kHeadBytes); }
   static size_t value_bytes_of(const Item& item) { return is(item) ? of(item).value_bytes : item.value_bytes; }
 
-  static Item* make(Heap& heap, const Item& whole, uint64_t offset) {
+  static Item* make(const Item& whole, uint64_t offset) {
     Bytes value(whole.value().substr(0, store::Listing::kHeadBytes));
     value.append(bytes_of(Stub{offset, whole.value_bytes}));
-    Item* stub = heap.make(whole.key(), value.size());
-    stub->set_value(value);
+    Item* stub = make_lone_item(whole.key(), value).release();  // in a slab, it would keep that from being emptied
     stub->unread = 1;
     return stub;
   }

@@ -8,6 +8,7 @@ namespace lockstep::cache {
 namespace {
 
 constexpr size_t kFreeRecordBytesMax = 64 * kKiB;  // reading less takes about as long as reading nothing
+constexpr size_t kBytesPerCommittedRecord = 192;   // for its old version, and its places in the index and in a batch
 constexpr size_t kStepsPerPart = 1024;
 
 }  // namespace
@@ -51,7 +52,10 @@ void Txn::begin(const WorkLimit& limit, Hold* hold) {
 void Txn::commit() {
   CHECK(!cold());
   note_uses();
-  if (working_set().is_begun()) working_set().shedder().before_commit();
+  if (working_set().is_begun()) {
+    if (write_) expect_growth(opened().size() * kBytesPerCommittedRecord);  // the cache cannot evict during the commit
+    working_set().shedder().before_commit();
+  }
   if (write_) write_->commit();
   finish();
 }

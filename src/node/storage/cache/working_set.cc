@@ -7,6 +7,9 @@ namespace {
 
 constexpr uint64_t kUnitsPerDiskRead = 200;
 constexpr uint64_t kOverflowBytesPerUnit = 256;
+// So much of a value stays charged to the end, for its stub. A changed one has a second, and the commit's notes.
+constexpr uint32_t kStubBytes = 96;
+constexpr uint32_t kChangedStubBytes = 160;
 
 }  // namespace
 
@@ -48,7 +51,8 @@ void WorkingSet::add(Slot& slot) {
   Entry& entry = entry_of(slot);
   entry.slot = &slot;
   entry.state = State::kInUse;
-  slot.charged_bytes = entry.bytes = slot.item->value_bytes;
+  entry.bytes = slot.item->value_bytes;
+  slot.charged_bytes = entry.bytes - std::min(entry.bytes, kStubBytes);
   in_use_.push_back(&entry);
   opened_bytes_ += Slot::kChargedBytes + slot.item->name_bytes + entry.bytes;
   if (!is_large_ && opened_bytes_ > fetcher_.kept_bytes_max()) become_large();
@@ -63,6 +67,7 @@ void WorkingSet::add(Slot& slot) {
 void WorkingSet::become_large() {
   is_large_ = true;
   fetcher_.on_too_large_to_keep();
+  for (const Entry& entry : idle_) shedder_.shed_original(*entry.slot);
 }
 
 void WorkingSet::reopen(Slot& slot) {
@@ -107,10 +112,11 @@ bool WorkingSet::rest(Entry& entry) {
   entry.bytes = std::max<uint32_t>(entry.bytes, slot.item->value_bytes);
   idle_.push_back(entry);
   meter_.set_idle_bytes(meter_.idle_bytes() + entry.bytes);
+  if (is_large_) shedder_.shed_original(slot);  // the cache likely keeps it, but is free to move it
   if (!is_changed(slot)) return true;
   // The notes of a change stay to the end, and take as much again as those of an open record.
-  if (!std::exchange(entry.paid_for_change, true)) meter_.add_bytes(Slot::kChargedBytes + slot.item->name_bytes);
-  if (is_large_) shedder_.shed_original(slot);
+  if (!std::exchange(entry.paid_for_change, true))
+    meter_.add_bytes(Slot::kChargedBytes + slot.item->name_bytes + std::min(entry.bytes, kChangedStubBytes));
   return true;
 }
 
@@ -130,8 +136,9 @@ void WorkingSet::end_idleness(Entry& entry) {
 }
 
 void WorkingSet::shed_excess() {
+  if (!is_large_ && !stopped_ && meter_.peak_bytes() > fetcher_.kept_bytes_max()) become_large();
   // The rest of the room is slack, since what is held may take more than it is charged.
-  const uint64_t idle_bytes_max = (room_.memory_bytes - std::min(room_.memory_bytes, meter_.bytes())) / 3 * 2;
+  const uint64_t idle_bytes_max = (room_.memory_bytes - std::min(room_.memory_bytes, meter_.bytes())) / 2;
   while (meter_.idle_bytes() > idle_bytes_max) {
     if (fetcher_.cold() && !fetcher_.explores()) throw OverWorkLimit{};  // the next run gets here warm
     if (!is_large_) become_large();

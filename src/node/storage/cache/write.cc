@@ -14,6 +14,7 @@ constexpr size_t kCopiedBytesMax = 4 * kKiB;
 constexpr size_t kUnannouncedBytesMax = 256 * kKiB;  // of a copy; the cache is told before a larger one is made
 constexpr size_t kBytesMovedPerUnit = 8 * kKiB;
 constexpr size_t kUndosBetweenPauses = 1024;
+constexpr size_t kBytesInSlabsMax = 8 * kMiB;
 constexpr size_t kChangesKept = 1024;
 constexpr size_t kUndoBytesKept = 256 * kKiB;
 
@@ -143,7 +144,10 @@ void Write::recount(Change& change, size_t size, bool present) {
 
 void Write::move_to(Change& change, size_t room_bytes, size_t kept_bytes) {
   Slot& slot = *change.slot;
-  Item* copy = cache_.heap_.make(slot.item->key(), room_bytes);
+  // The cache cannot move a transaction's copies, so many of them in its slabs would keep it from shrinking.
+  const bool is_apart = keeps_originals_ && meter_.peak_bytes() > kBytesInSlabsMax;
+  Item* copy = is_apart ? Item::make_in(::operator new(slot.item->allocation_for(room_bytes)), slot.item->key())
+                        : cache_.heap_.make(slot.item->key(), room_bytes);
   std::memcpy(copy->value_data(), slot.item->value().data(), kept_bytes);
   copy->present = slot.item->present;
   copy->value_bytes = slot.item->value_bytes;
