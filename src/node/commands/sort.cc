@@ -133,6 +133,7 @@ std::deque<Bytes> sorted_window(Call& call, std::deque<Bytes> elements, const So
   std::deque<Bytes> sorted;
   for (const Row& row : std::span(rows).subspan(window.first, window.count))
     sorted.push_back(std::move(elements[row.place]));
+  if (txn.prices().large_jobs) txn.refund_bytes(rows.size() * sizeof(Row));
   return sorted;
 }
 

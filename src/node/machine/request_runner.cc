@@ -126,7 +126,8 @@ void RequestRunner::on_reply_growth(size_t bytes) {
     if (!(*spill)()) txn_.give_up();
     reply->limit_weight(txn_.limit().bytes / 2, &reply_grows_);
   }
-  txn_.expect_growth(2 * bytes);  // its buffer doubles
+  txn_.expect_growth(2 * bytes);       // its buffer doubles
+  if (bytes > 4 * kMiB) txn_.pause();  // until the cache has written what it must evict
 }
 
 }  // namespace lockstep::machine

@@ -134,7 +134,10 @@ bool run_command(lua_State* lua) {
   meter.outside([&] {
     const keyspace::Context& context = host.scope->context;
     resp::Reply reply(host.reply, host.protocol);
-    resp::Reply::Growing growing = [&](size_t bytes) { context.txn.expect_growth(2 * bytes); };  // its buffer doubles
+    resp::Reply::Growing growing = [&](size_t bytes) {
+      context.txn.expect_growth(2 * bytes);       // its buffer doubles
+      if (bytes > 4 * kMiB) context.txn.pause();  // until the cache has written what it must evict
+    };
     reply.limit_weight(meter.bytes_left() / 2, &growing);  // it will be in memory twice
     const commands::Command* command = commands::lookup(host.args);
     if (command != nullptr && answer_wait(*command, reply)) return;
