@@ -96,7 +96,15 @@ RealText::RealText(double value) { size_ = put_real(text_.data(), value) - text_
 void Reply::weigh(size_t bytes) {
   if (bytes + kItemWeight > room_) throw TooHeavy{};
   room_ -= bytes + kItemWeight;
-  if (room_ < quiet_room_) (*growing_)(bytes + kItemWeight);
+  if (room_ >= quiet_room_) return;
+  // A large buffer that is about to be copied counts by half, since the listener allows for twice what it is told.
+  constexpr size_t kFramingBytesMax = 64;
+  Bytes& buffer = resp2_ != nullptr ? *resp2_ : *resp3_;
+  const auto must_move = [&] {
+    return buffer.size() > 4 * kMiB && buffer.size() + bytes + kFramingBytesMax > buffer.capacity();
+  };
+  (*growing_)(bytes + kItemWeight + (must_move() ? buffer.size() / 2 : 0));
+  if (must_move()) buffer.reserve(std::max(2 * buffer.capacity(), buffer.size() + bytes + kFramingBytesMax));
 }
 
 void Reply::text(View resp2, View resp3) {

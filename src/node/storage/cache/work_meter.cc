@@ -3,6 +3,7 @@
 namespace lockstep::cache {
 namespace {
 
+constexpr uint64_t kUncopiedBytesMax = 16 * kMiB;
 constexpr uint64_t kScatteredRecordsFree = 8;
 constexpr uint64_t kUnitsPerScatteredRecord = 32;  // so the log holds about 4,096
 
@@ -17,7 +18,9 @@ void WorkMeter::check() {
 
 void WorkMeter::take(size_t bytes) {
   on_bytes_charged();
-  grow(bytes);
+  // Much scratch memory lies in buffers that are copied when they double, so now and then room is made for that.
+  const bool may_double = scratch_bytes_ > kUncopiedBytesMax && bytes_ / kMiB != (bytes_ - bytes) / kMiB;
+  grow(bytes + (may_double ? scratch_bytes_ / 4 : 0));
 }
 
 void WorkMeter::grow(size_t bytes) {
