@@ -39,11 +39,13 @@ Reads of drained records wait for the drain and do not look in the file. That sp
 - **A shed record is not free either.** At 270 bytes for each changed record, a script that rewrote 150,000 cold keys got a node of 256 MB killed. With its two stubs and what the commit adds, such a record takes about 530.
   That is now charged, and the commit has the cache make room first. That was not enough: the cache stayed at 130 MB, since it cannot empty a slab that has a pinned record or a transaction's copy in it.
   A large operation now unpins what is idle, and keeps its copies outside the slabs.
+- **Doubling the limit made old bursts fatal.** A reply's buffer went from 32 to 64 MB unannounced, and a full node peaked at 265 MB. With room made first it peaks at 230.
+  A transaction of 22 MB killed its own node by its copies, and one of 900,000 arguments another node. Room is now made for the copies, they are charged, and the arguments keep the request's limit.
 
 ## Units
 
 A command gets a unit for each 48 bytes of memory. A script gets 5 million at most unless the setting says more, since on a node of 4 GB an endless one would hold all writes for half a minute. One that only computes keeps the old million.
-The price: an endless loop that calls commands now holds writes for 0.5 to 2.3 s, about five times as long as before.
+The price: an endless loop that calls commands now holds writes for 0.5 to 3 s, about five times as long as before.
 
 ## Requests
 
@@ -65,5 +67,8 @@ Two nodes of 256 MB and a replica on three cores of a very busy machine, with fi
 | a script sets 150,000 keys of 1 KB (109 MB to the file) | 1.22 | 1.20 |
 | a script calls `INCR` a million times | 0.43 | 0.39 |
 | `XGROUP DELCONSUMER` of 300,000, every other pending entry | 0.44 | 0.10 |
+
+BullMQ 6.9 with 100,000 completed jobs trimmed them to 100 in one script of 1.2 s. Its first try got `TRYAGAIN`, so one job stayed active until BullMQ would count it as stalled.
+A script over 150,000 mostly cold keys of 1 KB takes about 5 s: `TRYAGAIN` two to five times, and then 0.8 to 1.3 s in the log.
 
 Still refused in 256 MB, though Valkey needs under a second: an `XAUTOCLAIM` of 300,000 in a script, and a script that changes more than about 300,000 small keys or 180,000 of 1 KB, whose slots do not go to the file.

@@ -56,6 +56,12 @@ def test_a_script_changes_more_of_a_filter_than_fits_in_memory(cluster, run):
     cluster.wait_until_serving()
 
 
+def test_a_script_rewrites_more_keys_than_fit_in_memory(run):
+    for_each(run, 140_000, f"'SET', i, {JOB}", 20_000)
+    for_each(run, 140_000, "'APPEND', i, 'x'", 140_000)
+    assert run("STRLEN", 140_000) == 1007
+
+
 def test_thirty_thousand_similar_jobs_fall_due_together(run):
     for_each(run, 30_000, f"'ZADD', 'later', 100, {JOB}", 3000)
     move = """local due = redis.call('ZRANGE', 'later', 0, 100, 'BYSCORE')
@@ -108,7 +114,7 @@ def test_followers_pass_on_a_write_that_is_larger_than_their_memory(make_cluster
                 time.sleep(0.005)
             assert sizes == {1, 4001}  # with the bookmark
             await_output(changes, "]}\n")
-            assert export.peak_mb() < 160 and changes.peak_mb() < 160
+            assert export.peak_mb() < 128 and changes.peak_mb() < 128
             finish(changes)
         finish(export)
     (line,) = (json.loads(line) for line in changes.output().split("\n") if line.startswith("{"))

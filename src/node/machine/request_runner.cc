@@ -11,6 +11,16 @@ namespace {
 constexpr size_t kBriefReplyBytesMax = 512 * kKiB;  // a client thread cannot have the cache make room
 constexpr size_t kReplyBytesMax = kGiB;             // places in a reply are counted in 32 bits
 
+// A large request is in memory several times while it runs. That comes out of what behaviour 4 has added to the limit.
+void charge_for_copies(const Request& request, const keyspace::Context& context) {
+  uint64_t bytes = 0;
+  for (const Step& step : request.steps) {
+    for (const View arg : step.args) bytes += sizeof arg + arg.size();
+  }
+  const uint64_t limit = context.txn.limit().bytes;
+  context.txn.add_bytes(std::min(2 * bytes, limit - std::min(limit, context.catalog.work_bytes())));
+}
+
 }  // namespace
 
 void RequestRunner::run(const Request& request, keyspace::Context& context, resp::Reply& reply, Outcome& outcome) {
@@ -82,6 +92,7 @@ void RequestRunner::run_bounded(const Request& request, keyspace::Context& conte
   const cache::Txn::Savepoint savepoint = txn_.mark();
   const resp::Reply::Mark start = reply.mark();
   const cache::SpaceSize before = txn_.total();
+  if (txn_.tracks_working_set()) charge_for_copies(request, context);
   bool over_limit = false;
   const bool brief = txn_.kind() == cache::Txn::Kind::kShared;
   const uint64_t weight_max = std::min<uint64_t>(brief ? kBriefReplyBytesMax : kReplyBytesMax, txn_.limit().bytes / 2);

@@ -21,7 +21,8 @@ constexpr resp::RequestLimits request_limits_in(uint64_t memory_bytes, uint32_t 
 }
 constexpr resp::RequestLimits transaction_limits_in(uint64_t memory_bytes, uint32_t behaviour) {
   if (behaviour < 4 || memory_bytes < keyspace::kMemoryBytesMin) return request_limits_in(memory_bytes);
-  return limits_of(keyspace::work_bytes_in(memory_bytes) / 2 - kKiB);
+  return {.arguments = request_limits_in(memory_bytes, behaviour).arguments,
+          .bytes = keyspace::work_bytes_in(memory_bytes) / 2 - kKiB};
 }
 constexpr resp::RequestLimits kLimitsOfAccepted = limits_of(SIZE_MAX / 2);  // for parsing a request a second time
 constexpr resp::RequestLimits kAnonymousLimits{.arguments = 16, .bytes = kKiB};

@@ -39,8 +39,11 @@ void ClientMemory::sweep() {
 
 void ClientMemory::charge(size_t from_bytes, size_t to_bytes) {
   BufferPool::charge(from_bytes, to_bytes);
-  if (to_bytes > from_bytes && 2 * to_bytes > largest_bytes_) {
-    largest_bytes_ = std::clamp(to_bytes, largest_bytes_, kRequestLimits.bytes);
+  if (to_bytes > from_bytes && (2 * to_bytes > largest_bytes_ || *oversize)) {
+    const Options& options = clients_.options;
+    // An oversize transaction holds more than it is charged for.
+    largest_bytes_ = std::max(largest_bytes_, *oversize ? options.transaction_limits.bytes
+                                                        : std::min(to_bytes, options.request_limits.bytes));
     largest_at_ = clients_.coarse_now();
   }
   note_growth();
