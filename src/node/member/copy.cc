@@ -233,6 +233,9 @@ void Copy::receive(feed::Entry entry, machine::Outbox& outbox) {
   };
   if (std::ranges::any_of(entry.proposals, is_large)) {
     large_entry_ = entry.position;
+    // A part is small, but many follow it at once, and are then joined.
+    owner_.on_large_message(
+        std::min<uint64_t>(keyspace::record_bytes_max(memory_bytes_), 2 * machine::kRequestBytesMax));
     upgrade_unchecked_ = true;
   }
   const Instant now = loop_.now();
