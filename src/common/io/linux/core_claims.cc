@@ -2,6 +2,11 @@
 
 namespace lockstep::io {
 
+CoreClaims::~CoreClaims() {
+  allow_all();
+  ended_.Notify();
+}
+
 cpu_set_t CoreClaims::all_cores() {
   if (!bystander_.joinable()) {
     bystander_ = std::jthread([this] { ended_.WaitForNotification(); });

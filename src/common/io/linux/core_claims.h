@@ -20,7 +20,7 @@ class CoreClaims {
  public:
   CoreClaims() = default;
   CoreClaims(const CoreClaims&) = delete;
-  ~CoreClaims() { ended_.Notify(); }
+  ~CoreClaims();
 
   // Each call is about the thread that makes it. A claim is on the core where the thread is now.
   void claim_until(Instant end);

@@ -64,6 +64,15 @@ TEST_F(TwoCores, ThreadsKeepApartOnlyWhileBothAreBusy) {
   EXPECT_EQ(own_cores(), two_);
 }
 
+TEST_F(TwoCores, AThreadHasAllCoresAgainWhenTheClaimsEnd) {
+  std::optional<CoreClaims> claims(std::in_place);
+  claim_second_core(*claims);
+  claims->claim_until(kEnd);
+  claims->avoid_claims_of_others(kNow);
+  claims.reset();
+  EXPECT_EQ(own_cores(), two_);
+}
+
 TEST_F(TwoCores, AThreadFollowsTheProcessToOtherCores) {
   CoreClaims claims;
   claim_second_core(claims);
