@@ -78,7 +78,7 @@ void latency_doctor(Call& call) {
     text += fmt::format("{}: in {} different seconds, the latest {} ms, the worst {} ms. {}\n", event,
                         record.samples.size(), record.samples.back().second, record.worst_ms,
                         event == Diagnostics::kLoggedEvent
-                            ? "These waited for the log: see `lockstep status`, and apply_stalls in INFO."
+                            ? "These waited for the log: see `lockstep status`, and apply_wait_us in INFO."
                             : "These kept this node busy: SLOWLOG GET names them.");
   }
   call.reply().verbatim(text);
