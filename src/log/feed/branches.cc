@@ -115,7 +115,7 @@ void Branches::place(Child& child, Attach attach) {
   const bool returning = std::ranges::any_of(
       children_, [&](const Child& other) { return same(other) && !other.place->insist && !other.ousted_at; });
   const bool usable = upward_ != nullptr && !stranded_at_ && (!attach.up_only || depth_ <= 1) &&
-                      (attach.depth_below == 0 || (depth_ + 1 < attach.depth_below && wants_children()));
+                      (attach.depth_below == 0 || (depth_ + 1 < attach.depth_below && !is_limping_relay()));
   const size_t insisting =
       std::ranges::count_if(children_, [](const Child& other) { return other.place && other.place->insist; });
   Child* lightest = nullptr;

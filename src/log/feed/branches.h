@@ -32,7 +32,7 @@ class Branches {
   void dismiss_up_only();
 
   uint32_t room_for(View zone) const;
-  bool wants_children() const { return upward_ != nullptr && (!limping_ || upward_->is_root()); }
+  bool is_limping_relay() const { return limping_ && upward_ != nullptr && !upward_->is_root(); }
   bool has_child_in(View zone, View address) const;
   bool hears_any_of(const std::vector<Address>& addresses) const;  // as a child, of late
   uint32_t weight() const;                                         // with this process

@@ -382,7 +382,8 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
       if (now - moved_at_ > 2 * improve_wait_) improve_wait_ = kImproveSoonest;
       deep_enough_at_ = now + Duration(self_.rng.below(kImproveSoonest.count()));  // so that a crowd moves one by one
     } else if (asked_to_move && !placer_.active() && !std::exchange(tried_grandparent_, true)) {
-      placer_.improve(poor_replica ? 2 : kDepthMax, uplink_->parent(), uplink_->grandparent());
+      placer_.improve(poor_replica && outlook_.depth_enough == 1 ? 2 : kDepthMax, uplink_->parent(),
+                      uplink_->grandparent());
     } else if (!placer_.active() && now >= improve_at_ && (slow || now >= deep_enough_at_)) {
       improve_wait_ = std::min(improve_wait_ * 2, kImproveLatest);
       improve_at_ = now + (improve_wait_ / 2) + Duration(self_.rng.below(improve_wait_.count()));

@@ -82,7 +82,8 @@ void Placer::step() {
   if (attempt_ || !lobby_.offers().empty() || !seeking()) step_->after(kStepInterval);
 }
 
-// The leader if it has much room, as it does only when it is needed; then any with room; then the followers in turn.
+// The leader if it has much room, as it does only when it is needed; then any with room; then the followers in turn,
+// and last one that limps.
 Address Placer::choose() {
   const Bytes& zone = self_.caller.zone;
   const auto local = [&](const Offer& offer) { return zone.empty() || offer.zone == zone; };
@@ -98,8 +99,10 @@ Address Placer::choose() {
       score.first = 1;
     } else if (!local(offer)) {
       score.first = offer.leader ? 1 : 0;  // a zone without a replica hangs from one place
+    } else if (offer.limps.value_or(false)) {
+      score = {2, 1};
     } else if (offer.room == 0) {
-      score = {2, offer.leader ? 0 : replica == chosen_ ? 1 : score.second + 2};
+      score = {2, offer.leader ? 0 : replica == chosen_ ? 2 : score.second + 3};
     } else if (offer.leader) {
       score.first = offer.room > 1 ? 5 : 3;
     } else {

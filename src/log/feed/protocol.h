@@ -165,7 +165,8 @@ struct Offer {
   uint32_t room = 0;     // for children like this caller
   Incarnation seat = 0;  // who holds the caller's address
   std::vector<Address> replicas;
-  FIELDS(routed, leader, zone, room, seat, replicas)
+  Added<bool> limps;  // so it is the last choice. Not for a node of dialect 1
+  FIELDS(routed, leader, zone, room, seat, replicas, limps)
 };
 struct Registered {
   Incarnation incarnation = 0;

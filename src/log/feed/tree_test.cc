@@ -368,6 +368,18 @@ TEST(Tree, RelaysThatLoseALittleTimeGiveTheirPlacesToSteadyNodes) {
   }
 }
 
+TEST(Tree, NodesWithoutAPlaceShunAFollowerThatLimps) {
+  Tree tree({.nodes = 70});
+  tree.load(1000, 100);
+  tree.cluster.replica_machine((tree.cluster.leader().value() + 1) % 3).loop().processor().limp(8ms, 31ms);
+  tree.world.run_for(8s);
+  EXPECT_EQ(tree.levels().front(), 12);
+  const std::vector<Bytes> below = tree.machines_at(2);
+  for (const Bytes& name : std::span(below).first(10)) tree.world.machine(name).restart();
+  tree.world.run_for(500ms);
+  EXPECT_EQ(tree.levels().front(), 12);
+}
+
 TEST(Tree, NobodyMovesWhenAllRelaysFreezeAlike) {
   Tree tree({.nodes = 60});
   ASSERT_TRUE(tree.cluster.poll_until([&] { return tree.levels().size() == 2; }, 60s));

@@ -126,9 +126,12 @@ void NodeService::offer(Guest& guest) {
   guest.send(feed::Offer{.routed = believed && host_.upward() != nullptr && !core_.lagging(),
                          .leader = core_.leader() != nullptr,
                          .zone = options_.zone,
-                         .room = branches_.wants_children() ? branches_.room_for(guest.caller.zone) : 0,
+                         .room = branches_.is_limping_relay() ? 0 : branches_.room_for(guest.caller.zone),
                          .seat = seat == nullptr ? 0 : seat->incarnation,
-                         .replicas = membership.replicas});
+                         .replicas = membership.replicas,
+                         .limps = branches_.is_limping_relay() && guest.channel.link().peer_dialect() >= 2
+                                      ? Added<bool>(true)
+                                      : std::nullopt});
 }
 
 void NodeService::offer_to_all() {
