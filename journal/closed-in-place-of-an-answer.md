@@ -24,7 +24,7 @@ The cases `bounds/long-read-beside-stalled-readers` and `bounds/pipeline-on-larg
 Steady competition for the core did not bring it back; bursts of 150 to 300 busy loops did, in both, while the cases were still storing their data. The node lost its lease and refused a write. The case sent that again on the same
 connection, got `TRYAGAIN` for 2 s, and was closed, as [any refused connection is](refusals.md). No reply was lost.
 
-`bounds/one-hdel-of-large-cold-fields` later did the same, and it came back with two or three copies at once on five cores and a crowded disk. We kept the replies and logs of five such runs. In each, the log's leader had
+`bounds/one-hdel-of-large-cold-fields` later did the same, and it came back with two or three copies at once on five cores and a crowded disk. We kept the replies and logs of seven such runs. In each, the log's leader had
 no answer from its disk for 3 s while the case was storing its data. The case got `CLUSTERDOWN`, sent the write again until its connection was closed as refused, and does not reconnect. No member had died.
 This release peaked at 233 MB of 256 in those runs, and a build from before the client threads at 250.
 
