@@ -23,7 +23,7 @@ Commit b3075b3e at 50,000, 12 s after a start, in µs an operation. Two cores ha
 ## How we compared
 
 The machines drift by more than most changes gain. So the node read its settings from a mapped file, which changed every second of one run, and the generator dropped what had waited over 20 ms, lest one setting inherit another's backlog.
-A "typical p99" below is the median over tenths of a second. It is lower than a whole run's p99, and is no claim that the limits were kept. Of three sessions on the quiet machine, one was lost to a host that took a quarter of its time.
+A "typical p99" below is the median over tenths of a second. It is lower than a whole run's p99, and is no claim that the limits were kept. Of three series of runs on the quiet machine, one was lost to a host that took a quarter of its time.
 
 ## Waiting for a core
 

@@ -178,7 +178,7 @@ The first pass, at 966e1a9 and 5478958, broke two promises.
 1. **An expired key came back** on another node, once in 145,000 calls, with 26 nodes. The cause was in 0.1.0 too
    ([log-time.md](log-time.md#wrong-guesses), 4). The simulator had looked at expiring keys only with strict reads, and now does with both.
 2. **Three recoveries took 15.4 to 18.8 s**, with 50 and 270 MB of data, on a machine with two runnable threads a core. A donor rested longer the
-   later its loop ran, whatever made it late, down to 6 MB a second. Under 512 MB it now does not rest (f0bcca6). In the slowest case 10 s
+   later its loop ran, whatever made it late, down to 6 MB a second. Under 512 MB it now does not rest (3475252). In the slowest case 10 s
    went on applying the log afterwards, with 5 ms reads; nothing was changed for that.
 
 | three recoveries with 270 MB, side by side | seconds | 0.1.0 beside it |

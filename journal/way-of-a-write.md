@@ -33,7 +33,7 @@ A node now sends its reading with its proposals. If log time is within 75 ms of 
 
 By itself, with both waits still at 2 ms, this took 7.6 ms to 6.3. With five replicas, a stamp used to outlast two wrong machines. It no longer does if those are the leader's and the writer's.
 
-A tester then froze both of those together, as a host does to its guests, with the third replica down: keys expired 0.78 s early. The one follower had been telling the right time every 50 ms, but one is no majority, so log time stayed, and
+A later test froze both of those together, as a host does to its guests, with the third replica down: keys expired 0.78 s early. The one follower had been telling the right time every 50 ms, but one is no majority, so log time stayed, and
 the two frozen readings agreed with it. Now any replica's later reading sends the write to the round. (Merely taking that reading as a third witness left stamps 200 ms early, since it may itself be 125 ms old.) Its words were sent before the write was, so they are read first unless the network delays them too. That last case, three faults at once,
 only the round can close. We weighed keeping the round for writes that set a lifetime: a fifth of the game's writes do, and each holds up its node's others, so it would undo the whole gain.
 
