@@ -71,4 +71,7 @@ Two nodes of 256 MB and a replica on three cores of a very busy machine, with fi
 BullMQ 6.9 with 100,000 completed jobs trimmed them to 100 in one script of 1.2 s. Its first try got `TRYAGAIN`, so one job stayed active until BullMQ would count it as stalled.
 A script over 150,000 mostly cold keys of 1 KB takes about 5 s: `TRYAGAIN` two to five times, and then 0.8 to 1.3 s in the log.
 
+On a node of 4 GB, sharing its cores with tests, a `ZUNIONSTORE` into 2 million took 3.0 and 3.8 s, and one into 5 million 5.4 and 7.4 s, with a peak of 571 MB. Both were answered `INDOUBT` and completed. No larger one was run.
+A follower with `--memory 64mb` peaks at 63 MB under small writes, where it had been seen at 128, and at 93 MB for one write of 80 MB.
+
 Still refused in 256 MB, though Valkey needs under a second: an `XAUTOCLAIM` of 300,000 in a script, and a script that changes more than about 300,000 small keys or 180,000 of 1 KB, whose slots do not go to the file.

@@ -57,7 +57,7 @@ def test_the_largest_operations_on_a_cache_full_of_unwritten_records(full_node):
     client = full_node
     for _ in range(2):
         assert [len(value) for value in client("MGET", "big", "big2", "big3")] == [BIG] * 3
-        assert "too much work" in str(client.ask("EVAL_RO", "redis.call('MGET', unpack(KEYS))", 5, *['big'] * 5))
+        assert "too much work" in str(client.ask("EVAL_RO", "redis.call('MGET', unpack(KEYS))", 5, *["big"] * 5))
         fill(client)
         assert isinstance(client.ask("EVAL", "local t = {} while true do t = {t} end", 0), Error)
         fill(client)

@@ -15,7 +15,7 @@ constexpr size_t kReplyBytesMax = kGiB;             // places in a reply are cou
 void charge_for_copies(const Request& request, const keyspace::Context& context) {
   uint64_t bytes = 0;
   for (const Step& step : request.steps) {
-    for (const View arg : step.args) bytes += sizeof arg + arg.size();
+    for (const View arg : step.args) bytes += sizeof(View) + arg.size();
   }
   const uint64_t limit = context.txn.limit().bytes;
   context.txn.add_bytes(std::min(2 * bytes, limit - std::min(limit, context.catalog.work_bytes())));
