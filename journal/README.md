@@ -20,6 +20,7 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [The processor's cache](processor-cache.md)
 - [The release build](build.md)
 - [From 12 nodes to 1,000](scale.md)
+- [Hundreds of nodes](hundreds-of-nodes.md)
 - [Hundreds of machines](hundreds-of-machines.md)
 - [Defaults at 256 GB and 3 TB](default-sizes.md)
 

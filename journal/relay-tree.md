@@ -87,6 +87,8 @@ slow at three samples in eight over 30 ms, which passes both that test and a noi
 
 ## A relay that limps
 
+Its parent [now judges that](hundreds-of-nodes.md#who-should-relay).
+
 A hop counts as slow at 30 ms, so a relay that froze for 30 ms in every 100 kept its children.
 
 | who notices | verdict |

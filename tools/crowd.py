@@ -7,7 +7,6 @@ All nodes start at once, empty. The steps then run in the order given, and last 
 
   idle     nobody writes
   write    SETs at --rate, spread over all nodes
-  watch    the same, as transactions behind a WATCH
   lose     under those SETs, the leader and a tenth of the nodes die; half of those without closing their connections
   slow     under those SETs, five relays freeze for 30 ms in every 100
   join     under those SETs, 25 empty nodes join at once
@@ -35,9 +34,8 @@ from rig.member import Member
 from rig.options import add_member_flags, run_main
 from rig.systems import HOST, RigError, await_reply, form_once, node_command, replica_command, send
 
-STEPS = ("idle", "write", "watch", "lose", "slow", "join", "restart")
+STEPS = ("idle", "write", "lose", "slow", "join", "restart")
 SET = "SET k{any:10000} {bytes:64}"
-WATCHED_SET = "WATCH w{any:10000} | MULTI | SET k{any:10000} {bytes:64} | EXEC"
 WARM_UP_S = 3
 SLOW_RELAYS, FROZEN_S, THAWED_S = 5, 0.03, 0.07
 NEWCOMERS = 25
@@ -143,11 +141,11 @@ class Crowd:
         return {int(node["address"].rpartition(":")[2]) - 1: node["depth"] for node in status["nodes"]}
 
     @contextmanager
-    def writing(self, ports: list[int], write: str = SET) -> Iterator[subprocess.Popen[bytes]]:
+    def writing(self, ports: list[int]) -> Iterator[subprocess.Popen[bytes]]:
         """The body runs from the start of the measured time. Then the writes' times are printed."""
         options, report = self.options, self.directory / "report.json"
         command = [str(options.generator or options.binary), "bench", "run", "--threads", "1", "--only", "custom"]
-        command += ["--nodes", ",".join(f"{HOST}:{port}" for port in ports), "--write", write, "--verify", "nothing"]
+        command += ["--nodes", ",".join(f"{HOST}:{port}" for port in ports), "--write", SET, "--verify", "nothing"]
         command += ["--connections", str(max(2, options.rate // len(ports) // 5)), "--no-digests"]
         command += ["--rate", str(options.rate), "--warm-up", str(WARM_UP_S), "--seconds", str(options.seconds)]
         report.unlink(missing_ok=True)
@@ -210,10 +208,6 @@ class Crowd:
 
     def write(self) -> None:
         with self.writing(list(self.nodes)):
-            self.count()
-
-    def watch(self) -> None:
-        with self.writing(list(self.nodes), WATCHED_SET):
             self.count()
 
     def lose(self) -> None:
