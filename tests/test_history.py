@@ -269,5 +269,26 @@ def test_the_checker_objects_to_a_doctored_history(promise, changes):
     assert promise in broken(events)
 
 
+@pytest.mark.parametrize("ahead_of, sent, received", [("before it", 69.9, 70.1), ("between", 70.34, 71.71)])
+def test_only_headway_ahead_of_a_stuck_write_excuses_passing_a_read(ahead_of, sent, received):
+    events = {}
+    for name, event in honest().items():
+        if name == ahead_of:
+            events["headway"] = call("other", "", sent, node="B", connection=4, took=received - sent)
+        events[name] = replace(event, start=69.98) if name == "still" else event
+    assert ("true replies" in broken(events)) == (ahead_of == "between")
+
+
+@pytest.mark.parametrize("unserved", "AB")
+def test_a_read_between_writes_that_ran_may_be_in_doubt_only_if_its_node_stopped_serving(unserved):
+    events = {
+        "before it": call("append", "y", 1, [1], token="a", connection=1),
+        "between": call("read", "y", 1, outcome="INDOUBT", connection=1, took=1),
+        "behind it": call("append", "y", 1, [2], token="b", connection=1, took=1),
+        "unserved": Span("unserved", 1.5, 3, [unserved]),
+    }
+    assert ("true replies" in broken(events)) == (unserved == "B")
+
+
 def test_the_checker_objects_to_an_empty_history():
     assert broken({}) == {"progress", "equal copies"}

@@ -54,7 +54,8 @@ def _may_share_doubt(history: History, read: Call, ahead: list[Call], behind: li
     lasting = [call for call in unanswered if _running_seconds(read.node, read.sent, call.received, stops) > SILENCE_S]
     for still in history.spans.get("still", []) if lasting else []:
         if still.covers(read.node) and still.start < read.sent and read.received < still.end:
-            headway = max((call.received for call in ahead if call.code not in SETBACKS), default=0)
+            earlier = ahead[: ahead.index(lasting[0])]
+            headway = max((call.received for call in earlier if call.code not in SETBACKS), default=0)
             if _running_seconds(read.node, max(still.start, lasting[0].sent, headway), read.sent, stops) > SILENCE_S:
                 return False
     write = next((call for call in behind if call.writes), None)
