@@ -97,6 +97,8 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [A pipeline that makes headway runs whole](headway.md)
 - [A read between two writes runs on its own node alone](trials.md)
 - [Reads between writes on client threads](trials-on-threads.md)
+- [When a read between writes ended in doubt](reads-in-doubt.md)
+- [A write's way from a client thread to the log](relaying-writes.md)
 - [Reads that ride on writes](riding-reads.md)
 - [A read between two writes failed, and the writes behind it ran](reads-between-writes.md)
 - [Refusals that hold however the bytes arrive](refusals.md)

@@ -22,6 +22,8 @@ Trials replaced the prefetcher, which guessed by the kind of command how deep to
 
 ## What a connection's own writes may add
 
+This rule was ended by [a stricter one](reads-in-doubt.md).
+
 A read is charged with the arguments of its connection's pending writes to its keys. `RENAME`, a script or a pop can add anything. The plan was that such a read waits. But then `EVAL` and `GET` by turns, or `LPOP` and `LRANGE`,
 take a round for each pair, which is a thousand times slower than they were when logged. Passing them all could keep 2,048 versions of a large value for a client that does not read.
 So the first such read waits, and each that proves small allows one more at a time, up to 256. One large one starts that afresh. A connection whose own writes turn from small to huge can so still get `INDOUBT`.
