@@ -40,5 +40,7 @@ The first version kept a write back for a strict read that needed that very writ
 `test_large_writes_are_served_beside_loaders` failed 3 times in 42 on a busy machine. The suspect was a client thread, which handed over half a megabyte before it heard that the log was crowded. Threads now get a share of the room that is left.
 That took the large write's longest wait from 0.3-0.7 s to 0.2-0.3 s, but on a still busier machine the test then failed 28 times in 42.
 
-The cause was in admission. The first window of costly scripts goes out at full size, and took 0.5 to 1.2 s. The margin took that for the length of each later window, and refused the other loaders at 0.7 s. The pace is now measured on first attempts too, and the margin follows the shrunken window.
-In the simulator, three such pipelines were refused on cores 6 times too slow, and now run whole up to 10 times. From 13 times they are still refused, as the first window takes nearly all their time.
+The cause was in admission. The first window of costly scripts goes out at full size, and took 0.5 to 1.2 s. The margin took that for the length of each later window, and refused the other loaders at 0.7 s.
+
+**The obvious cure failed.** 82b0de58 measured the pace on first attempts too, and let the margin follow the shrunken window. In the simulator, three such pipelines then ran whole on cores 10 times too slow, where they had been refused at 6.
+But of 200 clients with one costly script each, 77 then got neither a reply nor a refusal, where all had before. Doubt is worse than a refusal, so it was taken out again. Loaders on cores that slow are still refused early.

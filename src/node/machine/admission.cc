@@ -54,10 +54,9 @@ void Admission::submit(Request request, uint64_t ticket, Outbox& outbox) {
     Queue& queue = queue_of(request.connection);
     return wait(queue, queue.waiting.size(), std::move(waiting));
   }
-  submission.first_window_units = pace_.window_units(now);
   request.terms = {.connection = request.connection,
                    .scale = first_scale(wanted_scale(request)),
-                   .until = state_.allowances.mark(submission.first_window_units),
+                   .until = state_.allowances.mark(pace_.window_units(now)),
                    .reply_room = request.reply_room,
                    .links_seen = links_seen(submission)};
   if (submission.seed) request.terms->plan = {.seed = *submission.seed};
@@ -76,11 +75,10 @@ bool Admission::submit_plain(const EncodedRequest& request, uint64_t ticket, Ins
   const Submission submission{.ticket = ticket,
                               .protocol = request.protocol,
                               .connection = terms.connection,
-                              .first_window_units = static_cast<uint32_t>(pace_.window_units(now)),
                               .expires = request.expires,
                               .sent_at = now};
   outbox.add(request.bytes, submission, [&](char* bytes) {
-    terms.close(bytes, first_scale(terms.scale), state_.allowances.mark(submission.first_window_units));
+    terms.close(bytes, first_scale(terms.scale), state_.allowances.mark(pace_.window_units(now)));
   });
   return true;
 }
@@ -157,11 +155,7 @@ void Admission::on_bounced(Submission& own, View operation, uint64_t granted_uni
                            const Outcome& outcome) {
   ++counters_.bounces;
   // In a crowd, first attempts tell how long the next will take. Those from a queue count on their return.
-  // Slow cores may only just have shown, and the next windows are then that much shorter.
-  if (const Instant now = loop_.now(); !own.is_from_queue() && queues_.size() > 1) {
-    const auto window = static_cast<int64_t>(pace_.window_units(now));
-    margins_.on_ordinary((now - own.sent_at) * window / std::max<int64_t>(window, own.first_window_units), now);
-  }
+  if (!own.is_from_queue() && queues_.size() > 1) margins_.on_ordinary(loop_.now() - own.sent_at, loop_.now());
   own.preflighted = own.preflighted || outcome.strayed;
   CHECK(operation_.decode(operation));
   const bool left_plan = outcome.strayed && !outcome.crowded_out && operation_.request.terms->is_preflighted();

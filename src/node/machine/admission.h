@@ -49,7 +49,6 @@ class Admission final : private Turns::Owner {
   void on_ran(Submission& own, uint64_t units, uint32_t links) {
     if (is_measured(own)) measure(own, units, links);
     if (own.is_from_queue()) on_return(own, units);
-    last_was_costly_ = units >= Pace::kMeasuredUnitsMin;
   }
   void on_bounced(Submission& own, View operation, uint64_t granted_units, uint32_t links, const Outcome& outcome);
   void on_voided(Submission& own, View operation);
@@ -103,7 +102,7 @@ class Admission final : private Turns::Owner {
   std::optional<Bytes> footprint_of_quiet_preflight() override;
   bool take_turn() override;
 
-  bool is_measured(const Submission& own) const { return own.kind || own.is_from_queue() || last_was_costly_; }
+  static bool is_measured(const Submission& own) { return own.kind || own.is_from_queue(); }
   void measure(const Submission& own, uint64_t units, uint32_t links);
   bool may_meet_cold_records() const;
   void on_return(Submission& own, std::optional<uint64_t> units);
@@ -146,8 +145,7 @@ class Admission final : private Turns::Owner {
   size_t waiting_operations_ = 0;
   uint64_t units_on_their_way_ = 0;  // expected of what the queues have sent
   bool probing_ = false;
-  bool last_was_costly_ = false;  // of this node's requests, so the next is worth two readings of the clock
-  Outbox* outbox_ = nullptr;      // also while the node may not propose
+  Outbox* outbox_ = nullptr;  // also while the node may not propose
   std::optional<Instant> held_up_since_;
   Margins margins_;
   Pace pace_;

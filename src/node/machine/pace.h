@@ -9,7 +9,6 @@ namespace lockstep::machine {
 class Pace {
  public:
   static constexpr uint64_t kWindowUnitsMax = Allowances::kOrdinaryUnits;
-  static constexpr uint64_t kMeasuredUnitsMin = 1024;
 
   void on_applied(uint64_t units, Duration took, Instant now) {
     if (units < kMeasuredUnitsMin) return;
@@ -31,6 +30,7 @@ class Pace {
   bool is_slow(Instant now) const { return window_units(now) < kWindowUnitsMax / 2; }
 
  private:
+  static constexpr uint64_t kMeasuredUnitsMin = 1024;
   static constexpr Duration kWindowTime = 100ms;
   static constexpr Duration kKept = 3s;
 

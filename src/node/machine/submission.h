@@ -52,7 +52,6 @@ struct Submission {
   std::optional<uint64_t> seed;    // once it has drawn: or only cheap draws would stand, and costly ones be made again
   uint32_t connection = 0;
   uint32_t expected_units = 0;
-  uint32_t first_window_units = 0;  // see Pace, when it was sent at once
   Instant expires;
   Instant sent_at;           // if it has terms
   Instant began_at;          // to be applied, if it was sent from a queue or may need links

@@ -56,13 +56,6 @@ TEST_F(SlowCores, PipelinesOfCostlyWritesRunWhole) {
   EXPECT_EQ(answers[Kind::kReply], 90);
 }
 
-TEST_F(SlowCores, AlsoThoseThatHaveWaitedForAWindowFromBeforeTheirNodeKnewOfIt) {
-  slow_down(8);
-  for (int client = 0; client < 3; ++client) send(0, 15, 20'000);
-  await_answers();
-  EXPECT_EQ(answers[Kind::kReply], 45);
-}
-
 TEST_F(SlowCores, AlsoIfEachNodeHasOnlyOneInTheLog) {
   slow_down(5);
   for (size_t node = 0; node < 3; ++node) send(node, 15, 60'000);
