@@ -11,14 +11,17 @@ namespace {
 constexpr size_t kBriefReplyBytesMax = 512 * kKiB;  // a client thread cannot have the cache make room
 constexpr size_t kReplyBytesMax = kGiB;             // places in a reply are counted in 32 bits
 
-// A large request is in memory several times while it runs. That comes out of what behaviour 4 has added to the limit.
+// A request is in memory several times while it runs, and a node's headroom allows for one that fits a log entry.
+// Any more comes out of what behaviour 4 has added to the limit.
 void charge_for_copies(const Request& request, const keyspace::Context& context) {
   uint64_t bytes = 0;
   for (const Step& step : request.steps) {
     for (const View arg : step.args) bytes += sizeof(View) + arg.size();
   }
+  constexpr uint64_t kCopies = 4;
+  bytes -= std::min<uint64_t>(bytes, kRequestBytesMax);
   const uint64_t limit = context.txn.limit().bytes;
-  context.txn.add_bytes(std::min(2 * bytes, limit - std::min(limit, context.catalog.work_bytes())));
+  context.txn.add_bytes(std::min(kCopies * bytes, limit - std::min(limit, context.catalog.work_bytes())));
 }
 
 }  // namespace
