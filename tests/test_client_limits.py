@@ -47,6 +47,26 @@ def test_sizes_just_under_and_just_over(node):
     assert client.read() == Error("ERR Protocol error: too big inline request")
 
 
+@pytest.mark.parametrize("commands", [[["SET", key, VALUE] for key in "ab"], [["DELEX", "a"]]], ids=["large", "new"])
+def test_a_node_that_does_not_know_the_clusters_rules_yet_rejects_no_transaction_for_them(make_cluster, commands):
+    cluster = make_cluster(logs=1, nodes=1)
+    cluster.logs[0].kill()
+    newcomer = cluster.add_node()
+    newcomer.start()
+    newcomer.wait_for("catching_up")
+    queued = ["OK", *["QUEUED"] * len(commands)]
+    *replies, refusal = newcomer.client().pipeline([["MULTI"], *commands, ["EXEC"]])
+    assert replies == queued and refusal.prefix == "LOADING"
+
+    early = newcomer.client()
+    assert early.pipeline([["MULTI"], *commands]) == queued
+    cluster.logs[0].start()
+    cluster.wait_until_serving()
+    assert early("SET", "last", 1) == "QUEUED"
+    assert early.ask("EXEC").prefix in ("TRYAGAIN", "LOADING", "CLUSTERDOWN")
+    wait_until(lambda: newcomer.client(strict=True)("DBSIZE") == 0, "a read to show that no part of it ran")
+
+
 def test_many_clients_move_the_largest_values_at_once(node):
     def work(_):
         with ExitStack() as clients:

@@ -58,7 +58,7 @@ std::optional<Bytes> objection(const Call& call, const Handler& handler) {
   if (!session.logged_in && !handler.has(kAnonymous)) return "NOAUTH Authentication required.";
   if (std::optional<Bytes> error = objection_of_port(call)) return error;
   if (call.command->has(commands::kSince4) && !call.command->is_known_in(call.connection.home().behaviour()) &&
-      (session.in_multi() || !call.connection.read_refusal())) {
+      !call.connection.read_refusal()) {
     return fmt::format("ERR unknown command '{}' until every node has been upgraded", call.command->name);
   }
   if (session.database >= keyspace::kDatabasesMin && call.command->name != "select" && !handler.has(kAnonymous) &&

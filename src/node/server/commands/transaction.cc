@@ -125,7 +125,8 @@ bool turn_down(Call& call, const Transaction& transaction, std::span<const Step>
   check({commands::lookup(kMulti), kMulti});
   std::ranges::for_each(steps, check);
   if (transaction.was_shed()) {
-    call.connection.refuse(machine::Refusal::kTryAgain, kNoMemory);
+    const auto cause = call.connection.read_refusal();
+    call.connection.refuse(cause.value_or(machine::Refusal::kTryAgain), cause ? View() : kNoMemory);
   } else if (transaction.unguarded) {
     const auto cause = call.connection.read_refusal();
     if (!cause) call.session.transaction->bound = true;  // a resend would be unguarded
@@ -187,7 +188,13 @@ Flow queue_in_transaction(Call& call, const Handler& handler) {
     return reject(call.connection, "ERR Command not allowed inside a transaction");
   }
   const resp::RequestLimits& limits = call.connection.clients().options.transaction_limits;
-  if (outgrows(transaction, call.args, limits)) return reject(call.connection, too_large(limits));
+  // A node that is catching up may not know the cluster's limits and commands yet, so it leaves it to EXEC to refuse.
+  const bool is_too_large = outgrows(transaction, call.args, limits);
+  if (is_too_large && call.connection.read_refusal() != machine::Refusal::kLoading)
+    return reject(call.connection, too_large(limits));
+  const bool is_too_new =
+      call.command->has(commands::kSince4) && !call.command->is_known_in(call.connection.home().behaviour());
+  if (is_too_large || is_too_new) transaction.shed();
   if (call.command->has(commands::kLocal) && transaction.local_steps() >= kLocalStepsMax) {
     return reject(
         call.connection,
