@@ -421,3 +421,4 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [TIME was the same for a whole entry](time-stands-still-in-an-entry.md)
 - [TLS connections took a node past its memory](tls-connections-pass-the-memory.md)
 - [A ZADD of many members hid some of them](zadd-batch-loses-members.md)
+- [A change that came back from disk was overrun](restored-change-overruns.md)

@@ -17,7 +17,9 @@ void Item::set_value(std::optional<View> value) {
 }
 
 LoneItem make_lone_item(const store::Key& key, std::optional<View> value) {
-  LoneItem item(Item::make_in(::operator new(sizeof(Item) + key.name.size() + value.value_or(View()).size()), key));
+  // A write may take the item for its copy, and then grows it in place up to its `allocation`.
+  const size_t bytes = size_class(sizeof(Item) + key.name.size() + value.value_or(View()).size());
+  LoneItem item(Item::make_in(::operator new(bytes), key));
   item->set_value(value);
   return item;
 }
