@@ -250,6 +250,11 @@ void Copy::receive(feed::Entry entry, machine::Outbox& outbox) {
   machine_->receive(std::move(entry), &outbox);
 }
 
+void Copy::inherit_size_check() {
+  lowered_limits_ = true;
+  large_entry_ = machine_->state().position;
+}
+
 bool Copy::awaits_size_check() {
   if (fit_ != Fit::kGood) return fit_ == Fit::kBeingChecked;
   const Position position = machine_->state().position;

@@ -70,6 +70,9 @@ class Copy final : private machine::Machine::Listener {
   // copy was opened. No client may be served before: its commands would run under the old rules and limits.
   bool is_introduced() const { return introduced_; }
   bool is_newcomer() const;  // see machine::is_newcomer. A node stays one until it is introduced
+  // It has proposed lower limits, and has not yet found that all values written before them fit this node.
+  bool owes_size_check() const { return lowered_limits_ && !introduced_; }
+  void inherit_size_check();  // from the copy that this one replaces
   // A write had better wait outside the log than in it, where it would end in doubt.
   bool holds_writes(Instant now) const {
     return throttle_.holds(now) || machine_->cache().nearly_congested() || machine_->admission().holds_writes(now);

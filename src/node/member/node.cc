@@ -138,6 +138,7 @@ Status Node::adopt_copy(std::shared_ptr<Gate> gate, FileJobs::Opened store) {
   }
   copy_ = Copy::open(std::move(gate), *std::move(store), options_, *this, long_reads_);
   if (expelled_at_) copy_->note_unseating(*expelled_at_);  // a copy from a peer never sees the rebuild's entry
+  if (owes_size_check_) copy_->inherit_size_check();
   if (const Status prepared = skipper_.prepare(copy_->machine()); !prepared.ok()) {
     close_copy();
     return prepared;
@@ -153,7 +154,10 @@ Status Node::adopt_copy(std::shared_ptr<Gate> gate, FileJobs::Opened store) {
 void Node::close_copy() {
   hot_keys_.detach();
   abandon_dump("the node is replacing its copy of the data");
-  if (copy_) observed_ = std::max(observed_, copy_->machine().state().version);
+  if (copy_) {
+    observed_ = std::max(observed_, copy_->machine().state().version);
+    owes_size_check_ = copy_->owes_size_check();
+  }
   lease_.revoke(env_.loop.now());
   shared_copy_.withdraw();
   file_jobs_.forget_outcomes();

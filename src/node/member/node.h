@@ -240,6 +240,7 @@ class Node final : public machine::Backend,
   std::vector<uint64_t> lost_;  // tickets submitted while there was no log to send them to
 
   bool refused_ = false;              // to go on: it is too small, or was told to skip what it may not
+  bool owes_size_check_ = false;      // as the last copy did when it was closed
   bool offered_as_newcomer_ = false;  // by the last checkpoint that a peer offered
   std::optional<Resignation> resignation_;
   std::optional<log::Admin> stop_notice_;

@@ -71,6 +71,15 @@ class SmallNewcomer : public ::testing::Test {
     const auto does = [&] { return member.node() != nullptr && member.node()->state() == feed::NodeState::kServing; };
     return world.run_until(does, 5s);
   }
+  void expect_refusal(sim::Member& small) {
+    for (int start = 0; start < 2; ++start) {
+      small.start();
+      EXPECT_FALSE(serves(small));
+      EXPECT_THAT(std::exchange(small.last_words, {}), ::testing::HasSubstr("--memory 64mb is too little"));
+      world.run_for(1s);
+      EXPECT_EQ(limiting_memory(), 256 * kMiB);
+    }
+  }
 
   sim::World world{sim::first_seed([](sim::Cluster& drawn) {
     return drawn.nodes().size() == 1 && drawn.world().network().timing().delay.most < 1ms;
@@ -80,14 +89,14 @@ class SmallNewcomer : public ::testing::Test {
 };
 
 TEST_F(SmallNewcomer, IsRefusedForAValueWrittenAfterItsCheckAndLeavesTheLimitsAsTheyWere) {
-  sim::Member& small = join_during({"HSET", "save", "blob"});
-  for (int start = 0; start < 2; ++start) {
-    small.start();
-    EXPECT_FALSE(serves(small));
-    EXPECT_THAT(std::exchange(small.last_words, {}), ::testing::HasSubstr("--memory 64mb is too little"));
-    world.run_for(1s);
-    EXPECT_EQ(limiting_memory(), 256 * kMiB);
-  }
+  expect_refusal(join_during({"HSET", "save", "blob"}));
+}
+
+TEST_F(SmallNewcomer, IsRefusedTooIfItHasToCopyAPeerToGetPastThatWrite) {
+  sim::Member& small = join_during({"HSET", "save", "other", testing::random_bytes(world.rng(), 5 * kMiB), "blob"});
+  // The peer is far away, so that its checkpoint has the lowered limits already.
+  world.network().set_delay(small.machine.name(), cluster.node(1).machine.name(), {100ms, 100ms});
+  expect_refusal(small);
 }
 
 TEST_F(SmallNewcomer, ServesIfThatValueIsStoredInPieces) {
