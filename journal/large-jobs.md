@@ -75,3 +75,14 @@ On a node of 4 GB, sharing its cores with tests, a `ZUNIONSTORE` into 2 million 
 A follower with `--memory 64mb` peaks at 63 MB under small writes, where it had been seen at 128, and at 93 MB for one write of 80 MB.
 
 Still refused in 256 MB, though Valkey needs under a second: an `XAUTOCLAIM` of 300,000 in a script, and a script that changes more than about 300,000 small keys or 180,000 of 1 KB, whose slots do not go to the file.
+
+## What the higher limit costs other writers
+
+An operation that is bound to end at the limit now runs five times as long first. At the nominal half microsecond, five million units take 2.5 s, which is past a write's deadline. Two such operations showed it, on a busy machine:
+
+| Operation | Others waited before | With the higher limit |
+| --- | --- | --- |
+| A script that restores a damaged stream of 12 million items 20 times | 0.5 s | 2.3 to 3.0 s, and got `INDOUBT` |
+| A `SUNIONSTORE` that names a set with a member of 1 MB 100,000 times | 0.4 to 0.5 s | 1.2 to 2.0 s, and got `INDOUBT` in one run of four |
+
+Walking a stream's listpack was priced by its bytes, as if items were long. Behaviour 4 charges four times as much, and the first wait is 0.9 to 1.3 s. The second is unchanged.

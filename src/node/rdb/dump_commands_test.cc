@@ -242,6 +242,15 @@ TEST(HugeWhenUnpacked, AStreamIsRefusedInLittleMemory) {
   }
 }
 
+TEST(HugeWhenUnpacked, AStreamOfTinyItemsIsChargedForTheirNumber) {
+  for (const uint32_t behaviour : {3, 4}) {
+    testing::Session redis;
+    redis.catalog.behaviour = behaviour;
+    EXPECT_THAT(redis({"RESTORE", "k", "0", stream_of_ones({1, 0, kOnes}, {})}), StartsWith("-ERR Bad data format"));
+    EXPECT_EQ(redis.units() > kOnes / 16, behaviour == 4) << redis.units();
+  }
+}
+
 TEST(HugeWhenUnpacked, ADumpOfMembersThatBeginAlikeStopsGrowingAtTheLimit) {
   for (const uint32_t behaviour : {2, 3}) {
     testing::Session redis;

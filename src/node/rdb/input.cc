@@ -11,6 +11,8 @@ enum Special : uint8_t { kInteger8 = 0xc0, kInteger16, kInteger32, kCompressed }
 
 constexpr uint64_t kExpansionMax = 88;  // three bytes of LZF repeat 264
 constexpr uint64_t kExpandedBytesPerUnit = 128;
+constexpr uint64_t kWalkedBytesPerUnit = 32;      // an item may take as little as two
+constexpr uint64_t kOldWalkedBytesPerUnit = 128;  // before behaviour 4
 
 [[noreturn]] void ends_early() { throw Malformed{"it ends early"}; }
 
@@ -57,6 +59,11 @@ Trailers Input::trailers() const {
 
 void Input::charge(uint64_t units) {
   if (charges()) context_->txn.charge(units);
+}
+
+void Input::charge_walk(View listpack) {
+  if (charges())
+    charge(listpack.size() / (context_->catalog.behaviour >= 4 ? kWalkedBytesPerUnit : kOldWalkedBytesPerUnit));
 }
 
 void Input::will_hold(uint64_t bytes) {

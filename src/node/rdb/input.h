@@ -32,6 +32,7 @@ class Input {
   View string(Bytes& storage);           // replaces what `storage` holds, and gives that
   void count_expansion(uint64_t bytes);  // for memory that the caller makes of little input
   void charge(uint64_t units);           // for work that may come to nothing, and so never reaches the sink
+  void charge_walk(View listpack);       // for going through all its items
   void will_hold(uint64_t bytes);        // before taking so much memory for a while
 
   Trailers trailers() const;

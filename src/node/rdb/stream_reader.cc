@@ -9,7 +9,6 @@ namespace {
 
 using streams::Id;
 
-constexpr size_t kListpackBytesPerUnit = 128;
 constexpr size_t kBytesPerGroupItem = 64;  // in memory, about
 // The least that each takes of the input.
 constexpr size_t kPendingBytesMin = sizeof(Id) + sizeof(UnixMs) + 1;
@@ -65,7 +64,7 @@ class StreamReader {
   Id read_numbers() { return {in_.length(), in_.length()}; }
 
   void read_entries(Id base, View listpack) {
-    in_.charge(listpack.size() / kListpackBytesPerUnit);
+    in_.charge_walk(listpack);
     ListpackReader items(in_.trailers(), listpack);
     read_number(items);  // how many entries are alive, and how many deleted
     read_number(items);
