@@ -9,7 +9,8 @@
 A line has the operations a second, read/write latency in ms on the worst node, the first node's cores (its main
 thread's in brackets), its processor time for each of its operations, and the load generator's cores. With several
 nodes it has the cores of the busiest, and at a set rate whether the limits were kept. Then come the first node's disk
-reads for each of its operations, what it writes to its disk, and its peak memory.
+reads for each of its operations, what it writes to its disk, and its peak memory. `steal` is the share of a virtual
+machine's time that its host took, which spoils a run.
 """
 
 import argparse
@@ -32,6 +33,7 @@ from rig.systems import Deployment, RigError, Setup, send
 REBUILD = "ZUNIONSTORE copy 1 board"
 REBUILD_PERIOD_S = 0.5
 GENERATOR_CORES = 10
+NOTABLE_STEAL = 0.002
 
 
 def parse() -> argparse.Namespace:
@@ -133,6 +135,8 @@ def run_row(deployment: Deployment, row: Row, warm_up_s: int, options: argparse.
     if rates := {name: (after[name] - before[name]) / (ended - began) for name in after}:
         words.append(f"disk {rates['reads'] / node_rate:.2f} {rates['bytes_written'] / 1e6:.0f}MB/s")
     words.append(f"{used.peak_rss_mb:.0f}MB")
+    if used.stolen >= NOTABLE_STEAL:
+        words.append(f"steal {used.stolen:.1%}")
     if rebuilds:
         words.append(f"rebuild {statistics.median(rebuilds.result()) * 1e3:.0f}ms")
     if result["failed"]:
@@ -161,9 +165,8 @@ def main() -> int:
         with Deployment(setup) as deployment:
             prepare(deployment, "load", group.load.split(), quiet=True)
             if group.warm and options.system == "lockstep":
-                prepare(
-                    deployment, "run", f"{group.warm} --warm-up 0 --verify nothing --no-digests".split(), quiet=True
-                )
+                verb, *flags = group.warm.split()
+                prepare(deployment, verb, [*flags, "--no-digests"], quiet=True)
             warm_up_s = group.warm_up_s if options.warm_up is None else options.warm_up
             right += [run_row(deployment, row, warm_up_s, options) for row in rows]
     if not right:

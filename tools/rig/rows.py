@@ -11,7 +11,7 @@ LONE = "--only custom --write 'SET k{any:100} {bytes:100}' --read 'GET k{any:100
 SETS = "--only custom --write 'SET k{any:100000} {bytes:100}' --pipeline 16"
 RANKS = "--rate 40000 --write-share 0.5 --only add_score,rank,deep_page --connections 512"
 MANY_MULTIPLEXED = "--multiplexed --connections 32"
-WARM_ALL = "--multiplexed --cold-share 1 --seconds 2"
+WARM_ALL = "verify"  # which reads every key
 SLOW_SYNC_US = 2000
 WRITES_IN = 12  # one operation of the game in so many is a write
 
@@ -29,7 +29,7 @@ class Row:
 class Group:
     shape: dict[str, Any]  # fields of Setup
     load: str
-    warm: str  # a run that fills the cache, before the first row
+    warm: str  # a bench command that fills the cache, before the first row
     rows: list[Row]
     row_named: Callable[[str], Row | None] = lambda name: None  # for rows at any rate
     warm_up_s: int = (
@@ -118,7 +118,7 @@ GROUPS = {
     "cold": Group(
         {"nodes": 1, "node_cores": 8},
         "--players 1000000",
-        "--cold-share 0.8 --seconds 5",
+        "run --cold-share 0.8 --seconds 5 --warm-up 0 --verify nothing",
         [Row("cold8", "--cold-share 0.8 --connections 512")],
     ),
     "saves": Group(
