@@ -39,3 +39,43 @@ The collapse is gone. At 600,000 the nodes were only three quarters busy, so pro
 
 **Sixteen cores gain, and two pay a fifth more.** We guessed at wake-ups and smaller packets, and a profile cleared both. The cause is that any read on a client thread makes the loop copy each record that it changes, and a node applies
 twelve nodes' writes for one node's reads. Apply alone went from 9.9 to 13.7 µs a write. Two rings also make smaller batches of disk reads. Multiplexed connections were still all on the loop here, with the second core idle.
+
+## Against release 0.4.0
+
+5ffb1b1 against fd79b32d, this time both by `make build`, with the newer program as the generator. Each loaded its own data once. Rows ran for 6 s after 18 s of warming, in the order `m50`, `s50`, `p50`, `m100`, and `s100` after a restart on 4 cores.
+The runs waited 2.6, 1.4 and 0.5 s for the host's processors (0.4.0), and 25, 0.7 and 0.7 s (new). Most of the 25 fell in the first `s50`. Figures that are worse than 0.4.0's are in bold.
+
+| one node of twelve | 0.4.0 | new |
+| --- | --- | --- |
+| `p50`: runs within the limits | none | all three |
+| read p99, ms | 22, 28, 90 | 3.1, 3.6, 2.1 |
+| write p99 | 35, 89, 106 | 12, 12, 9.7 |
+| write median | 9.2, 8.3, 8.6 | 5.9, 5.5, 5.1 |
+| µs an operation | 32.3, 30.8, 31.2 | **36.2, 34.6, 34.9** |
+| failed | 481, 0, 772 | 0, 0, 0 |
+| `s50`: runs within the limits | the third | the second and third |
+| read p99 | 7.7, 46, 2.9 | **44**, 1.5, 1.5 |
+| write p99 | 22, 58, 14 | **63**, 7.4, 7.2 |
+| write median | 7.8, 8.2, 8.1 | 7.5, 4.7, 4.9 |
+| µs an operation | 27.1, 28.7, 26.8 | **34.2, 30.3, 31.0** |
+| failed | 387, 0, 0 | 0, 0, 0 |
+| `m50`: runs within the limits | none | all three |
+| read p99 | 46, 25, 25 | 14, 7.7, 6.4 |
+| write p99 | 45, 24, 24 | 15, 8.8, 7.2 |
+| write median | 12.5, 12.5, 12.8 | 6.7, 5.3, 4.9 |
+| µs an operation | 20.4, 20.7, 20.3 | **27.1, 28.4, 26.4** |
+| failed | 0, 860, 0 | **493**, 0, 0 |
+| `m100`: served, in thousands | 55, 45, 96 | 100, 100, 100 |
+| write p99 | 762, 7,406, 5,898 | 133, 36, 68 |
+| write median | 68, 76, 4,260 | 21, 8.1, 8.7 |
+| µs an operation | 23.9, 28.7, 13.2 | 18.9, 17.8, **17.3** |
+| failed | 605,504, 604,903, 86,266 | 1,309, 596, 2,449 |
+| `s100` on 4 cores: served, with the warm-up's backlog | 88, 68, 105 | 103, 113, 107 |
+| read p99 | 7,537, 7,995, 6,029 | **7,668**, 5,636, **7,602** |
+| write median | 7,143, 7,209, 418 | 3,965, 2,687, **2,490** |
+| failed | 494,307, 589,045, 59,066 | 276,216, 133,359, **217,950** |
+
+**The limits now hold at 50,000, for an eighth more processor time when pooled and a third more when multiplexed.** In `p50` the old loop was 95% busy, and the new one is 80 to 85%.
+
+Two things are not explained. In `s100` the new node uses only 2.9 to 3.0 of its 4 cores and serves more than is offered, so it may only be working off the backlog of its cold start. A longer warm-up would tell.
+And both programs sometimes fail a few hundred operations in a run that keeps up. The counts are of both nodes. In the new program's `m50` the measured node kept its limit on failures, so nearly all were on the node that stands for the other eleven.
