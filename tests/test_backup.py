@@ -155,6 +155,19 @@ def test_a_subcommand_is_found_as_it_is_typed(shared_cluster, client, tmp_path):
         assert len(skips_of(tmp_path / "backup", name)) == 2
 
 
+def test_a_mistake_in_a_transaction_of_many_entries_is_found_and_left_out(cluster, restore, tmp_path):
+    client, backup = cluster.client(), tmp_path / "backup"
+    client("SET", "gold", 7)
+    assert back_up(cluster, backup).returncode == 0
+    bulk = [("SET", f"save:{number}", os.urandom(1 << 20)) for number in range(18)]
+    transaction = [("MULTI",), *bulk, ("FLUSHALL",), ("ONCE", "me", 1, "EXEC")]
+    wait_until(lambda: isinstance(client.pipeline(transaction)[-1], list))
+    assert back_up(cluster, backup).returncode == 0
+    found = lockstep("restore", "--from", backup, "--find", "flushall", check=True).stdout
+    first, *_ = re.findall(r"^(\S+) .*flushall  \(in a transaction of 19 commands", found, re.M)
+    assert restore(backup, "--before", first).client()("GET", "gold") == b"7"
+
+
 def test_following_misses_nothing_while_members_die(cluster, restore, tmp_path):
     with following(cluster, tmp_path / "backup") as follower:
         with Counting(lambda thread: cluster.client(thread % 3)) as load:

@@ -16,6 +16,20 @@ struct Name {
   uint64_t index;
 };
 
+struct Part {
+  Name name;
+  View bytes;
+
+  bool is_join() const { return bytes.size() < kPartBytes; }
+};
+
+std::optional<Part> decode_part(View operation, feed::Incarnation origin) {
+  Decoder in(operation.substr(1 + kPart.size()));
+  const Name name{origin, in.fixed<uint64_t>(), in.varint()};
+  if (!in.ok() || in.rest().size() > kPartBytes) return std::nullopt;
+  return Part{name, in.rest()};
+}
+
 // Those of a node that has left, which will never send their join.
 void erase_abandoned_parts(const feed::Roster& roster, cache::Txn& txn) {
   txn.scan(kPartSpace, 0, txn.size(kPartSpace).records + 1, [&](View name, View /*head*/) {
@@ -36,13 +50,13 @@ void split_into_parts(View request, uint64_t id, Visitor<void(View detail, bool 
 
 PartJoiner::Step PartJoiner::advance(View operation, feed::Incarnation origin, const feed::Roster& roster,
                                      cache::Cache& cache, cache::Hold& hold) {
-  Decoder in(operation.substr(1 + kPart.size()));
-  const Name own{origin, in.fixed<uint64_t>(), in.varint()};
-  if (!in.ok() || in.rest().size() > kPartBytes) return Step::kStored;
-  const bool is_join = in.rest().size() < kPartBytes;
+  const std::optional<Part> part = decode_part(operation, origin);
+  if (!part) return Step::kStored;
+  const auto& [own, bytes] = *part;
+  const bool is_join = part->is_join();
   const Name name = is_join ? Name{origin, own.id, request_.size() / kPartBytes} : own;
   if (is_join && name.index == own.index) {
-    request_.append(in.rest());
+    request_.append(bytes);
     return Step::kJoined;
   }
 
@@ -63,9 +77,20 @@ PartJoiner::Step PartJoiner::advance(View operation, feed::Incarnation origin, c
     if (request_.empty()) request_.reserve((std::min(own.index, txn.size(kPartSpace).records) + 1) * kPartBytes);
     request_.append(record.value());
   }
-  is_join ? record.erase() : record.assign(in.rest());
+  is_join ? record.erase() : record.assign(bytes);
   txn.commit();
   return goes_on ? Step::kGoesOn : Step::kStored;
+}
+
+std::optional<Bytes> PartCollector::add(View operation, feed::Incarnation origin) {
+  const std::optional<Part> part = decode_part(operation, origin);
+  if (!part) return std::nullopt;
+  const auto found = begun_.try_emplace({origin, part->name.id}).first;
+  Bytes& request = found->second;
+  if (part->name.index != request.size() / kPartBytes) request.clear();  // it is sent again, or a part was missed
+  if (part->name.index == request.size() / kPartBytes) request.append(part->bytes);
+  if (!part->is_join()) return std::nullopt;
+  return std::move(begun_.extract(found).mapped());
 }
 
 }  // namespace lockstep::machine

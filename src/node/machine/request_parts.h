@@ -4,6 +4,8 @@
 // *join* follows them with the request's last bytes. The request runs in the join's place, as if it had stood there.
 #pragma once
 
+#include <map>
+
 #include "log/feed/roster.h"
 #include "node/machine/operation.h"
 
@@ -35,6 +37,16 @@ class PartJoiner {
 
  private:
   Bytes request_;
+};
+
+// Joins in memory, for one who reads the log without applying it.
+class PartCollector {
+ public:
+  // At a join, its request. That is empty if the reader began after its first part.
+  std::optional<Bytes> add(View operation, feed::Incarnation origin);
+
+ private:
+  std::map<std::pair<feed::Incarnation, uint64_t>, Bytes> begun_;
 };
 
 }  // namespace lockstep::machine

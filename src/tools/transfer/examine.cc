@@ -5,6 +5,7 @@
 #include "common/base/logging.h"
 #include "common/base/numbers.h"
 #include "node/commands/arguments.h"
+#include "node/machine/request_parts.h"
 #include "tools/transfer/archive.h"
 
 namespace lockstep::transfer {
@@ -42,9 +43,19 @@ void search_backup(Errand& errand, const Bytes& backup, View command) {
   feed::Roster roster = archive.snapshot().roster;
   int64_t databases = archive.snapshot().catalog.settings.databases;
   machine::Operation operation;
+  machine::PartCollector parts;
   archive.replay([&](const feed::Entry& entry) {
     machine::each_operation(
-        entry, roster, [&](machine::OperationId operation_id, feed::Incarnation /*origin*/, View bytes) {
+        entry, roster, [&](machine::OperationId operation_id, feed::Incarnation origin, View bytes) {
+          std::optional<Bytes> joined;
+          if (machine::is_part_or_join(bytes)) {
+            joined = parts.add(bytes, origin);
+            if (!joined) return;
+            if (joined->empty())
+              return log_warning("the request {}.{} began before this backup, and cannot be searched",
+                                 operation_id.position, operation_id.index);
+            bytes = *joined;
+          }
           if (!operation.decode(bytes) || operation.kind != machine::Kind::kRequest) return;
           int64_t selected = operation.request.database;
           for (const machine::Step& step : operation.request.steps) {
