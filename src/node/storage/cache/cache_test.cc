@@ -253,6 +253,27 @@ TEST(Cache, ListingsThatWaitForTheirTurnCountAsHeld) {
   EXPECT_FALSE(rig.cache.much_is_held());
 }
 
+// Each pass through the main queue takes a credit from every item in it, so what is left shows how many were made.
+TEST(Cache, EvictionGivesUpAfterOnePassThroughManyPinnedItems) {
+  Rig rig(1, 4 * kMiB);
+  rig.put("cold", "v");
+  rig.go_cold();
+  for (int number = 0; number < 1000; ++number) rig.put(std::to_string(number), "v");
+  const auto read_all = [&] {
+    for (int number = 0; number < 1000; ++number) rig.txn.find(kSpace, std::to_string(number));
+  };
+  for (int use = 0; use < 20; ++use) rig.transact(read_all);
+  Hold hold(rig.cache, [] {});
+  rig.txn.begin({}, &hold);
+  read_all();
+  rig.txn.find(kSpace, "cold");
+  rig.txn.abort_and_wait(hold);
+  rig.cache.evict_all();
+  const Item* item = rig.cache.peek(store::Key::of(kSpace, "500"));
+  ASSERT_NE(item, nullptr);
+  EXPECT_GE(+item->credit, 3);
+}
+
 TEST(Cache, ColdRecordsInPassingLeaveNearlyAllOfItToThoseInUse) {
   constexpr int kInUse = 6400;  // 80% of the budget
   Rig rig(1, 4 * kMiB);

@@ -127,8 +127,9 @@ bool Cache::shrink_to(size_t bytes, size_t slack_bytes, size_t steps_at_leisure)
   Queue& main = queues_[kMain];
   Queue& spare = queues_[kSpare];
   const size_t last_step = steps_max();
+  size_t idle_steps = 0;  // in a row. Once they have gone round the main queue, no more can free anything
   for (size_t steps = 0; used_bytes() > bytes + (steps < steps_at_leisure ? 0 : slack_bytes); ++steps) {
-    if (steps == last_step) {
+    if (steps == last_step || idle_steps > main.size()) {
       stuck_bytes_ = used_bytes();
       stuck_pins_ = pins_.size();
       return false;
@@ -148,7 +149,11 @@ bool Cache::shrink_to(size_t bytes, size_t slack_bytes, size_t steps_at_leisure)
     } else if (probation.size() > 0 && (probation.bytes() > bytes / kProbationShare || main.size() == 0)) {
       step(probation);
     } else if (main.size() > 0) {
+      const bool is_pinned = pins_.size() > kFewPins && pins_.contains(main.items()[0]->hash);
+      idle_steps = is_pinned && written_ == 0 ? idle_steps + 1 : 0;
       step(main);
+    } else if (written_ == 0) {
+      ++idle_steps;
     }
   }
   return used_bytes() > bytes;
