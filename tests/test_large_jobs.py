@@ -87,7 +87,9 @@ def test_a_consumer_with_a_long_backlog_is_removed(run):
     assert run("XPENDING", "orders", "g")[0] == 0
 
 
-def test_a_transaction_is_larger_than_a_log_entry(cluster, run):
+@pytest.mark.parametrize("others", [0, 200_000], ids=["alone", "beside a full cache"])
+def test_a_transaction_is_larger_than_a_log_entry(cluster, run, others):
+    for_each(run, others, f"'SET', 'other' .. i, {JOB}", 5000)
     commands = [("MULTI",), *(("SET", key, b"%1000d" % key) for key in range(22_000)), ("EXEC",)]
 
     def replies():
@@ -96,7 +98,7 @@ def test_a_transaction_is_larger_than_a_log_entry(cluster, run):
         return None if isinstance(reply, Error) and reply.prefix in ("TRYAGAIN", "INDOUBT") else reply
 
     assert wait_until(replies) == ["OK"] * 22_000
-    assert run("DBSIZE") == 22_000
+    assert run("DBSIZE") == 22_000 + others
 
 
 def test_followers_pass_on_a_write_that_is_larger_than_their_memory(make_cluster, redis_server, tmp_path):

@@ -39,6 +39,14 @@ void erase_abandoned_parts(const feed::Roster& roster, cache::Txn& txn) {
 
 }  // namespace
 
+size_t argument_bytes(const Request& request) {
+  size_t bytes = 0;
+  for (const Step& step : request.steps) {
+    for (const View arg : step.args) bytes += sizeof(View) + arg.size();
+  }
+  return bytes;
+}
+
 void split_into_parts(View request, uint64_t id, Visitor<void(View detail, bool is_join)> send) {
   for (size_t index = 0; index <= request.size() / kPartBytes; ++index) {
     const View bytes = request.substr(index * kPartBytes, kPartBytes);

@@ -11,6 +11,8 @@
 
 namespace lockstep::machine {
 
+size_t argument_bytes(const Request& request);  // with their views
+
 // Both take an operation without its length. The first gives the detail of each Kind::kPlace to send, the join's last.
 void split_into_parts(View request, uint64_t id, Visitor<void(View detail, bool is_join)> send);
 constexpr View kPart = "part ";  // the start of each such detail

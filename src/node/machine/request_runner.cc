@@ -3,6 +3,7 @@
 #include "node/data/keyspace/cluster_mode.h"
 #include "node/data/keyspace/subscribers.h"
 #include "node/machine/once.h"
+#include "node/machine/request_parts.h"
 #include "node/machine/work_limits.h"
 
 namespace lockstep::machine {
@@ -14,10 +15,7 @@ constexpr size_t kReplyBytesMax = kGiB;             // places in a reply are cou
 // A request is in memory several times while it runs, and a node's headroom allows for one that fits a log entry.
 // Any more comes out of what behaviour 4 has added to the limit.
 void charge_for_copies(const Request& request, const keyspace::Context& context) {
-  uint64_t bytes = 0;
-  for (const Step& step : request.steps) {
-    for (const View arg : step.args) bytes += sizeof(View) + arg.size();
-  }
+  uint64_t bytes = argument_bytes(request);
   constexpr uint64_t kCopies = 4;
   bytes -= std::min<uint64_t>(bytes, kRequestBytesMax);
   const uint64_t limit = context.txn.limit().bytes;

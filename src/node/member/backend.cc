@@ -1,5 +1,6 @@
 // What a node does for its server.
 #include "node/machine/dump.h"
+#include "node/machine/request_parts.h"
 #include "node/machine/work_limits.h"
 #include "node/member/node.h"
 
@@ -157,6 +158,11 @@ void Node::submit(const machine::Request& request, uint64_t ticket) {
   if (!outbox_) {
     lost_.push_back(ticket);
     return ticker_->this_turn();
+  }
+  // The headroom covers a request that fits one entry. A larger one is copied whole, and again in parts, in one turn.
+  if (const size_t size = machine::argument_bytes(request); size > machine::kRequestBytesMax) {
+    memory_.on_large_message(size);
+    fit_memory();
   }
   const size_t before = outbox_->bytes();
   copy_ ? copy_->machine().admission().submit(request, ticket, *outbox_) : outbox_->add(request, ticket);
