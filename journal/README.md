@@ -70,6 +70,7 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [What applying one write costs](cost-of-apply.md)
 - [Client threads that own their connections](connections-on-threads.md)
 - [A node on busy cores](busy-cores.md)
+- [Why two cores cost more than in 0.4.0](two-cores.md)
 - [Cold reads on client threads](cold-reads-on-threads.md)
 - [What the disk tier costs, and how little of it could go](cost-of-the-disk-tier.md)
 - [Huge pages for the cache](huge-pages.md)
