@@ -11,6 +11,8 @@ from harness.busy_machine import outcome
 from test_change_feed import await_output, exporter, feed, finish
 
 JOB = "i .. string.rep('j', 1000)"
+# A node that takes 2 s longer over a job than the other must not answer until it has caught up, and says LOADING.
+PASSING = ("TRYAGAIN", "INDOUBT", "LOADING")
 
 
 @pytest.fixture(scope="module")
@@ -23,9 +25,10 @@ def cluster(tmp_path_factory):
 @pytest.fixture
 def run(cluster):
     client = cluster.client()
-    outcome(client, "FLUSHALL")
-    yield lambda *command: outcome(client, *command)
+    assert outcome(client, "FLUSHALL", resent_after=PASSING) == "OK"
+    yield lambda *command: outcome(client, *command, resent_after=PASSING)
     cluster.agreed_digest()
+    assert not any("copy of the data is wrong" in node.output() for node in cluster.nodes)
 
 
 def for_each(run, count, body, step):
@@ -95,7 +98,7 @@ def test_a_transaction_is_larger_than_a_log_entry(cluster, run, others):
     def replies():
         with cluster.client() as client:
             reply = client.pipeline(commands)[-1]
-        return None if isinstance(reply, Error) and reply.prefix in ("TRYAGAIN", "INDOUBT") else reply
+        return None if isinstance(reply, Error) and reply.prefix in PASSING else reply
 
     assert wait_until(replies) == ["OK"] * 22_000
     assert run("DBSIZE") == 22_000 + others

@@ -48,13 +48,18 @@ class Starvation:
                     self.seen = True
 
 
-def outcome(client: Client, *command: Argument, passing_errors: Optional[list[Error]] = None) -> Any:
+def outcome(
+    client: Client,
+    *command: Argument,
+    passing_errors: Optional[list[Error]] = None,
+    resent_after: tuple[str, ...] = ("TRYAGAIN", "INDOUBT"),
+) -> Any:
     """A write's own reply, however long it takes: it is sent again under ONCE while it is refused or in doubt."""
     name, end = str(uuid.uuid4()), time.monotonic() + 60
     while True:
         with Client(client.socket.getpeername()[1]) as fresh:  # a connection that has been refused takes no more writes
             reply = fresh.ask("ONCE", name, 1, *command)
-        if not isinstance(reply, Error) or reply.prefix not in ("TRYAGAIN", "INDOUBT"):
+        if not isinstance(reply, Error) or reply.prefix not in resent_after:
             return reply
         assert time.monotonic() < end, reply
         if passing_errors is not None:
