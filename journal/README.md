@@ -424,3 +424,4 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [A ZADD of many members hid some of them](zadd-batch-loses-members.md)
 - [A change that came back from disk was overrun](restored-change-overruns.md)
 - [The end of a very large write froze its node](eviction-circles-pinned-items.md)
+- [A transaction in parts got its node killed](parts-pass-the-memory.md)
