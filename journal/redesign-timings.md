@@ -79,3 +79,34 @@ The runs waited 2.6, 1.4 and 0.5 s for the host's processors (0.4.0), and 25, 0.
 
 Two things are not explained. In `s100` the new node uses only 2.9 to 3.0 of its 4 cores and serves more than is offered, so it may only be working off the backlog of its cold start. A longer warm-up would tell.
 And both programs sometimes fail a few hundred operations in a run that keeps up. The counts are of both nodes. In the new program's `m50` the measured node kept its limit on failures, so nearly all were on the node that stands for the other eleven.
+
+### One node alone
+
+A second series had 5ffb1b1, Valkey 9.1 and aa64fed0 by turns, in closed loops of 3 s. **The host was unfair to the new program:** its runs waited 18, 13 and 133 s, and the others 1.3, 5.7 and 0.8.
+It took 4.5, 5.4 and 11.4% of the time in the new `pooled16` (0.5, 3.0 and 0% in the old), and 9.8% in the third new `pooled8`. Rates are in thousands, and the last column compares medians.
+
+| row | 0.4.0 | new | Valkey | new over 0.4.0 |
+| --- | --- | --- | --- | --- |
+| `pooled2` | 118, 113, 103 | **107, 94, 101** | 60, 43, 52 | **0.90** |
+| its read p99, ms | 1.7, 1.8, 2.0 | **2.9, 3.7, 2.8** | 4.0, 5.9, 4.9 | |
+| `pooled8` | 369, 310, 382 | **359**, 377, **261** | 193, 279, 201 | **0.97** |
+| `pooled16` | 488, 331, 378 | 617, 609, 535 | 216, 246, 248 | 1.6 |
+| `mux2` | 319, 334, 253 | 718, 704, 533 | 316, 210, 254 | 2.2 |
+| `mux8` | 265, 245, 299 | 1,560, 1,766, 1,702 | 256, 334, 328 | 6.4 |
+| `mux16` | 290, 247, 271 | 1,511, 1,591, 1,428 | 275, 278, 324 | 5.6 |
+| `sets8` | 345, 220, 385 | 532, 464, 389 | 687, 714, 488 | 1.3 |
+| `cold8` | 61, 63, 69 | 105, 111, 109 | not run | 1.7 |
+| `heavy` | 66, 72, 57 | 80, **70**, 58 | 47, 53, 55 | 1.1 |
+| `saves` | 8.7, 7.4, 7.9 | 10.8, 8.5, 8.0 | 21, 29, 29 | 1.1 |
+| peak memory after `mux2`, MB | 438, 439, 436 | **444, 450, 447** | 424, 424, 425 | |
+| after `mux16` | 450, 446, 452 | **523, 525, 519** | 454, 455, 456 | |
+
+The changes in `pooled8`, `heavy` and `saves` are within the spread of the runs.
+
+**Our warming had flattered the gain on many cores.** Two seconds of random reads left a tenth of the operations going to the disk after a restart, and 0.4.0 then made [263 and 254](busy-cores.md#many-cores) in `pooled8` and `pooled16`.
+Now every key is read first, and it makes about 370 in both. The two series ran on different machines, so drift may be part of that.
+
+### Twelve nodes
+
+Only the new program ran, after 16 s of warming. Offered 600,000, it served 601, 613 and 636 thousand with no failure, but was still working off a backlog: the read p99 was 0.7, 3.3 and 4.0 s.
+At 300,000 the read p99 was **76, 57 and 110 ms, where it was 33, 27 and 50** [with trials alone](#reads-off-the-log-by-itself). That earlier series warmed for 25 s on another machine, so we do not know whether this is a regression.
