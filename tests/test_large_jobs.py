@@ -28,7 +28,8 @@ def run(cluster):
     assert outcome(client, "FLUSHALL", resent_after=PASSING) == "OK"
     yield lambda *command: outcome(client, *command, resent_after=PASSING)
     cluster.agreed_digest()
-    assert not any("copy of the data is wrong" in node.output() for node in cluster.nodes)
+    for other_cause in ("copy of the data is wrong", "needs more memory than", "no longer counts this node"):
+        assert not any(other_cause in node.output() for node in cluster.nodes)
 
 
 def for_each(run, count, body, step):
