@@ -14,6 +14,8 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [What the fixes since 0.3.0 cost in speed](cost-of-the-fixes.md)
 - [Every command family beside Valkey](families.md)
 - [Stalls: the tail belonged to the background](stalls.md)
+- [The tail of a busy node](tail-of-a-busy-node.md)
+- [One core as a node of twelve](one-core-of-twelve.md)
 - [The loop's long turns](long-turns.md)
 - [Sockets: sharing system calls, not connections](sockets.md)
 - [Client threads](threads.md)
@@ -21,7 +23,9 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [The release build](build.md)
 - [From 12 nodes to 1,000](scale.md)
 - [Hundreds of nodes](hundreds-of-nodes.md)
+- [Ten minutes of one node of twelve](ten-minutes.md)
 - [Hundreds of machines](hundreds-of-machines.md)
+- [A backlog with cores to spare](a-backlog-with-cores-to-spare.md)
 - [Defaults at 256 GB and 3 TB](default-sizes.md)
 
 ### The log
@@ -47,6 +51,7 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [One map of records under everything](state-machine.md)
 - [Admission: no client may fill the log with work](admission.md)
 - [Overload: the fastest node must not run away](overload.md)
+- [One window of writes for the whole cluster](write-window.md)
 - [What ONCE remembers](once.md)
 - [Expiry](expiry.md)
 - [Deadlines on hash fields](field-deadlines.md)
@@ -68,18 +73,23 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [Snapshots that any thread can read](snapshots.md)
 - [Preparing writes off the loop](prepare.md)
 - [What applying one write costs](cost-of-apply.md)
+- [The loop that applies writes, on many cores](apply-on-many-cores.md)
+- [Moving the log's sockets and compression off the loop](stages-off-the-loop.md)
 - [Client threads that own their connections](connections-on-threads.md)
 - [A node on busy cores](busy-cores.md)
 - [Why two cores cost more than in 0.4.0](two-cores.md)
+- [Headroom on two cores](headroom-on-two-cores.md)
 - [Cold reads on client threads](cold-reads-on-threads.md)
 - [What the disk tier costs, and how little of it could go](cost-of-the-disk-tier.md)
 - [Huge pages for the cache](huge-pages.md)
 - [What limits large values](large-values.md)
+- [Large writes waited for merges that had had no time](writes-wait-for-merges.md)
 - [Staying inside 256 MB](memory.md)
 - [Keeping within the disk](capacity.md)
 - [Trimming and copying a large board](housekeeping.md)
 - [Catching up and repairing by difference](catch-up.md)
 - [Catching up by what changed](catching-up-by-what-changed.md)
+- [Ten minutes away: rounds of differences, and donors that are busy](ten-minutes-away.md)
 - [A node's recovery as a state machine](recovery-state-machine.md)
 - [A returning node reloads its hot records](hot-keys.md)
 - [Merges at 3 TB](merges-at-terabytes.md)
@@ -99,6 +109,9 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [A read between two writes runs on its own node alone](trials.md)
 - [Reads between writes on client threads](trials-on-threads.md)
 - [When a read between writes ended in doubt](reads-in-doubt.md)
+- [A range behind a removal goes through the log](ranges-behind-removals.md)
+- [A logged read gets one small try](tentative-reads.md)
+- [The pipelines with the worst ratios](worst-pipelines.md)
 - [A write's way from a client thread to the log](relaying-writes.md)
 - [Reads that ride on writes](riding-reads.md)
 - [A read between two writes failed, and the writes behind it ran](reads-between-writes.md)
@@ -243,6 +256,8 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [A replica that had just died kept a slow clock from being passed over](dead-replica-shields-a-slow-clock.md)
 - [A dropped node forgot where the replicas had moved](dropped-node-forgets-the-replicas.md)
 - [Empty replicas began the log anew](empty-replicas-begin-the-log-anew.md)
+- [A jump of a node's clock ended a watch before its reply](clock-jump-ends-a-watch.md)
+- [The simulator blamed a deposed leader for an entry that was committed after it](deposed-leader-lacks-an-inherited-entry.md)
 - [Two far followers cut off the nodes beside the leader](far-followers-cut-off-all-nodes.md)
 - [A leader that had become far from all others stayed in office](far-leader-stays.md)
 - [A node 150 ms away never served](far-node-never-serves.md)
@@ -278,6 +293,7 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [After a change of replicas, a power loss could leave the log without a leader for good](recovery-waits-for-ever-after-a-change.md)
 - [A write's refusal waited behind a logged read](refusal-waits-behind-logged-read.md)
 - [`remove-node` counted a node that had just died](removal-counts-a-dead-node.md)
+- [`replica add` said OK and added nothing, and `remove-node` never ended](orders-misreport-or-never-end.md)
 - [One replica counted twice, and a replaced one still voted](replica-counts-twice.md)
 - [Disks smaller than `--retain` ended every replica](replicas-end-on-small-disks.md)
 - [A request that was in the log was decided anew](request-in-the-log-decided-anew.md)
@@ -414,6 +430,8 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [A pipeline that took dozens of members at a time from a cold sorted set ended in doubt](pops-of-many-cold-members-end-in-doubt.md)
 - [A raised work limit let one write stop the cluster](raised-work-limit-stops-the-cluster.md)
 - [Large jobs](large-jobs.md)
+- [Writes behind a long one were late, or in doubt](writes-behind-a-long-one.md)
+- [A script could change only 300,000 keys in 256 MB](writes-of-very-many-keys.md)
 - [HRANDFIELD was too much work after many fields had expired](reads-of-mostly-expired-hash.md)
 - [A scan that passed a lowered work limit made copies drift, and lost writes](scan-past-the-limit-drifts.md)
 - [A search of tiny radius missed a place at longitude 180](search-misses-a-place-at-longitude-180.md)

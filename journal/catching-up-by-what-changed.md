@@ -53,3 +53,26 @@ The catch-up moves more than before, probably because it takes whole runs, and t
 
 The goal of 15 s after ten minutes is not met on those three cores, where the donors gave 65 MB/s together. It was not tried with two cores for each node. Next we would shorten the donors' rests,
 and fetch a second, small difference in place of applying the log with a cold cache.
+
+## At 3 and 30 GB
+
+Do the costs grow as designed? A development build of d6aa59b1 ran one replica, one donor and one receiver on three cores of a busy machine, in tmpfs, with 256 MB of memory for each 3 GB.
+There were 1 and 10 million strings of 3,000 bytes, a third of them random. Before each catch-up the receiver was stopped and removed, and 100,000 random keys were overwritten, which is 105 MB compressed, in a log of 64 MB.
+No client ran during a copy. Reads are the process's `rchar`, which leaves out those through io_uring.
+
+| | the donor reads, MB | sent | the receiver reads | the donor's processor, s | the receiver's | serves after, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3 GB, a new node | 1,105 | 1,053 | 3 | 1.02 | 1.33 | 1.5 |
+| 30 GB, a new node¹ | 11,336 | 10,530 | 30 | 12.84 | 23.85 | 21.7 |
+| 3 GB, three catch-ups in a row | 539 | 511 | 9 | 0.52 | 0.71 | 0.8 |
+| | 128 | 105 | 11 | 0.11 | 0.15 | 0.2 |
+| | 130 | 108 | 12 | 0.22 | 0.24 | 0.6 |
+| 30 GB, the same | 135¹ | 105 | 60 | 0.16 | 0.21 | 0.3 |
+| | 281¹ | 210 | 62 | 0.26 | 0.35 | 0.5 |
+| | 129 | 105 | 63 | 0.11 | 0.17 | 0.3 |
+
+¹ The donor was still merging, and its figures include that.
+
+A whole copy's bytes grow with the data, and a catch-up's do not. Only the receiver's reads do, by about 2 MB for each GB, presumably for the index that any start loads.
+Two catch-ups of six moved two and five times what had changed, probably because a merge had joined runs from both sides of the receiver's position.
+The new node's processor time grew 18 times for 10 times the data. That is one run, and it was not traced.

@@ -56,6 +56,18 @@ Containers usually forbid io_uring and allow Linux AIO, so we built a reader tha
 **No gain has been shown.** In two rounds at an offered 25,000 a second, on a machine and disk that others had filled, io_uring reached 18.7 and 20.9 thousand on 0.7 cores, AIO 6.9 and 15.1 on 0.7, and the pool 19.4 and 27.0 on 1.2 to 1.9.
 So the commit "Read through Linux AIO where io_uring is forbidden" was taken out in the next. It was never timed on a quiet machine.
 
+**We tried it again** (573132b0), because that trial compared rates on a full disk, and what the pool costs is processor time. One node of two cores ran `game` on a million players in a closed loop, for 7 s after each start, by turns.
+A seccomp filter forbade io_uring. The machine's load was 47 to 105, so the rates are rough.
+
+| | thousands a second | µs of processor time an operation | with `--cold-share 0.8`: thousands | µs |
+| --- | --- | --- | --- | --- |
+| io_uring | 31.7, 24.9, 36.5 | 40, 47, 37 | 24.9, 41.3, 43.7 | 47, 31, 28 |
+| **Linux AIO** | 20.3, 36.9, 34.5 | 51, 36, 38 | 35.0, 37.7, 38.2 | 34, 32, 36 |
+| the pool of threads | 16.6, 27.5, 27.3 | 71, 51, 55 | 16.2, 21.2, 25.0 | 85, 63, 53 |
+
+That looks like a real gain, but **it is out again** (10c83d5e). It also rewrote the io_uring reader, which the main job depends on, and neither was timed on a quiet machine.
+And the outside check of passing read errors injects them into `pread`, which AIO does not call, so that check failed until AIO was forbidden in it too. To bring it back, time both readers, and inject errors into AIO itself.
+
 ## The board of 40 million
 
 Row `ranks` makes 0.39 to 0.46 disk reads an operation. By our estimate no cache of this size makes under about 0.27: a sixth of the operations are pages at any depth, and a tenth of the others name a cold member.

@@ -1,5 +1,7 @@
 # What applying one write costs
 
+[A later entry](apply-on-many-cores.md) goes on with the loop on many cores.
+
 ## The problem
 
 Every node applies every write, so at 600,000 operations a second a microsecond of apply is a microsecond on each of a node's own operations. Client threads had made it worse: once any of them reads, a write copies what it changes

@@ -17,7 +17,7 @@ Separate runs differ by more than the gain. So two nodes of one cluster ran at t
 | **most of the cache's slabs** | The loop took 5.6, 1.5, 5.7 and 2.0% less time; the smaller figures are of the node that had more to merge. The client thread did not change. 124 to 132 MB were huge, and peak memory was the same |
 | collapsing full ranges in the background | Not built. Whoever touches the range waits for the copy, and each slab that is freed splits a page again |
 
-So the slabs give under half of the bound. The rest must lie in the index's cells, the store's filters and small objects, which share the allocator's pages with buffers that come and go. They still have ordinary pages.
+So the slabs give under half of the bound. The rest must lie in the index's cells, the store's filters and small objects, which share the allocator's pages with buffers that come and go. [The indexes have since been given huge pages](one-core-of-twelve.md#indexes-in-huge-pages).
 A cache of many gigabytes should gain more, since its page tables fit no processor cache. We have not tried one.
 
 ## Keeping the bound on memory

@@ -62,4 +62,13 @@ Then one run of 140 s with faults, and 128 connections a node. The figure is the
 - During the 36 s of loading, nodes fell so far behind that they copied a peer, 142 times. The loaders were not slowed to the pace of most nodes.
 - A node on a starved host can lag by less than the 2 s at which it would stop serving. Its clients' pools then fill, and they wait for many seconds with no error to move them.
 
+### What the members' logs showed later
+
+**The bulk load.** 148 of the 250 nodes stopped serving as too slow within one second, and eight seconds later 135 began to copy a peer. Nodes that were out of service held nobody's writes back, [however many they were](slow-nodes.md#a-majority-that-is-out-of-service).
+Why so many dropped out at once is not proven. Each node may have 256 KB and 1,024 writes in flight, so 250 can commit 64 MB before any hears that another lags. Smaller windows were not tried.
+
+**The nine slow seconds.** The election went to the replica whose host took the most time, 38% over that run, and every commit needed the only other one, which lost 22%. Their syncs had a p99 of 10 to 12 ms.
+The new leader noticed its own stalls after 3.4 s, but a leader yields only to a follower that stalls a quarter as often, which came 55 s later. That explains a higher p99, but not why it fell after 9 s:
+the dead nodes were dropped at 5 s, and the third replica voted again at 17. It has not been reproduced.
+
 We did not try 1,000 machines, since 250 did not hold.

@@ -86,3 +86,5 @@ An operation that is bound to end at the limit now runs five times as long first
 | A `SUNIONSTORE` that names a set with a member of 1 MB 100,000 times | 0.4 to 0.5 s | 1.2 to 2.0 s, and got `INDOUBT` in one run of four |
 
 Walking a stream's listpack was priced by its bytes, as if items were long. Behaviour 4 charges four times as much, and the first wait is 0.9 to 1.3 s. The second is unchanged.
+
+[writes-behind-a-long-one.md](writes-behind-a-long-one.md) takes this further.

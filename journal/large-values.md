@@ -36,3 +36,4 @@ But that space is bounded, and comes back when the writes end. Old tables are no
 Later checkpoints alone gave 11.6 and 10.2 against 12.4 and 13.0, and were dropped. A real disk was not tried, nor row `heavy` afterwards. Before, that had 44,000 against Valkey's 72,000 in one run, with over half of its time in sockets.
 
 [A later round](cost-of-the-disk-tier.md) changed the rule for garbage again, and timed both rows on a quiet machine.
+[The next](writes-wait-for-merges.md) found that writes waited for merges.

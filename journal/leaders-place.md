@@ -14,6 +14,8 @@ It now takes the leader in that case. In twelve tries with real processes, nothi
 
 In simulation a node 60 ms away joined and replayed about 64 MB in 0.9 s. A reply is at most 8 MB, since a replica holds four, and 4 MB for a node of 256 MB. So at 60 ms the bounds are 130 and 65 MB/s, which does not fill a faster link.
 
+Larger replies were not built. By default Linux lets one connection have 4 MB unacknowledged, which is the same bound. And a node applies the game's log at 10 to 20 MB/s, so its replay waits for apply and not for the link.
+
 ## The leader's place
 
 A write in the leader's zone takes a round trip to the nearest other replica, and elsewhere a round trip to the leader. So with unequal distances the leader belongs in the middle. We did not measure the gain.

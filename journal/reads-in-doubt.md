@@ -32,6 +32,7 @@ Reads behind `RENAME`, a script or a pop had been passed by trust, which grew wi
 | the same for pops | It cannot work, since uncovering a huge element costs the pop nothing. So a range behind a pop or a trim on its key waits |
 
 The price is that a connection which trims and pages through one list by turns takes a round for each pair. If a collection knew its longest element, that read would have a bound.
+Such reads [now go through the log](ranges-behind-removals.md).
 
 The first version kept a write back for a strict read that needed that very write as its point, and both waited until they were refused.
 

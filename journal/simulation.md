@@ -141,3 +141,9 @@ They ran in batches of 2,000, each on the newest commit from 78221f9 to efc5b48,
 | --- | --- | --- |
 | 5011534, 5015010, 5017086 | a read between two writes got an error | [late riders](riding-reads.md#late-riders). The first no longer replayed, so its path is unconfirmed; the second met a damaged table, and such a read still fails |
 | 5064662 | reading a cold list of 5.5 MB took 5.8 s | Its elements of 1.4 KB had a leaf each, and a streamed read did not read such leaves ahead, since one might be huge: 2,711 disk reads in a row. It now judges by the leaves that it has seen |
+
+## Cheaper seeds
+
+A seed took about 1.3 core-seconds, too much for 50,000. The profile was flat: the checks after each event were its largest part, at about 13%, and most of the rest was the product's own code.
+The checks now look at the end of their maps first, and copy no shared pointer. Link-time optimisation with the simulator's own profile saved another 3 to 9% in two runs on a busy machine, which does not earn a preset.
+The release preset must not be used for seeds, since it leaves out the points at which simulated threads interleave.

@@ -34,3 +34,18 @@ In one simulated run the one slow node took 2,003 ms to refuse a write. Other wo
 
 The throttle does not address [the refusals in crowds of costly pipelines](headway.md#still-open-crowds-from-several-nodes), most of which come from bounces and not from holds.
 With 16 pipelines of 200 scripts on three crowded cores, 65, 78 and 65% were refused before, and 75, 73 and 69% after. The two builds differ in other work too.
+
+## A majority that is out of service
+
+[On 250 machines](hundreds-of-machines.md#what-the-members-logs-showed-later), 148 nodes lost their leases within a second of each other. Only a serving node's strain started a hold, so those that kept up had no reason to wait, and most of the 148 copied a peer.
+Three simulated nodes do the same, if two fall seconds behind and then run at 0.4 of the third's speed.
+
+Now busy nodes also hold their writes while over half of the members say that they are out as too slow. Two broken machines of five still hold nobody. The log cannot be trimmed without a majority, so running ahead of one would not last anyway.
+
+| in that simulation | the two slow nodes | the loader |
+| --- | --- | --- |
+| no hold | copy a peer, and serve at second 19.7 | is not refused |
+| holds of 1 s, as for a strain | not seen | has its connection closed, as after a refusal |
+| **holds of 400 ms** | apply the log, and serve at second 10.2 | is not refused |
+
+The cost is that the loader goes at the majority's pace: 51 pipelines in the next 10 s, where it had 120. This was not run on many machines, and it does not keep the nodes from dropping out in the first place.

@@ -593,3 +593,13 @@ def test_a_full_disk_ends_each_tool(make_cluster, tmp_path):
     ):
         with Process(["prlimit", "--fsize=524288", PROGRAM, *command], tmp_path / f"{command[0]}.log") as tool:
             assert tool.wait() == 1 and "too large" in tool.output()
+
+
+def test_a_follower_that_is_stopped_while_the_log_is_down_says_how_far_it_got(cluster, tmp_path):
+    with following(cluster, tmp_path / "backup") as follower:
+        wait_until(lambda: "following" in follower.output())
+        for replica in cluster.logs:
+            replica.kill()
+        follower.signal(signal.SIGTERM)
+        assert follower.wait(60) == 1
+        assert re.search(r"stopping.*the backup has positions? \d+", follower.output())

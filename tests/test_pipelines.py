@@ -84,6 +84,27 @@ def test_scripts_and_reads_of_their_keys_by_turns_do_not_take_a_round_each(pair)
         assert client("LOCKSTEP", "POSITION") - before < 500
 
 
+@pytest.mark.parametrize(
+    "steps",
+    [
+        lambda n: [("LPUSH", "k", n), ("LTRIM", "k", 0, 0), ("LRANGE", "k", 0, 9)],
+        lambda n: [("RPOP", "k"), ("LPUSH", "k", n), ("LRANGE", "k", 0, 9)],
+        lambda n: [("ZPOPMIN", "k"), ("ZADD", "k", n, n), ("ZRANGE", "k", 0, 9)],
+        lambda n: [("EVAL", "return redis.call('LPUSH', KEYS[1], ARGV[1])", 1, "k", n), ("LRANGE", "k", 0, 0)],
+        lambda n: [("INCR", "k"), ("EVAL_RO", "return {redis.call('GET', KEYS[1])}", 1, "k")],
+    ],
+    ids=["trim", "pop", "board", "script", "read-only script"],
+)
+def test_reads_that_their_own_writes_might_make_huge_do_not_take_a_round_each(make_slow_cluster, steps):
+    cluster = make_slow_cluster(round_ms=5, nodes=2)
+    client, each = cluster.client(), len(steps(0))
+    before = client("LOCKSTEP", "POSITION")
+    replies = client.pipeline([command for n in range(1, 1001) for command in steps(n)])
+    assert replies[each - 1 :: each] == [[b"%d" % n] for n in range(1, 1001)]
+    assert client("LOCKSTEP", "POSITION") - before < 500
+    cluster.agreed_digest()
+
+
 def figure(client, name):
     return int(client.info("everything")[name])
 
@@ -203,6 +224,28 @@ def test_large_replies_between_writes_are_answered(pair):
         client("SET", "w", 0)
         replies = client.pipeline([("SET", "save", value), *[("GET", "save")] * 60, *MORE_WRITES])
     assert replies == ["OK", *[value] * 60, *["OK"] * 8]
+
+
+@pytest.mark.parametrize("mib", [1, 8])
+def test_a_range_that_a_trim_makes_huge_is_answered_or_refused_with_the_write_behind_it(pair, mib):
+    values = [b"v" * mib * MIB] * 10
+    with pair.client() as client:
+        for value in [b"small"] * 10 + values:
+            client("RPUSH", "k", value)
+        replies = answered(client.pipeline([("LTRIM", "k", 10, -1), ("LRANGE", "k", 0, 9), ("INCR", "w")]))
+    with pair.client() as client:
+        has_run = client("STRICT", "GET", "w") is not None
+        assert replies == (["OK", values, 1] if has_run else ["OK"])
+        assert has_run or mib > 1
+        assert client("LRANGE", "k", 0, 9) == values
+
+
+def test_a_script_that_the_write_ahead_makes_endless_costs_other_nodes_nothing_and_gets_its_own_error(pair):
+    script = ("EVAL_RO", "if redis.call('GET', KEYS[1]) then while true do end end", 1, "k")
+    with pair.client() as client:
+        first, error, last = client.pipeline([("SET", "k", 1), script, ("DEL", "k")])
+        assert (figure(client, "logged_reads"), figure(client, "heavy_writes")) == (1, 0)
+        assert (first, error.prefix, last) == ("OK", "ERR", 1)
 
 
 def test_no_write_runs_behind_a_read_that_has_outgrown_the_work_limit(pair):

@@ -140,7 +140,8 @@ def run_row(deployment: Deployment, row: Row, warm_up_s: int, options: argparse.
     if rebuilds:
         words.append(f"rebuild {statistics.median(rebuilds.result()) * 1e3:.0f}ms")
     if result["failed"]:
-        words.append(f"FAILED {result['failed']}")
+        causes = result.get("failures", {})  # which an older generator does not report
+        words += [f"FAILED {result['failed']}", *(f"({count} {cause})" for cause, count in causes.items())]
     if not outcome.right:
         words.append(f"WRONG {outcome.report['wrong']['examples'][0][:60]}")
     print(*words, flush=True)

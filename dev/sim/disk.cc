@@ -335,10 +335,11 @@ void Disk::note_change() {
 }
 
 void Disk::forget_unreachable() {
-  std::set<uint64_t> reachable(open_.begin(), open_.end());
-  for (const auto& [path, number] : image_.saved_names) reachable.insert(number);
-  for (const DiskImage::Renaming& renaming : image_.unsynced) reachable.insert(renaming.file);
-  std::erase_if(image_.files, [&](const auto& file) { return !reachable.contains(file.first); });
+  std::vector<uint64_t> reachable(open_.begin(), open_.end());
+  for (const auto& [path, number] : image_.saved_names) reachable.push_back(number);
+  for (const DiskImage::Renaming& renaming : image_.unsynced) reachable.push_back(renaming.file);
+  std::ranges::sort(reachable);
+  std::erase_if(image_.files, [&](const auto& file) { return !std::ranges::binary_search(reachable, file.first); });
 }
 
 }  // namespace lockstep::sim

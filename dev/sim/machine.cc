@@ -39,7 +39,7 @@ void Machine::power_off() {
 }
 
 void Machine::start() {
-  if (program_.has_value()) return;
+  if (program_ != nullptr) return;
   exit_status_.reset();
   host_.set_powered(true);
   loop_.begin_life();

@@ -4,7 +4,6 @@
 // Faults are for a test's own code and for events of the world, not for the callbacks of the machine that they strike.
 #pragma once
 
-#include <any>
 #include <functional>
 
 #include "common/base/check.h"
@@ -27,13 +26,13 @@ class Machine {
   // Runs `make(env)` now and at each `start`, and keeps the unique_ptr that it returns while that process lives.
   template <typename Make>
   void boot(const Make& make) {
-    CHECK(!program_.has_value());
-    make_ = [make = make](io::Env& env) mutable -> std::any { return std::shared_ptr(make(env)); };
+    CHECK(program_ == nullptr);
+    make_ = [make = make](io::Env& env) mutable -> std::shared_ptr<void> { return make(env); };
     start();
   }
   template <typename Program>
-  Program* program() const {  // null while there is none
-    return program_.has_value() ? std::any_cast<std::shared_ptr<Program>>(program_).get() : nullptr;
+  Program* program() const {  // of the type that `make` returns; null while there is none
+    return static_cast<Program*>(program_.get());
   }
 
   // A crash may catch workers in the middle of a job, and destructors leave no trace on the disk or the network.
@@ -58,8 +57,8 @@ class Machine {
   Disk disk_;
   Host host_;
   io::Env env_;
-  std::function<std::any(io::Env&)> make_;
-  std::any program_;
+  std::function<std::shared_ptr<void>(io::Env&)> make_;
+  std::shared_ptr<void> program_;
   std::optional<int> exit_status_;
 };
 

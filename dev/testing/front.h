@@ -65,6 +65,7 @@ class Front {
     // Whether the request at this place in a stalled log could be sent again, had it bounced.
     bool may_resend(size_t index) { return submitter_->promise_room(front_.log_.at(index).ticket, 0).has_value(); }
     // Ends what is at this place in a stalled log, out of turn.
+    void hand_back(size_t index) { submitter_->on_handed_back(std::exchange(front_.log_.at(index).ticket, 0)); }
     void answer(size_t index, View reply, const machine::Outcome& outcome = {});
 
     feed::NodeState condition = feed::NodeState::kServing;

@@ -24,6 +24,7 @@ DIGEST_EVERY_S = 15
 # They show whether the stories reach the rarer paths.
 COUNTS = (
     "passed_reads",
+    "logged_reads",
     "repeated_reads",
     "snapshot_reads",
     "pinned_reads",

@@ -27,12 +27,18 @@ void Multiplexers::act() {
   std::optional<Stream>& stream = streams_[place];
   if (!stream || !stream->connection.sound() || stream->connection.waited() > kPatience)
     stream.emplace(cluster_, verdict_, place / 2, ++streams_begun_);
-  constexpr std::array kMoves{&Multiplexers::write_own, &Multiplexers::read_own,   &Multiplexers::read_own,
-                              &Multiplexers::count,     &Multiplexers::read_count, &Multiplexers::watch_lifetime};
+  constexpr std::array kMoves{&Multiplexers::write_own,    &Multiplexers::read_own,   &Multiplexers::read_own,
+                              &Multiplexers::count,        &Multiplexers::read_count, &Multiplexers::watch_lifetime,
+                              &Multiplexers::trim_and_read};
   for (uint64_t left = 1 + rng_.below(10); left > 0; --left) (this->*kMoves.at(rng_.below(kMoves.size())))(*stream);
 }
 
 // Some values are long enough to be kept in pieces, which a deletion erases without reading them.
+Bytes Multiplexers::new_value() {
+  const Bytes number = std::to_string(rng_());
+  return number + Bytes(rng_.below(rng_.chance(0.01) ? 80 * kKiB : 200), '.');
+}
+
 void Multiplexers::write_own(Stream& stream) {
   const Bytes key = own_key(stream);
   Bytes& value = stream.values[key];
@@ -44,19 +50,42 @@ void Multiplexers::write_own(Stream& stream) {
     value.clear();
     return stream.connection.send({"DEL", key});
   }
-  value = std::to_string(rng_()) + Bytes(rng_.below(rng_.chance(0.01) ? 80 * kKiB : 200), '.');
+  value = new_value();
   stream.connection.send({"SET", key, value});
 }
 
 void Multiplexers::read_own(Stream& stream) {
+  if (rng_.chance(0.03)) return list_own(stream);
   const Bytes key = own_key(stream);
   const Words words =
       rng_.chance(0.1) ? Words{"EVAL_RO", "return redis.call('GET', ARGV[1])", "0", key} : Words{"GET", key};
-  stream.connection.send(words, [this, &stream, key, expected = stream.values[key]](const Answer& answer) {
+  expect_read(stream, words, key, stream.values[key]);
+}
+
+void Multiplexers::list_own(Stream& stream) {
+  const Bytes key = own_key(stream);
+  const size_t expected = stream.values[key].empty() ? 0 : 1;
+  stream.connection.send({"KEYS", key}, [this, &stream, key, expected](const Answer& answer) {
+    if (!answer.is(resp::Type::kArray) || stream.connection.was_refused()) return;
+    verdict_.require(answer.value.items.size() == expected, "{} was not listed {} times", key, expected);
+  });
+}
+
+void Multiplexers::expect_read(Stream& stream, const Words& words, const Bytes& key, const Bytes& expected) {
+  stream.connection.send(words, [this, &stream, key, expected](const Answer& answer) {
     verdict_.require(
         answer.kind != Answer::Kind::kReply || stream.connection.was_refused() || answer.value.text == expected,
         "a read of {} gave {:.40} and not {:.40}", key, answer.value.text, expected);
   });
+}
+
+// A range behind a removal goes through the log.
+void Multiplexers::trim_and_read(Stream& stream) {
+  const Bytes key = stream.prefix + "recent";
+  const Bytes element = new_value();
+  stream.connection.send({"RPUSH", key, element});
+  stream.connection.send({"LTRIM", key, "-1", "-1"});
+  expect_read(stream, {"LINDEX", key, "0"}, key, element);
 }
 
 void Multiplexers::count(Stream& stream) {

@@ -27,8 +27,12 @@ class Multiplexers {
   };
 
   void act();
+  Bytes new_value();
   void write_own(Stream& stream);
   void read_own(Stream& stream);
+  void expect_read(Stream& stream, const Words& words, const Bytes& key, const Bytes& expected);
+  void trim_and_read(Stream& stream);
+  void list_own(Stream& stream);
   void count(Stream& stream);
   void read_count(Stream& stream);
   void watch_lifetime(Stream& stream);

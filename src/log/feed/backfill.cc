@@ -11,7 +11,7 @@ constexpr size_t kLinkBytesPerMs = 256 * kKiB;  // a request is for what such a 
 }  // namespace
 
 Backfill::Backfill(Identity& self, Listener& listener)
-    : self_(self), listener_(listener), check_(self.loop.alarm([this] { check(); })), turn_(self.rng.below(1000)) {}
+    : self_(self), listener_(listener), check_(self.loop.alarm([this] { check(); })), rotation_(self.rng.below(1000)) {}
 
 void Backfill::fetch(Position from) {
   if (from == from_) return;
@@ -26,9 +26,9 @@ void Backfill::cancel() {
 
 // The leader has the least time to spare, but another zone is slower still.
 const Address& Backfill::choose() {
-  if (failures_ == 0 && !self_.nearby.empty()) return self_.nearby[turn_++ % self_.nearby.size()];
+  if (failures_ == 0 && !self_.nearby.empty()) return self_.nearby[rotation_++ % self_.nearby.size()];
   if (failures_ == 0 && !self_.nearby_leader.empty()) return self_.nearby_leader;
-  return self_.replicas[turn_++ % self_.replicas.size()];
+  return self_.replicas[rotation_++ % self_.replicas.size()];
 }
 
 void Backfill::request() {

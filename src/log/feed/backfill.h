@@ -41,7 +41,7 @@ class Backfill final : private ServiceCall::Listener {
   Position from_ = 0;
   Instant asked_at_;
   std::optional<Duration> quickest_;  // of this call's replies
-  size_t turn_;
+  size_t rotation_;
   size_t failures_ = 0;
   size_t denials_ = 0;  // in a row
 };

@@ -202,7 +202,7 @@ struct Claim {
     return least_idle_ms <= 0 || now - pending.delivered >= least_idle_ms;
   }
 
-  void take(resp::Reply& reply, const Stream& stream, Group& group, Pending pending) const {
+  Pending applied_to(Pending pending) const {
     pending.consumer = consumer;
     pending.delivered = delivered;
     if (deliveries >= 0) {
@@ -210,15 +210,20 @@ struct Claim {
     } else if (!ids_only && pending.deliveries < INT64_MAX) {
       ++pending.deliveries;
     }
-    group.set_pending(pending);
+    return pending;
+  }
+
+  void take(resp::Reply& reply, const Stream& stream, Group& group, const Pending& pending) const {
+    group.set_pending(applied_to(pending));
     if (ids_only) return reply_id(reply, pending.id);
     stream.find(pending.id, [&](const Entry& entry) { reply_entry(reply, entry); });
   }
 };
 
 // Entries deleted from the stream stay pending until a claim meets them.
-bool drop_if_deleted(const Call& call, const Stream& stream, Group& group, Id id) {
-  if (stream.find(id, [](const Entry&) {})) return false;
+bool drop_if_deleted(const Call& call, const Stream& stream, Group& group, Id id,
+                     Visitor<void(const Entry&)> visit_found) {
+  if (stream.find(id, visit_found)) return false;
   if (!call.txn().cold()) group.erase_pending(id);
   return true;
 }
@@ -259,7 +264,8 @@ void xclaim(Call& call) {
   size_t claimed = 0;
   for (const Id id : ids) {
     const std::optional<Pending> pending = group.find_pending(id);
-    if (drop_if_deleted(call, stream, group, id) || !(pending ? claim.ripe(*pending, now) : force)) continue;
+    if (drop_if_deleted(call, stream, group, id, [](const Entry&) {}) || !(pending ? claim.ripe(*pending, now) : force))
+      continue;
     claim.take(call.reply, stream, group, pending.value_or(Pending{.id = id}));
     ++claimed;
   }
@@ -287,19 +293,29 @@ void xautoclaim(Call& call) {
   require_group(call, group);
 
   const size_t attempts = count * kAttemptsPerEntry;
-  const std::vector<Pending> candidates = group.pending({.first = first}, attempts + 1);
+  std::vector<Pending> candidates = group.pending({.first = first}, attempts + 1);
   const resp::Reply::Gap start = call.reply.leave_gap();
   std::vector<Id> deleted;
   size_t claimed = 0;
   size_t tried = 0;
+  const bool takes_together = call.txn().prices().large_jobs;
   for (; tried < std::min(attempts, candidates.size()) && claimed + deleted.size() < count; ++tried) {
     const Pending& pending = candidates[tried];
-    if (drop_if_deleted(call, stream, group, pending.id)) {
+    const auto reply_at_once = [&](const Entry& entry) {
+      if (!takes_together || !claim.ripe(pending, now)) return;
+      claim.ids_only ? reply_id(call.reply, entry.id) : reply_entry(call.reply, entry);
+    };
+    if (drop_if_deleted(call, stream, group, pending.id, reply_at_once)) {
       deleted.push_back(pending.id);
     } else if (claim.ripe(pending, now)) {
-      claim.take(call.reply, stream, group, pending);
+      takes_together ? std::swap(candidates[claimed], candidates[tried])
+                     : claim.take(call.reply, stream, group, pending);
       ++claimed;
     }
+  }
+  if (takes_together) {
+    group.change_pending(std::span(candidates).first(claimed),
+                         [&](Pending old) { return claim.applied_to(std::move(old)); });
   }
   call.reply.insert_at(start, [&](resp::Reply& head) {
     head.array(3);

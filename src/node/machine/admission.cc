@@ -48,7 +48,7 @@ void Admission::submit(Request request, uint64_t ticket, Outbox& outbox) {
   submission.seed = draws_.seed_for(request, now);
   if (hides_keys(request) && may_meet_cold_records()) submission.kind = Depths::kind_of(request);
   const bool preflighted = submission.preflighted = needs_preflight(request) || was_crowded_out(submission);
-  if (preflighted || queues_.contains(request.connection) || turns_.is_still()) {
+  if (preflighted || must_queue(request.connection, now)) {
     Waiting waiting{submission, operation_of(request)};
     if (preflighted) waiting.preflight = preflighter_.preflight(request, names_many_keys(request), submission.seed);
     Queue& queue = queue_of(request.connection);
@@ -68,8 +68,7 @@ void Admission::submit(Request request, uint64_t ticket, Outbox& outbox) {
 bool Admission::submit_plain(const EncodedRequest& request, uint64_t ticket, Instant now, Outbox& outbox) {
   outbox_ = &outbox;
   const OpenTerms terms = OpenTerms::of(request);
-  if (draws_.keeps_any() || queues_.contains(terms.connection) || turns_.is_still() ||
-      chaos_.sometimes("a plain write is decoded")) {
+  if (draws_.keeps_any() || must_queue(terms.connection, now) || chaos_.sometimes("a plain write is decoded")) {
     return false;
   }
   const Submission submission{.ticket = ticket,
@@ -83,12 +82,18 @@ bool Admission::submit_plain(const EncodedRequest& request, uint64_t ticket, Ins
   return true;
 }
 
+// A client thread may have accepted a write just before the halt.
+bool Admission::must_queue(uint32_t connection, Instant now) const {
+  return queues_.contains(connection) || turns_.is_still() || turns_.is_halted(now);
+}
+
 uint8_t Admission::first_scale(uint8_t wanted) {
   if (chaos_.sometimes("a write bounces")) return 0;
   return waiting_operations_ > 0 ? kModestScale : wanted;
 }
 
 bool Admission::needs_preflight(const Request& request) {
+  if (request.is_tentative) return false;
   const bool foreseen = names_many_keys(request) || (hides_keys(request) && strays_.spend(Depths::kind_of(request)));
   return foreseen || chaos_.sometimes("a write is preflighted");
 }
@@ -97,7 +102,7 @@ bool Admission::needs_preflight(const Request& request) {
 bool Admission::may_meet_cold_records() const { return preflighter_.ground().may_meet_cold_records(); }
 
 bool Admission::was_crowded_out(const Submission& own) const {
-  return own.kind && link_needs_.needs_preflight(*own.kind, loop_.now());
+  return own.kind && !own.is_tentative && link_needs_.needs_preflight(*own.kind, loop_.now());
 }
 
 void Admission::preflight_the_crowded_out(Queue& queue) {
@@ -188,7 +193,9 @@ void Admission::on_bounced(Submission& own, View operation, uint64_t granted_uni
   queue.returned = 0;
   if (!queue.waiting.empty() && std::exchange(queue.waiting.front().reply_room, std::nullopt))
     listener_.release_room(*queue.waiting.front().submission.ticket);
-  on_voided(own, operation);
+  if (!own.is_tentative) return on_voided(own, operation);
+  on_return(own, std::nullopt);
+  listener_.on_handed_back(*std::exchange(own.ticket, std::nullopt));
 }
 
 // Unless the request that bounced is here too, this one must not run: that one was lost with an earlier copy.
@@ -305,7 +312,9 @@ void Admission::fence_bounces() {
   }
 }
 
-bool Admission::holds_writes(Instant now) const { return held_up_since_ && now - *held_up_since_ > kHeldUpMax; }
+bool Admission::holds_writes(Instant now) const {
+  return turns_.is_halted(now) || (held_up_since_ && now - *held_up_since_ > kHeldUpMax);
+}
 
 // A small one has lost nothing by trying, and may be a bystander that has only waited for others to hold still.
 Duration Admission::margin_of(const Queue& queue, Instant now) const {
@@ -448,10 +457,14 @@ std::optional<Bytes> Admission::footprint_of_quiet_preflight() {
   return chosen->findings ? std::optional(chosen->findings->footprint) : std::nullopt;
 }
 
-// One that has no footprint can use any turn.
-bool Admission::take_turn() {
+bool Admission::can_take_turn() {
   if (listener_.outbox() == nullptr) return false;
   refuse_the_late();
+  return taker_of_turn() != nullptr;
+}
+
+// One that has no footprint can use any turn.
+Admission::Queue* Admission::taker_of_turn() {
   const Preflighter::PreflightPtr chosen = chosen_.lock();
   Queue* taker = nullptr;
   const auto rank = [&](const Queue& queue) {
@@ -462,7 +475,12 @@ bool Admission::take_turn() {
     if (queue.waiting.front().preflight && queue.waiting.front().preflight != chosen) continue;
     if (taker == nullptr || rank(queue) < rank(*taker)) taker = &queue;
   }
-  if (taker == nullptr) return false;
+  return taker;
+}
+
+void Admission::take_turn() {
+  const Preflighter::PreflightPtr chosen = chosen_.lock();
+  Queue* taker = taker_of_turn();
   ++counters_.heavy_writes;
   // The same write from another connection may take another way after this one.
   for (auto& [connection, queue] : queues_) {
@@ -470,12 +488,12 @@ bool Admission::take_turn() {
     queue.waiting.front().preflight.reset();
   }
   send_first(*taker, Terms::kUnlimitedScale);
-  return true;
 }
 
 void Admission::send_first(Queue& queue, uint8_t scale) {
   const uint64_t expected = expected_units(queue);
   auto [submission, operation, preflight, planned, reply_room, still_at] = take_first(queue);
+  if (submission.is_tentative) scale = Terms::kTentativeScale;
   if (submission.scale == 0) queue.moved_at = loop_.now();
   submission.sent_at = loop_.now();
   ++queue.sent;

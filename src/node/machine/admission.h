@@ -27,6 +27,7 @@ class Admission final : private Turns::Owner {
     virtual bool waits_for_slower_nodes(bool /*in_crowd*/) const { return false; }
     virtual void on_refused(uint64_t /*ticket*/) {}  // see Submitter::on_applied
     virtual void on_lost(uint64_t /*ticket*/) {}
+    virtual void on_handed_back(uint64_t /*ticket*/) {}
     virtual void release_room(uint64_t /*ticket*/) {}
     virtual std::optional<uint64_t> promise_room(uint64_t /*ticket*/, uint64_t /*needed*/) { return 0; }
     virtual Instant renewed_expiry(uint64_t /*ticket*/) { return Instant::min(); }
@@ -100,7 +101,9 @@ class Admission final : private Turns::Owner {
   bool next_needs_quiet_preflight() override;
   void begin_quiet_preflight() override;
   std::optional<Bytes> footprint_of_quiet_preflight() override;
-  bool take_turn() override;
+  bool can_take_turn() override;
+  void take_turn() override;
+  Queue* taker_of_turn();
 
   static bool is_measured(const Submission& own) { return own.kind || own.is_from_queue(); }
   void measure(const Submission& own, uint64_t units, uint32_t links);
@@ -110,6 +113,7 @@ class Admission final : private Turns::Owner {
   void on_fence(const Fence& fence);
   void wait(Queue& queue, size_t place, Waiting waiting);
   Waiting take_first(Queue& queue);
+  bool must_queue(uint32_t connection, Instant now) const;
   uint8_t first_scale(uint8_t wanted);
   bool needs_preflight(const Request& request);
   bool was_crowded_out(const Submission& own) const;  // or another of its kind

@@ -37,6 +37,8 @@ class Submitter {
   virtual void on_applied(uint64_t ticket, View reply, const Outcome& outcome) = 0;
   // Its fate will never be known here: INDOUBT, if it was a write. Timeouts are the server's own business.
   virtual void on_lost(uint64_t ticket) = 0;
+  // A tentative read has bounced, and has left the log. What its connection has submitted since waits to be sent again.
+  virtual void on_handed_back(uint64_t ticket) = 0;
   // While a request waits to be sent to the log, no room is kept for its reply. Before it goes, it is promised at least
   // what it has proved to need, unless that cannot be had yet. 0: nobody waits for its reply.
   virtual void release_room(uint64_t ticket) = 0;

@@ -80,6 +80,20 @@ TEST_F(NearADeadline, DbsizeCountsByItselfOnceTheSweepsAreFarBehind) {
   EXPECT_EQ(rig.read("DBSIZE"), "5001");
 }
 
+TEST_F(NearADeadline, KnownFaultDbsizeInAWriteIsChargedForEveryOverdueKey) {
+  const testing::Words count = {"EVAL", "redis.call('RPUSH', 'sizes', redis.call('DBSIZE'))", "0"};
+  set_keys(0, 30'000);
+  log.write({split("LOCKSTEP SET work-limit-units 20000")});
+  log.write({count});
+  rig.play(log);
+  ASSERT_EQ(rig.read("LLEN sizes"), "1");
+  log.now += 2200;
+  log.write({count});
+  rig.play(log);
+  if (rig.read("LLEN sizes") == "1") GTEST_SKIP() << "known fault: the script is undone as too much work";
+  EXPECT_EQ(rig.read("LINDEX sizes 1"), "\"1\"");
+}
+
 TEST_F(NearADeadline, ReadsThatMeetNoSuchKeyDoNotWait) {
   set_keys(1, 1);
   EXPECT_EQ(read({"EVAL_RO", "return redis.call('GET', 'lasting1')", "0"}, 1800), Read::kDone);

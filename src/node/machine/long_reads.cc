@@ -12,10 +12,10 @@ constexpr Duration kSliceMin = 250us;
 constexpr Duration kSliceMax = 1ms;
 constexpr Duration kMemoryPollPeriod = 2ms;
 constexpr int kWaitsBeforeSuspending = 16;
-constexpr size_t kBudgetBytesPerTurn = 64 * kMiB;
+constexpr size_t kBudgetBytesPerPermit = 64 * kMiB;
 constexpr size_t kBudgetBytesPerLane = 2 * kMiB;
 constexpr size_t kLanesMin = 8;
-constexpr size_t kLightBytes = kMiB;  // a read that streams and holds no more waits without a turn
+constexpr size_t kLightBytes = kMiB;  // a read that streams and holds no more waits without a permit
 constexpr uint64_t kHugeRecords = 4096;
 constexpr cache::WorkLimit kMuchForOneCommand{.units = 1024, .bytes = 4 * kMiB, .records = 128};
 constexpr size_t kIdleLanesMax = 2;
@@ -84,7 +84,7 @@ class LongReads::Read final : public ReadHold {
   bool keeps_others_waiting() const override {
     if (reads_ == nullptr) return false;
     if (frozen_ && !reads_->wanting_checkpoint_.empty() && reads_->frozen_copies_are_taken()) return true;
-    return !reads_->awaiting_turn_.empty() && (has_turn || (lane_ && reads_->lanes_are_taken()));
+    return !reads_->awaiting_permit_.empty() && (has_permit || (lane_ && reads_->lanes_are_taken()));
   }
   size_t ready_bytes() const override { return waiting() ? 0 : reply_.size(); }
 
@@ -92,7 +92,7 @@ class LongReads::Read final : public ReadHold {
     if (is_revoked()) return finish(Runner::End::kGaveUp);
     if (hold_->waiting() || progress_ == Progress::kPart) return;
     if (!frozen_ && !lane_ && reads_->env_.chaos.sometimes("a long read is overtaken")) return abandon();
-    if (!reads_->take_turn(*this)) return;
+    if (!reads_->take_permit(*this)) return;
     if (!lane_) start();
     const Lane::Stop stop = lane_->advance(deadline);
     huge_ = huge_ || proves_huge();
@@ -101,13 +101,13 @@ class LongReads::Read final : public ReadHold {
       case Lane::Stop::kOver:
         return on_end(end_);
       case Lane::Stop::kSliceEnded:
-        share_turn();
+        share_permit();
         return reads_->schedule(*this);
       case Lane::Stop::kShortOfMemory:
         reads_->memory_poll_->after(kMemoryPollPeriod);
         return reads_->awaiting_memory_.push_back(place);
       case Lane::Stop::kWaits:
-        share_turn();
+        share_permit();
         if (progress_ == Progress::kPart) wake_(owner_);
         return;
     }
@@ -129,11 +129,11 @@ class LongReads::Read final : public ReadHold {
   }
 
   void finish(Runner::End end) {
-    // A large reply keeps its turn until it is taken, or such replies would pile up.
+    // A large reply keeps its permit until it is taken, or such replies would pile up.
     const bool holds_much = end == Runner::End::kDone && reply_.size() >= kLightBytes;
     const bool failed = has_sent_ && snapshot_ && !snapshot_->records.revoked();
     holds_much || (end == Runner::End::kDone && is_in_mid_reply()) ? stop_running() : leave();
-    if (reads_ != nullptr && !holds_much) reads_->end_turn(*this);
+    if (reads_ != nullptr && !holds_much) reads_->release_permit(*this);
     progress_ = end == Runner::End::kDone         ? Progress::kDone
                 : end == Runner::End::kNeedsTime  ? Progress::kNeedsTime
                 : end == Runner::End::kNeedsSweep ? Progress::kNeedsSweep
@@ -151,8 +151,8 @@ class LongReads::Read final : public ReadHold {
   bool is_in_mid_reply() const { return rehearsed_ && !rehearsing_ && has_sent_; }
   bool is_frozen() const { return frozen_ != nullptr; }
 
-  Place place{.read = this};  // among those that are ready, or wait for a turn, memory or a checkpoint
-  bool has_turn = false;
+  Place place{.read = this};  // among those that are ready, or wait for a permit, memory or a checkpoint
+  bool has_permit = false;
   bool outlasts_source = false;
 
  private:
@@ -166,7 +166,7 @@ class LongReads::Read final : public ReadHold {
     lane_ = reads_->take_lane(frozen_.get());
     lane_->enter(*snapshot_);
     if (!std::exchange(set_apart_, true)) {
-      // Unless it streams, it keeps its turn while it waits for the disk, so few such holds compete for room.
+      // Unless it streams, it keeps its permit while it waits for the disk, so few such holds compete for room.
       make_hold();
       hold_->set_apart();
     }
@@ -174,9 +174,9 @@ class LongReads::Read final : public ReadHold {
   }
 
   // Any other read needs all that it has touched until it ends, and several such would evict each other's records.
-  void share_turn() {
+  void share_permit() {
     const cache::Txn& txn = lane_->runner().txn();
-    if (txn.streams() && txn.bytes() + reply_.size() < kLightBytes) reads_->end_turn(*this);
+    if (txn.streams() && txn.bytes() + reply_.size() < kLightBytes) reads_->release_permit(*this);
   }
 
   bool is_lone_command() const {
@@ -191,8 +191,8 @@ class LongReads::Read final : public ReadHold {
     return txn.records_met() >= kHugeRecords || txn.peak_bytes() + reply_.size() >= kUnslicedWork.bytes;
   }
 
-  // A read that streams keeps what its cold runs have gathered, though it shares its turn. The node's cache bounds that
-  // for all reads together, which the frozen copies' caches cannot. So on those it has no cold runs.
+  // A read that streams keeps what its cold runs have gathered, though it shares its permit. The node's cache bounds
+  // that for all reads together, which the frozen copies' caches cannot. So on those it has no cold runs.
   bool suspends() const {
     if (frozen_ && takes_parts_ && is_lone_command()) return true;
     return hold_->waits() > kWaitsBeforeSuspending || hold_->is_stubborn();
@@ -254,7 +254,7 @@ class LongReads::Read final : public ReadHold {
   void leave() {
     if (reads_ == nullptr) return;
     stop_running();
-    reads_->end_turn(*this);
+    reads_->release_permit(*this);
     member_.unlink();
     reads_ = nullptr;
   }
@@ -435,18 +435,18 @@ bool LongReads::lanes_are_taken() const {
   return lanes_in_use_ >= std::max(budget_bytes() / kBudgetBytesPerLane, kLanesMin);
 }
 
-bool LongReads::take_turn(Read& read) {
-  if (read.has_turn) return true;
+bool LongReads::take_permit(Read& read) {
+  if (read.has_permit) return true;
   const bool has_lane = read.has_lane() || !lanes_are_taken();
-  read.has_turn = has_lane && turns_ < std::max<size_t>(budget_bytes() / kBudgetBytesPerTurn, 1);
-  turns_ += read.has_turn ? 1 : 0;
-  if (!read.has_turn) awaiting_turn_.push_back(read.place);
-  return read.has_turn;
+  read.has_permit = has_lane && permits_ < std::max<size_t>(budget_bytes() / kBudgetBytesPerPermit, 1);
+  permits_ += read.has_permit ? 1 : 0;
+  if (!read.has_permit) awaiting_permit_.push_back(read.place);
+  return read.has_permit;
 }
 
-void LongReads::end_turn(Read& read) {
-  turns_ -= std::exchange(read.has_turn, false) ? 1 : 0;
-  while (!awaiting_turn_.empty()) schedule(*awaiting_turn_.front().read);
+void LongReads::release_permit(Read& read) {
+  permits_ -= std::exchange(read.has_permit, false) ? 1 : 0;
+  while (!awaiting_permit_.empty()) schedule(*awaiting_permit_.front().read);
 }
 
 std::unique_ptr<Lane> LongReads::take_lane(FrozenCopy* frozen) {

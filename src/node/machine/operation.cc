@@ -148,6 +148,7 @@ void encode_request(const Request& request, Bytes& out) {
 }
 
 uint8_t wanted_scale(const Request& request) {
+  if (request.is_tentative) return Terms::kTentativeScale;
   return request.is_modest ? commands::kModestScale : Terms::kOrdinaryScale;
 }
 
@@ -160,7 +161,9 @@ bool names_many_keys(const Request& request) {
   return keys > Allowances::kOrdinaryRecords;
 }
 
-bool is_plain(const Request& request) { return !hides_keys(request) && !names_many_keys(request); }
+bool is_plain(const Request& request) {
+  return !request.is_tentative && !hides_keys(request) && !names_many_keys(request);
+}
 
 void encode_with_open_terms(Request request, Bytes& out) {
   request.terms = {.connection = request.connection, .scale = wanted_scale(request), .reply_room = request.reply_room};
@@ -189,6 +192,7 @@ const Request& Operation::restore(const EncodedRequest& encoded) {
   request.connection = terms.connection;
   request.reply_room = terms.reply_room;
   request.is_modest = terms.scale == commands::kModestScale;
+  request.is_tentative = terms.scale == Terms::kTentativeScale;
   return request;
 }
 

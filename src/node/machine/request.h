@@ -60,6 +60,7 @@ struct Request {
   Instant expires;             // it may be refused from then on, if it has had no effect
   uint64_t reply_room = 0;     // for its terms
   bool is_modest = false;      // it asks for commands::kModestScale, and so bounces if it writes much
+  bool is_tentative = false;   // a read that asks for Terms::kTentativeScale, and is handed back if it bounces
   bool follows_reads = false;  // of its connection, which are unanswered, and so need `Observer::before_apply`
   bool brief = false;          // a read that is given up unless it is short
   bool trial = false;          // a read whose hits and misses count only if it is confirmed

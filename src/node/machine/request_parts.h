@@ -30,8 +30,7 @@ class PartJoiner {
   };
 
   // Outside any transaction. The same operation is given again and again, until it has been stored or joined.
-  Step advance(View operation, feed::Incarnation origin, const feed::Roster& roster, cache::Cache& cache,
-               cache::Hold& hold);
+  Step advance(View operation, feed::Incarnation origin, cache::Cache& cache, cache::Hold& hold);
   View request() const { return request_; }
   void clear() {
     if (!request_.empty()) Bytes().swap(request_);
@@ -40,6 +39,10 @@ class PartJoiner {
  private:
   Bytes request_;
 };
+
+// Erases the parts of nodes that have left or restarted, which will never send their join. Outside any transaction.
+// Returns false if the hold is waiting, and it must be called again.
+bool erase_abandoned_parts(const feed::Roster& roster, cache::Cache& cache, Visitor<cache::Hold&()> make_hold);
 
 // Joins in memory, for one who reads the log without applying it.
 class PartCollector {

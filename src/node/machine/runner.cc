@@ -204,6 +204,9 @@ Runner::End Runner::try_run(const Request* request, const Run& how, resp::Reply&
   if (how.purpose == Purpose::kApply && catalog_->behaviour >= 4 && (request == nullptr || !request->steps.empty()))
     bar_earlier_times(context);
 
+  if (how.purpose == Purpose::kApply && txn_.tracks_working_set() && !txn_.cold() && !outcome.bounced)
+    txn_.make_room_to_commit();
+
   // A cold run may meet a deadline that a warm one does not, so one that has given up must not decide a logged time.
   const bool heeds_time = !context.writable || (context.is_backdated() && !txn_.gave_up());
   const bool too_early = (context.needs_time || context.needs_sweep) && heeds_time;

@@ -3,9 +3,9 @@
 namespace lockstep::machine {
 
 std::shared_ptr<Snapshot> SnapshotLender::take() {
-  std::shared_ptr<Snapshot> snapshot = last_.lock();
-  if (snapshot && snapshot->version == state_.version && snapshot->time == state_.time && !snapshot->records.revoked())
-    return snapshot;
+  const bool is_unchanged = std::exchange(last_version_, state_.version) == state_.version;
+  std::shared_ptr<Snapshot> snapshot = is_unchanged ? last_.lock() : nullptr;
+  if (snapshot && snapshot->time == state_.time && !snapshot->records.revoked()) return snapshot;
   end_returned();
   lent_.push_back(*new Lent(cache_, state_, [this] { on_revoked_(); }));
   lent_.back().records.hold_back_removals();  // its reads cannot begin again on a later one

@@ -58,6 +58,7 @@ class SnapshotLender {
   Task on_revoked_;
   boost::intrusive::list<Lent, boost::intrusive::constant_time_size<false>> lent_;
   std::weak_ptr<Snapshot> last_;
+  keyspace::Version last_version_ = 0;  // its version. Asking it would fetch a cache line from its holders
   std::shared_ptr<Returned> returned_ = std::make_shared<Returned>();
 };
 

@@ -25,6 +25,7 @@ struct Submission {
     return {.ticket = ticket,
             .protocol = request.protocol,
             .traced = request.traced,
+            .is_tentative = request.is_tentative,
             .connection = request.connection,
             .expires = request.expires};
   }
@@ -39,6 +40,7 @@ struct Submission {
   Stage stage = Stage::kNew;
   resp::Protocol protocol = resp::Protocol::kResp2;
   bool traced = false;
+  bool is_tentative = false;
   // Admission's notes.
   uint8_t scale = 0;         // that it has proved to need; 0 until it has bounced
   uint8_t times_late = 0;    // for the allowance that it asked for

@@ -8,7 +8,8 @@
 namespace lockstep::machine {
 
 struct Terms {
-  static constexpr uint8_t kOrdinaryScale = 17;  // the most that may be asked for without a turn
+  static constexpr uint8_t kTentativeScale = 13;  // a millisecond or two: the most that a read may cost other nodes
+  static constexpr uint8_t kOrdinaryScale = 17;   // the most that may be asked for without a turn
   static constexpr uint8_t kUnlimitedScale = 63;
 
   uint32_t connection = 0;  // never 0. When a request bounces, so do the later ones of its node with this number

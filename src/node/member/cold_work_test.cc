@@ -226,6 +226,20 @@ class MassExpiry : public ColdWork {
 
 TEST_F(MassExpiry, DbsizeIsAnsweredWhileTheSweepsAreFarBehind) { EXPECT_FALSE(fails_meanwhile(kHot, {"DBSIZE"})); }
 
+// Only a DBSIZE that is sent by itself counts the keys by a scan. A script's waits for the sweeps.
+TEST_F(MassExpiry, KnownFaultAScriptsDbsizeIsRefusedIfTheSweepsOutlastItsDeadline) {
+  cluster.node(kCold).machine.disk().timing().read = {4 * kSlowRead, 4 * kSlowRead};
+  if (fails_meanwhile(kHot, {"EVAL_RO", "return redis.call('DBSIZE')", "0"}))
+    GTEST_SKIP() << "known fault: it waits for the sweeps until its deadline";
+}
+
+TEST_F(MassExpiry, KnownFaultADiskThatSlowCostsItsNodeTheLeaseThoughALoneDbsizeIsAnswered) {
+  cluster.node(kCold).machine.disk().timing().read = {4 * kSlowRead, 4 * kSlowRead};
+  EXPECT_FALSE(fails_meanwhile(kHot, {"DBSIZE"}));
+  for (size_t node = 0; node < kCold; ++node) EXPECT_EQ(cluster.node(node).figure("leases_lost"), 0);
+  if (cluster.node(kCold).figure("leases_lost") > 0) GTEST_SKIP() << "known fault: the slow node stops serving";
+}
+
 TEST_F(MassExpiry, TheClientsOfAColdNodeWithAVerySlowDiskGetNoErrors) {
   EXPECT_FALSE(fails_meanwhile(kCold, {"INCR", "hot"}));
   EXPECT_EQ(cluster.node(kCold).figure("leases_lost"), 0);

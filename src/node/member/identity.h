@@ -11,6 +11,8 @@ struct Identity {
   static constexpr View kFileName = "node";
   // What `init --from` needs. It is there only until a node joins, for no log may begin there again.
   static constexpr View kRestoredFileName = "restored";
+  // It is there while the node owes a size check: see Copy::owes_size_check.
+  static constexpr View kUncheckedFileName = "unchecked";
 
   // Kept on disk so that a restart does not serve what was found to be wrong.
   enum class Health : uint8_t {

@@ -134,6 +134,7 @@ void Node::on_installed(bool repaired) {
 void Node::apply_tail() {
   if (!tail_) return recovery_.on_ready_to_follow();
   log_->request_barrier();
+  tail_->skip_through(received_);
   drain_tail();
 }
 

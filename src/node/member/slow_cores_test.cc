@@ -104,6 +104,22 @@ TEST_F(SlowCores, KnownLimitAWriteThatOutlastsItsDeadlineIsInDoubt) {
   EXPECT_EQ(answers[Kind::kReply], 1);
 }
 
+TEST_F(SlowCores, NoWriteIsLeftInDoubtBehindOneThatOutlastsItsDeadline) {
+  slow_down(10);
+  send(0, 1, 900'000);
+  std::map<Kind, int> others;
+  for (size_t write = 0; write < 900; ++write) {
+    connections.emplace_back(cluster, verdict, write % 3).send({"INCR", "n"}, [&](const sim::Answer& answer) {
+      ++others[answer.kind];
+    });
+    world.run_for(2ms);
+  }
+  await_answers();
+  ASSERT_EQ(answers[Kind::kUnknown], 1);
+  EXPECT_EQ(others[Kind::kUnknown], 0);
+  EXPECT_GT(others[Kind::kReply], 0);
+}
+
 // The others are not busy, so they do not wait for it.
 TEST_F(SlowCores, KnownFaultANodeThatIsFarSlowerThanTheOthersLosesItsLease) {
   world.chaos().force("a long operation pauses", 1);

@@ -35,11 +35,12 @@ class SlowNode : public ::testing::Test {
   // Returns how many pipelines were written.
   int load_for(Duration time, Visitor<bool()> done = [] { return false; }) {
     int pipelines = 0;
-    for (const Duration end = world.now() + time; world.now() < end && !done(); ++pipelines) {
+    for (const Duration end = world.now() + time; world.now() < end && !done() && !loader->closed(); ++pipelines) {
       for (int write = 0; write < 60; ++write)
         loader->send({"EVAL", "for i = 1, 100000 do end return redis.call('INCR', 'runs')", "0"});
       world.run_until([&] { return loader->idle(); }, 1min);
     }
+    EXPECT_FALSE(loader->closed()) << "its writes were refused";
     return pipelines;
   }
   Bytes status() {
@@ -76,6 +77,19 @@ TEST_F(SlowNode, TwoOfThreeAreWaitedFor) {
   ASSERT_GT(cluster.node(kLoaded).figure("apply_busy_us"), 2s / 1us) << "only a busy node waits for others";
   for (const size_t node : {kSlow - 1, kSlow}) set_speed(node, 0.15);
   EXPECT_LT(load_for(4s), usual * 3 / 4);
+}
+
+TEST_F(SlowNode, TheRestDoNotRunAwayFromAMajorityThatIsOutOfService) {
+  const int usual = load_for(1s);
+  for (const size_t node : {kSlow - 1, kSlow}) set_speed(node, 0.03);
+  const auto count_serving = [&] { return std::ranges::count(std::array{serves(kSlow - 1), serves(kSlow)}, true); };
+  load_for(20s, [&] { return count_serving() == 0; });
+  load_for(3s);
+  ASSERT_EQ(count_serving(), 0);
+  for (const size_t node : {kSlow - 1, kSlow}) set_speed(node, 0.4);
+  EXPECT_GT(load_for(20s, [&] { return count_serving() == 2; }), usual / 2);
+  EXPECT_EQ(count_serving(), 2);
+  for (const size_t node : {kSlow - 1, kSlow}) EXPECT_EQ(cluster.node(node).figure("snapshots_installed"), 0);
 }
 
 TEST_F(SlowNode, AWriteIsToldThatTheLogIsFullWhileMostNodesAreStopped) {

@@ -3,7 +3,8 @@
 // A serving node whose lag keeps growing says so through the log, which the nodes ahead of it read at once. If a large
 // share lags (machine/stragglers.h), those that are themselves busy applying, or are being loaded in bulk, take no
 // writes until it has caught up. Nodes that are out of service as too slow count toward that share, or an overload
-// would take the nodes out a few at a time. But they hold nobody back by themselves.
+// would take the nodes out a few at a time. By themselves they hold the others back only if they are a majority, which
+// the cluster cannot do without.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -41,6 +42,7 @@ class Throttle {
     rises_ = sample.lag > last_.lag ? rises_ + 1 : 0;
     straining_ = sample.lag > (straining_ ? kLagEased : kLagStrained) && (straining_ || rises_ >= kRisesMin);
     last_ = sample;
+    if (sample.now < most_are_out_until_) hold_if_busy(sample.now, kRepeatedHoldMax);
     // One strain a period keeps the others waiting. In a crowd, each node need only speak often enough to be counted.
     if (!straining_ || (lagging_.size() > kCrowd && sample.now < told_at_ + kPeriodInCrowd &&
                         sample.now <= others_strained_at_ + kPeriod))
@@ -61,14 +63,15 @@ class Throttle {
     }
     if (now >= strained_until_) strained_since_ = now;
     strained_until_ = now + 3 * kPeriod;
-    if (!overloaded) return;
-    if (!holds(now)) held_since_ = now;
-    if (busy_share_ < kBusyShareMin) return;
-    held_until_ = now + 3 * kPeriod;
-    // A node that does not catch up even while nobody writes is slow, not overloaded.
-    if (now - held_since_ > kHoldMax) busy_share_ = 0;
+    if (overloaded) hold_if_busy(now, kHoldMax);
   }
-  void on_too_slow(Instant now, feed::Incarnation origin) { lagging_[origin] = {now + 2 * kTooSlowPeriod, false}; }
+  void on_too_slow(Instant now, feed::Incarnation origin, size_t members) {
+    lagging_[origin] = {now + 2 * kTooSlowPeriod, false};
+    const size_t out = std::ranges::count_if(
+        lagging_, [&](const auto& node) { return !node.second.serves && now < node.second.until; });
+    // A node that lags reads old words, from nodes that may be serving again.
+    if (2 * out > members && last_.lag < kTooSlowPeriod) most_are_out_until_ = now + kTooSlowPeriod;
+  }
   bool is_out_of_service(Instant now, feed::Incarnation node) const {
     const auto found = lagging_.find(node);
     return found != lagging_.end() && !found->second.serves && now < found->second.until;
@@ -97,11 +100,21 @@ class Throttle {
   static constexpr double kBusyShareMin = 0.4;
   static constexpr Duration kMemory = 250ms;
   static constexpr Duration kHoldMax = 1s;
+  // Nodes that are out of service need many holds in a row, and a write that meets two must still be answered in time.
+  static constexpr Duration kRepeatedHoldMax = 400ms;
 
   struct Lagging {
     Instant until;
     bool serves = false;
   };
+
+  void hold_if_busy(Instant now, Duration longest) {
+    if (!holds(now)) held_since_ = now;
+    if (busy_share_ < kBusyShareMin) return;
+    held_until_ = now + 3 * kPeriod;
+    // A node that does not catch up even while nobody writes is slow, not overloaded.
+    if (now - held_since_ > longest) busy_share_ = 0;
+  }
 
   absl::flat_hash_map<feed::Incarnation, Lagging> lagging_;
   Instant pruned_at_;
@@ -114,6 +127,7 @@ class Throttle {
   Instant others_strained_at_;
   Instant strained_since_;  // another node, without a break
   Instant strained_until_;
+  Instant most_are_out_until_;
   Instant held_since_;
   Instant held_until_;
   Instant braked_until_;

@@ -98,10 +98,20 @@ TEST_F(Throttling, WritesWaitOnlyForOverAThirdOfTheNodes) {
 
 TEST_F(Throttling, NodesThatAreOutAsTooSlowCountButHoldNobodyByThemselves) {
   work_hard();
-  for (const feed::Incarnation node : {4, 5}) throttle.on_too_slow(sample.now, node);
+  for (const feed::Incarnation node : {4, 5}) throttle.on_too_slow(sample.now, node, 5);
   EXPECT_FALSE(throttle.holds_a_crowd(sample.now));
   strain(1, 5);
   EXPECT_TRUE(throttle.holds(sample.now));
+}
+
+TEST_F(Throttling, AMajorityThatIsOutAsTooSlowHoldsBusyNodesUntilItFallsSilent) {
+  for (const feed::Incarnation node : {3, 4, 5}) throttle.on_too_slow(sample.now, node, 5);
+  pass(0ms);
+  EXPECT_FALSE(throttle.holds(sample.now));
+  for (int period = 0; period < 10; ++period) pass(0ms, Throttle::kPeriod);
+  EXPECT_TRUE(throttle.holds(sample.now));
+  work_hard();
+  EXPECT_FALSE(throttle.holds(sample.now));
 }
 
 TEST_F(Throttling, ACrowdWaitsForAStragglerForLittleOfTheTime) {

@@ -130,7 +130,7 @@ constexpr auto kCommands = std::to_array<Command>({
     {"fcall", fcall<false>, -3, kWrite | kRunFlags, kCountedKeys, "function numkeys [key ...] [arg ...]",
      "Calls a function atomically."},
     {"fcall_ro", fcall<true>, -3, kRead | kRunFlags, kCountedKeys, "function numkeys [key ...] [arg ...]",
-     "Calls a function that is declared no-writes, on this node alone."},
+     "Calls a function that is declared no-writes, as a rule on this node alone."},
     {"function|delete", function_delete, 3, kWrite | kNoScript, kNoKeys, "library-name",
      "Deletes a library and its functions."},
     {"function|flush", function_flush, -2, kWrite | kNoScript, kNoKeys, "[ASYNC | SYNC]", "Deletes all libraries."},

@@ -238,7 +238,8 @@ void Sandbox::run(const Program& program, const Invocation& invocation, commands
                .txn = &call.txn(),
                .txn_pays = true,
                .txn_pauses = true,
-               .must_call = catalog.behaviour >= 4 && call.context().writable});
+               .must_call = catalog.behaviour >= 4 && (call.context().writable ||
+                                                       catalog.settings.work.units == keyspace::Settings::kAutomatic)});
   meter.note_heap(heap_.image());
   meter.surcharge((image_bytes - std::min(image_bytes, kCachedImageBytes)) / kUncachedImageBytesPerTick);
   meter.charge(image_bytes / kImageBytesPerTick);

@@ -270,13 +270,21 @@ void Clients::on_lost(uint64_t ticket) {
   connection->on_lost(std::max(number, connection->awaits(number) ? threads.writes.drop_leftovers(*connection) : 0));
 }
 
+void Clients::on_handed_back(uint64_t ticket) {
+  const auto [connection, number] = holder_of(ticket);
+  release(ticket);
+  if (connection != nullptr) connection->on_handed_back(number);
+}
+
 void Clients::release_room(uint64_t ticket) {
   if (const auto [connection, number] = holder_of(ticket); connection != nullptr) connection->release_room(number);
 }
 
 std::optional<uint64_t> Clients::promise_room(uint64_t ticket, uint64_t needed) {
   const auto [connection, number] = holder_of(ticket);
-  return connection != nullptr ? connection->promise_room(number, needed) : 0;
+  if (connection == nullptr) return 0;
+  tickets_.note_reads_ahead(ticket);  // one may have been handed back since it was submitted
+  return connection->promise_room(number, needed);
 }
 
 Instant Clients::renewed_expiry(uint64_t ticket) {

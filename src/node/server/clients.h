@@ -108,6 +108,7 @@ class Clients final : public Home, private machine::Submitter, private machine::
  private:
   void on_applied(uint64_t ticket, View reply, const machine::Outcome& outcome) override;
   void on_lost(uint64_t ticket) override;
+  void on_handed_back(uint64_t ticket) override;
   void before_apply(uint64_t ticket) override;
   void release_room(uint64_t ticket) override;
   std::optional<uint64_t> promise_room(uint64_t ticket, uint64_t needed) override;
@@ -147,10 +148,12 @@ class Clients final : public Home, private machine::Submitter, private machine::
   Queue awaiting_progress_;
   Queue awaiting_unpause_;
 
-  Tickets tickets_;
-  Relaxed<Instant> coarse_now_;
-  bool sweeping_often_ = false;
+  // Client threads read these two for most requests, so their cache line has nothing that the loop changes often.
+  alignas(64) Relaxed<Instant> coarse_now_;
   Relaxed<uint64_t> sweeps_;
+
+  alignas(64) Tickets tickets_;
+  bool sweeping_often_ = false;
   uint64_t sweeping_until_ = 0;
   Instant rate_since_;
   uint64_t rate_commands_ = 0;

@@ -5,25 +5,16 @@
 namespace lockstep::server {
 
 Counters& Counters::operator+=(const Counters& other) {
-  constexpr std::array kNumbers{&Counters::connections,
-                                &Counters::rejected_connections,
-                                &Counters::commands,
-                                &Counters::input_bytes,
-                                &Counters::refused,
-                                &Counters::writes,
-                                &Counters::write_wait_us,
-                                &Counters::slow_writes,
-                                &Counters::passed_reads,
-                                &Counters::repeated_reads,
-                                &Counters::snapshot_reads,
-                                &Counters::reads_in_doubt,
-                                &Counters::unplaced_subscriptions,
-                                &Counters::in_doubt,
-                                &Counters::evicted,
-                                &Counters::failed_logins,
-                                &Counters::returned,
-                                &Counters::fetched,
-                                &Counters::errors};
+  constexpr std::array kNumbers{&Counters::connections,    &Counters::rejected_connections,
+                                &Counters::commands,       &Counters::input_bytes,
+                                &Counters::refused,        &Counters::writes,
+                                &Counters::write_wait_us,  &Counters::slow_writes,
+                                &Counters::passed_reads,   &Counters::logged_reads,
+                                &Counters::repeated_reads, &Counters::snapshot_reads,
+                                &Counters::reads_in_doubt, &Counters::unplaced_subscriptions,
+                                &Counters::in_doubt,       &Counters::evicted,
+                                &Counters::failed_logins,  &Counters::returned,
+                                &Counters::fetched,        &Counters::errors};
   static_assert(sizeof *this == kNumbers.size() * sizeof(uint64_t) + sizeof(decltype(errors_by_code)),
                 "a number is missing");
   for (const auto number : kNumbers) this->*number += other.*number;

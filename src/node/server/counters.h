@@ -19,6 +19,7 @@ struct Counters {
   uint64_t writes = 0;  // applied and answered
   uint64_t write_wait_us = 0;
   uint64_t slow_writes = 0;
+  uint64_t logged_reads = 0;    // behind a write that might have made them huge
   uint64_t passed_reads = 0;    // behind a write in the log, which let later requests start
   uint64_t repeated_reads = 0;  // of those: their trials did not stand
   uint64_t snapshot_reads = 0;  // of those: they were unanswered when the next write was applied

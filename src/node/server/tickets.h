@@ -2,8 +2,9 @@
 #pragma once
 
 #include <cstdint>
-#include <deque>
 #include <utility>
+
+#include "common/base/long_deque.h"
 
 namespace lockstep::server {
 
@@ -23,6 +24,7 @@ class Tickets {
     return first_ + holders_.size() - 1;
   }
   Holder holder_of(uint64_t ticket) const { return ticket != kNone ? holders_[ticket - first_] : Holder(); }
+  void note_reads_ahead(uint64_t ticket) { holders_[ticket - first_].follows_reads = true; }
   void release(uint64_t ticket) {  // they come back in any order
     if (ticket == kNone) return;
     holders_[ticket - first_] = {};
@@ -32,7 +34,7 @@ class Tickets {
   size_t size() const { return size_; }
 
  private:
-  std::deque<Holder> holders_;
+  LongDeque<Holder> holders_;
   size_t size_ = 0;  // at most kInFlightMax
   uint64_t first_ = kNone + 1;
 };

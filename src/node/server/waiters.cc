@@ -48,7 +48,7 @@ Waiters::Local::~Local() {
 
 void Waiters::Local::listen(int database, const std::vector<Bytes>& keys) {
   lacks_room_ = !waiters_.add({kHere, attempt_.waiter}, {.kind = attempt_.kind, .listeners = true}, database, keys);
-  turn_ = true;  // for what may have changed since it looked
+  prompted_ = true;  // for what may have changed since it looked
 }
 
 bool Waiters::Local::is_in_line() const {
@@ -58,15 +58,15 @@ bool Waiters::Local::is_in_line() const {
          });
 }
 
-void Waiters::Local::give_turn() {
-  if (std::exchange(turn_, true)) return;
-  turn_since_ = waiters_.loop_.now();
+void Waiters::Local::prompt() {
+  if (std::exchange(prompted_, true)) return;
+  prompted_at_ = waiters_.loop_.now();
   connection_.wake();
 }
 
 // It cannot try while its client does not read what it has been sent.
-bool Waiters::Local::neglects_turn(Instant now) const {
-  return connection_.in_flight() == 0 && (connection_.awaits_reader() || now - turn_since_ >= kGrace);
+bool Waiters::Local::ignores_prompt(Instant now) const {
+  return connection_.in_flight() == 0 && (connection_.awaits_reader() || now - prompted_at_ >= kGrace);
 }
 
 Waiters::Waiters(io::Loop& loop, machine::Backend& backend, Announcer& announcer, size_t bytes_max)
@@ -74,7 +74,7 @@ Waiters::Waiters(io::Loop& loop, machine::Backend& backend, Announcer& announcer
       backend_(backend),
       announcer_(announcer),
       bytes_max_(bytes_max),
-      alarm_(loop.alarm([this] { give_turns(); })) {}
+      alarm_(loop.alarm([this] { prompt_all(); })) {}
 
 bool Waiters::may_hand_over(View key, Instant about_now) const {
   return about_now < ready_at_[hash64(key) % ready_at_.size()].get() + kGrace;
@@ -105,7 +105,7 @@ void Waiters::on_attempt(feed::Incarnation origin, const Attempt& attempt, const
   if (name.first == kHere) {
     const auto local = locals_.find(attempt.waiter);
     if (local == locals_.end()) return announcer_.depart(attempt.waiter);
-    local->second->turn_ = false;
+    local->second->prompted_ = false;
     local->second->attempt_.absent.clear();
   }
   // XREAD under ONCE takes nothing, and what one such reader does not find, another may.
@@ -127,7 +127,7 @@ void Waiters::on_attempt(feed::Incarnation origin, const Attempt& attempt, const
 void Waiters::wake_copies(const machine::Once& once) {
   const uint64_t hash = hash_of(once);
   for (auto next = by_once_.lower_bound({hash, 0}); next != by_once_.end() && next->first == hash; ++next) {
-    locals_.at(next->second)->give_turn();
+    locals_.at(next->second)->prompt();
   }
 }
 
@@ -249,17 +249,17 @@ void Waiters::mark_ready(Queue& queue, View key) {
   alarm_->this_turn();
 }
 
-void Waiters::give_turns() {
+void Waiters::prompt_all() {
   const Instant now = loop_.now();
   std::erase_if(ready_, [&](Queue* queue) {
-    queue->listed = queue->ready_since && give_turn(*queue, now);
+    queue->listed = queue->ready_since && prompt(*queue, now);
     return !queue->listed;
   });
   if (!ready_.empty()) alarm_->after(kGrace / 5);
 }
 
 // Returns whether the queue needs another look later.
-bool Waiters::give_turn(const Queue& queue, Instant now) {
+bool Waiters::prompt(const Queue& queue, Instant now) {
   const int64_t graces = (now - *queue.ready_since) / kGrace;
   std::vector<feed::Incarnation> ahead;
   for (const auto& [age, name] : queue.by_age) {
@@ -269,9 +269,9 @@ bool Waiters::give_turn(const Queue& queue, Instant now) {
       continue;
     }
     Local& local = *locals_.at(name.second);
-    if (!local.turn_) local.attempt_.absent = ahead;
-    local.give_turn();
-    if (!queue.listeners && !local.neglects_turn(now)) return true;
+    if (!local.prompted_) local.attempt_.absent = ahead;
+    local.prompt();
+    if (!queue.listeners && !local.ignores_prompt(now)) return true;
   }
   return !queue.listeners;
 }

@@ -1,8 +1,8 @@
 // Who is blocked on which key, across the cluster.
 //
-// Nothing is ever popped for a waiter: it runs its command again when it thinks that its turn has come, so one that has
-// died takes nothing with it. Every node sees each try in the log and keeps the same queue, oldest first. When a key
-// gets data the oldest waiter tries; if it has not done so after a grace period, the next one goes ahead.
+// Nothing is ever popped for a waiter: it runs its command again when it thinks that it is first in line, so one that
+// has died takes nothing with it. Every node sees each try in the log and keeps the same queue, oldest first. When a
+// key gets data the oldest waiter tries; if it has not done so after a grace period, the next one goes ahead.
 #pragma once
 
 #include <array>
@@ -30,25 +30,25 @@ class Waiters {
     Local(const Local&) = delete;
     Local& operator=(const Local&) = delete;
 
-    bool has_turn() const { return turn_; }
+    bool may_try() const { return prompted_; }
     bool lacks_room() const { return lacks_room_; }  // for its places, so it cannot wait
-    bool is_in_line() const;  // for a key that may have data, and whose waiters are taking their turns
+    bool is_in_line() const;  // for a key that may have data, and whose waiters are trying, one by one
     Bytes note() const { return serialize(Note(attempt_)); }  // for a try that goes through the log
-    // For a command that takes nothing away, and so need not queue: it gets a turn at each change of these keys.
+    // For a command that takes nothing away, and so need not queue: it is prompted at each change of these keys.
     void listen(int database, const std::vector<Bytes>& keys);
-    void end_turn() { turn_ = false; }
+    void end_try() { prompted_ = false; }
 
    private:
     friend class Waiters;
-    void give_turn();
-    bool neglects_turn(Instant now) const;
+    void prompt();
+    bool ignores_prompt(Instant now) const;
 
     Waiters& waiters_;
     Connection& connection_;
     Attempt attempt_;
     std::optional<uint64_t> once_;  // a hash of its id and number
-    bool turn_ = true;
-    Instant turn_since_;
+    bool prompted_ = true;
+    Instant prompted_at_;
     bool lacks_room_ = false;
   };
 
@@ -102,8 +102,8 @@ class Waiters {
   void drop_departed_nodes();
   void wake_copies(const machine::Once& once);
   void mark_ready(Queue& queue, View key);
-  void give_turns();
-  bool give_turn(const Queue& queue, Instant now);
+  void prompt_all();
+  bool prompt(const Queue& queue, Instant now);
 
   io::Loop& loop_;
   machine::Backend& backend_;

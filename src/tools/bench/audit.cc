@@ -84,22 +84,22 @@ class Auditor {
 };
 
 struct Counters {
-  std::vector<Tally> tallies;
+  std::vector<IncrementChain> chains;
 
   void merge(const Counters& other) {
-    tallies.resize(kCounters);
-    for (size_t i = 0; i < std::min(tallies.size(), other.tallies.size()); ++i) tallies[i].merge(other.tallies[i]);
+    chains.resize(kCounters);
+    for (size_t i = 0; i < std::min(chains.size(), other.chains.size()); ++i) chains[i].merge(other.chains[i]);
   }
-  FIELDS(tallies)
+  FIELDS(chains)
 };
 
-// Every thread of every part increments the counters, so each is judged by the sum of their tallies.
+// Every thread of every part increments the counters, so each is judged by the sum of their chains.
 Status pool_counters(Crew& crew, std::span<Ledger> ledgers) {
   Counters mine;
   for (Ledger& ledger : ledgers) mine.merge({ledger.counters()});
   const Result<Counters> all = crew.merge(std::move(mine));
   RETURN_IF_ERROR(all.status());
-  for (Ledger& ledger : ledgers) ledger.counters() = all->tallies;
+  for (Ledger& ledger : ledgers) ledger.counters() = all->chains;
   return {};
 }
 

@@ -56,9 +56,9 @@ RC_GTEST_PROP(Dataset, AValueShowsAnyDamage, (uint64_t tag, Stamp stamp)) {
   RC_ASSERT(!stamp_of(text, tag));
 }
 
-RC_GTEST_PROP(Tally, AdmitsWhatHappenedWhateverTheFateOfDoubtfulWrites, (uint64_t seed, bool falls)) {
+RC_GTEST_PROP(IncrementChain, AdmitsWhatHappenedWhateverTheFateOfDoubtfulWrites, (uint64_t seed, bool falls)) {
   Rng rng(seed);
-  std::array<Tally, 2> writers;
+  std::array<IncrementChain, 2> writers;
   auto number = static_cast<int64_t>(rng.below(1000));
   for (uint64_t left = rng.below(50); left > 0; --left) {
     const int64_t amount = static_cast<int64_t>(1 + rng.below(9)) * (falls && rng.chance(0.5) ? -1 : 1);
@@ -69,21 +69,21 @@ RC_GTEST_PROP(Tally, AdmitsWhatHappenedWhateverTheFateOfDoubtfulWrites, (uint64_
       writers[rng.below(2)].acknowledge(amount, number += amount);
     }
   }
-  writers[0].merge(deserialize<Tally>(serialize(writers[1])).value());
+  writers[0].merge(deserialize<IncrementChain>(serialize(writers[1])).value());
   RC_ASSERT(writers[0].admits(number));
 }
 
-RC_GTEST_PROP(Tally, ObjectsToAnIncrementLostOrRepeated, (uint64_t seed, bool repeated)) {
+RC_GTEST_PROP(IncrementChain, ObjectsToAnIncrementLostOrRepeated, (uint64_t seed, bool repeated)) {
   Rng rng(seed);
-  Tally tally;
+  IncrementChain chain;
   int64_t number = 0;
   const uint64_t faulty = rng.below(20);
   for (uint64_t i = 0; i < 20; ++i) {
     const auto amount = static_cast<int64_t>(1 + rng.below(9));
-    tally.acknowledge(amount, number += amount);
+    chain.acknowledge(amount, number += amount);
     if (i == faulty) number += repeated ? amount : -amount;
   }
-  RC_ASSERT(!tally.admits(number));
+  RC_ASSERT(!chain.admits(number));
 }
 
 TEST(Ledger, AdmitsEitherOfTwoRacingWritesButNotAnOverwrittenOne) {

@@ -9,24 +9,24 @@ namespace {
 constexpr Stamp kExpiresEarlyUs = 250'000;
 constexpr Stamp kExpiresLateUs = 2'000'000;
 
-// Where an aspect lies in an account's floors and tallies, in the order of `Aspect`.
+// Where an aspect lies in an account's floors and chains, in the order of `Aspect`.
 constexpr int kNone = -1;
 constexpr std::array<int, kPlayerAspects> kFloorPlaces = {0, 1, kNone, kNone, 2, 3, kNone, kNone, kNone};
-constexpr std::array<int, kPlayerAspects> kTallyPlaces = {kNone, kNone, 0, 1, 2, kNone, kNone, 3, 4};
+constexpr std::array<int, kPlayerAspects> kChainPlaces = {kNone, kNone, 0, 1, 2, kNone, kNone, 3, 4};
 int floor_place(Aspect aspect) { return kFloorPlaces[static_cast<size_t>(aspect)]; }
-int tally_place(Aspect aspect) { return kTallyPlaces[static_cast<size_t>(aspect)]; }
+int chain_place(Aspect aspect) { return kChainPlaces[static_cast<size_t>(aspect)]; }
 
 uint64_t link(int64_t number) { return Rng(static_cast<uint64_t>(number))(); }
 
 bool stores_stamp(Kind kind) { return !is_trade(kind) && floor_place(info_of(kind).aspect) != kNone; }
 
-Bytes tally_objection(const Tally& tally, int64_t stored) {
-  return tally.admits(stored) ? Bytes() : fmt::format("holds {}, but {}", stored, tally.describe());
+Bytes chain_objection(const IncrementChain& chain, int64_t stored) {
+  return chain.admits(stored) ? Bytes() : fmt::format("holds {}, but {}", stored, chain.describe());
 }
 
 }  // namespace
 
-void Tally::acknowledge(int64_t amount, int64_t after) {
+void IncrementChain::acknowledge(int64_t amount, int64_t after) {
   const int64_t before = after - amount;
   (amount > 0 ? added_ : taken_) += std::abs(amount);
   lowest_ = std::min({lowest_, before, after});
@@ -34,9 +34,9 @@ void Tally::acknowledge(int64_t amount, int64_t after) {
   chain_ += link(after) - link(before);
 }
 
-void Tally::doubt(int64_t amount) { (amount > 0 ? maybe_added_ : maybe_taken_) += std::abs(amount); }
+void IncrementChain::doubt(int64_t amount) { (amount > 0 ? maybe_added_ : maybe_taken_) += std::abs(amount); }
 
-void Tally::merge(const Tally& other) {
+void IncrementChain::merge(const IncrementChain& other) {
   added_ += other.added_;
   taken_ += other.taken_;
   maybe_added_ += other.maybe_added_;
@@ -46,7 +46,7 @@ void Tally::merge(const Tally& other) {
   chain_ += other.chain_;
 }
 
-bool Tally::admits(int64_t stored) const {
+bool IncrementChain::admits(int64_t stored) const {
   if (!touched()) return true;
   if (stored < lowest_ - maybe_taken_ || stored > highest_ + maybe_added_) return false;
   if (maybe_added_ == 0 && maybe_taken_ == 0) return chain_ == link(stored) - link(stored - added_ + taken_);
@@ -55,7 +55,7 @@ bool Tally::admits(int64_t stored) const {
   return stored >= highest_ && highest_ - lowest_ >= added_ && stored - lowest_ <= added_ + maybe_added_;
 }
 
-Bytes Tally::describe() const {
+Bytes IncrementChain::describe() const {
   return fmt::format("replies ran from {} to {} while +{} and -{} were acknowledged (+{} and -{} in doubt)", lowest_,
                      highest_, added_, taken_, maybe_added_, maybe_taken_);
 }
@@ -78,8 +78,8 @@ const Ledger::Account* Ledger::find(Player player) const {
   return place == 0 ? nullptr : &accounts_[place - 1];
 }
 
-Tally& Ledger::tally(Aspect aspect, Player player) {
-  return aspect == Aspect::kCounter ? counters_[player] : account(player).tallies[tally_place(aspect)];
+IncrementChain& Ledger::chain(Aspect aspect, Player player) {
+  return aspect == Aspect::kCounter ? counters_[player] : account(player).chains[chain_place(aspect)];
 }
 
 void Ledger::open(Op& op, Stamp now) {
@@ -105,8 +105,8 @@ void Ledger::acknowledge(const Op& op, Stamp now, int64_t after, int64_t other_a
   refuse(op);
   const Aspect aspect = info_of(op.kind).aspect;
   if (is_trade(op.kind)) {
-    tally(aspect, op.player).acknowledge(-amount_of(op), after);
-    tally(aspect, op.other).acknowledge(amount_of(op), other_after);
+    chain(aspect, op.player).acknowledge(-amount_of(op), after);
+    chain(aspect, op.other).acknowledge(amount_of(op), other_after);
     account(op.other).acknowledged_at[static_cast<size_t>(aspect)] = now;
   } else if (aspect == Aspect::kCounter) {
     counters_[op.player].acknowledge(amount_of(op), after);
@@ -124,7 +124,7 @@ void Ledger::acknowledge(const Op& op, Stamp now, int64_t after, int64_t other_a
     account(op.player).friends_known.set(slot_of(op));
     account(op.player).friends_present[slot_of(op)] = adds_friend(op);
   } else {
-    tally(aspect, op.player).acknowledge(amount_of(op), after);
+    chain(aspect, op.player).acknowledge(amount_of(op), after);
   }
   account(op.player).acknowledged_at[static_cast<size_t>(aspect)] = now;
 }
@@ -133,14 +133,14 @@ void Ledger::doubt(const Op& op) {
   refuse(op);
   const Aspect aspect = info_of(op.kind).aspect;
   if (is_trade(op.kind)) {
-    tally(aspect, op.player).doubt(-amount_of(op));
-    tally(aspect, op.other).doubt(amount_of(op));
+    chain(aspect, op.player).doubt(-amount_of(op));
+    chain(aspect, op.other).doubt(amount_of(op));
   } else if (aspect == Aspect::kFriends) {
     account(op.player).friends_unsure.set(slot_of(op));
   } else if (aspect != Aspect::kCounter && stores_stamp(op.kind)) {
     doubtful_.insert(op.stamp);
   } else {
-    tally(aspect, op.player).doubt(amount_of(op));
+    chain(aspect, op.player).doubt(amount_of(op));
   }
 }
 
@@ -153,7 +153,7 @@ void Ledger::expect(Op& read, Stamp horizon) const {
   const Stamp acknowledged_at = known->acknowledged_at[static_cast<size_t>(aspect)];
   if (acknowledged_at == 0 || acknowledged_at > horizon) return;
   read.floor = floor_place(aspect) != kNone ? static_cast<int64_t>(known->floors[floor_place(aspect)])
-                                            : known->tallies[tally_place(aspect)].highest();
+                                            : known->chains[chain_place(aspect)].highest();
   if (aspect == Aspect::kInventory && read.floor != 0) {
     read.other = std::ranges::max(known->item_floors, {}, &ItemFloor::floor).slot;
   }
@@ -206,7 +206,7 @@ Bytes Ledger::stamp_objection(Aspect aspect, const Account& account, const Seen&
 }
 
 Bytes Ledger::objection(Aspect aspect, Player player, const Seen& seen, Stamp now) const {
-  if (aspect == Aspect::kCounter) return tally_objection(counters_[player], seen.number);
+  if (aspect == Aspect::kCounter) return chain_objection(counters_[player], seen.number);
   const Account* const known = find(player);
   if (!touched(aspect, player)) return {};
   if (aspect == Aspect::kFriends) {
@@ -219,8 +219,8 @@ Bytes Ledger::objection(Aspect aspect, Player player, const Seen& seen, Stamp no
   } else if (floor_place(aspect) != kNone) {
     found = stamp_objection(aspect, *known, seen, now);
   }
-  if (!found.empty() || tally_place(aspect) == kNone) return found;
-  return tally_objection(known->tallies[tally_place(aspect)], seen.number);
+  if (!found.empty() || chain_place(aspect) == kNone) return found;
+  return chain_objection(known->chains[chain_place(aspect)], seen.number);
 }
 
 }  // namespace lockstep::bench

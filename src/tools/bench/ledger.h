@@ -1,7 +1,7 @@
 // What the servers acknowledged, kept so that reads can be judged during a run and every node after it.
 //
 // It needs no picture of the data from before the run, so a loaded database can be used again and again. Each player
-// is written by one generator thread, its owner, so only the global counters' tallies are ever merged.
+// is written by one generator thread, its owner, so only the global counters' chains are ever merged.
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
@@ -18,11 +18,11 @@ namespace lockstep::bench {
 
 // The increments of one number. Each reply gives the number before and after, and those must join into one chain that
 // ends at the stored value: a lost increment leaves two links with one start, and a repeated one leaves a gap.
-class Tally {
+class IncrementChain {
  public:
   void acknowledge(int64_t amount, int64_t after);
   void doubt(int64_t amount);
-  void merge(const Tally& other);
+  void merge(const IncrementChain& other);
 
   bool touched() const { return lowest_ <= highest_; }
   int64_t highest() const { return highest_; }
@@ -30,7 +30,7 @@ class Tally {
   Bytes describe() const;
 
  private:
-  friend Serial<Tally>;
+  friend Serial<IncrementChain>;
 
   int64_t added_ = 0;
   int64_t taken_ = 0;
@@ -80,7 +80,7 @@ class Ledger {
 
   Share share() const { return share_; }
   Stamp began() const { return began_; }
-  std::vector<Tally>& counters() { return counters_; }
+  std::vector<IncrementChain>& counters() { return counters_; }
 
  private:
   struct ItemFloor {
@@ -90,8 +90,8 @@ class Ledger {
   struct Account {
     std::array<Stamp, kPlayerAspects> acknowledged_at{};
     std::array<Stamp, 4> floors{};  // session, save, inventory, inbox: an older value has been overwritten for certain
-    std::array<Tally, 5> tallies;   // wallet, profile, gems, board, guild
-    std::vector<ItemFloor> item_floors;  // one for each item written
+    std::array<IncrementChain, 5> chains;  // wallet, profile, gems, board, guild
+    std::vector<ItemFloor> item_floors;    // one for each item written
     std::bitset<kFriendsMax> friends_pending, friends_unsure, friends_known, friends_present;
   };
   struct Flight {
@@ -103,7 +103,7 @@ class Ledger {
   bool may_have_expired(Stamp stamp, Stamp now) const;
   Account& account(Player player);
   const Account* find(Player player) const;
-  Tally& tally(Aspect aspect, Player player);
+  IncrementChain& chain(Aspect aspect, Player player);
   Bytes items_objection(const Account& account, const Seen& seen) const;
   Bytes stamp_objection(Aspect aspect, const Account& account, const Seen& seen, Stamp now) const;
 
@@ -113,7 +113,7 @@ class Ledger {
   Stamp last_stamp_ = 0;
   std::vector<uint32_t> places_;  // 1 + each owned player's place in `accounts_`, or 0
   std::deque<Account> accounts_;
-  std::vector<Tally> counters_{kCounters};
+  std::vector<IncrementChain> counters_{kCounters};
   std::deque<Flight> flights_;  // from the oldest open write on; bounded by the rate times the time-out
   uint64_t first_ticket_ = 0;
   absl::flat_hash_set<Stamp> doubtful_;

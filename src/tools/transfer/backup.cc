@@ -159,6 +159,8 @@ void run_backup(Origin origin, const Bytes& directory, bool follow) {
       archive.check_presence(snapshot_files);
       recorder.report(origin);
     }
+    // The log may be down, and then this is the last word on how far the backup reaches.
+    log_info("stopping once the latest writes are copied; the backup has {}", archive.describe());
     recorder.reach(std::max(origin.head().commit, archive.snapshot().position));  // a rebuilt log may be shorter
   } else {
     origin.tell_of_backup(head.time);

@@ -17,8 +17,10 @@ namespace lockstep::io {
 namespace {
 
 constexpr Duration kTimeSlice = 300us;  // about one turn
+constexpr Duration kSleepMin = 60us;    // epoll may take so long to report a turn's events without sleeping
 
 std::atomic<Duration> clock_steps_back;  // in all
+thread_local EventLoop* running_loop = nullptr;
 
 // A hypervisor can set a guest's clock back, which would stop every timer and stretch every lease. So such steps are
 // taken out.
@@ -61,10 +63,10 @@ EventLoop::EventLoop(size_t cores, std::shared_ptr<Group> group)
       epoll_(epoll_create1(EPOLL_CLOEXEC)),
       prompt_epoll_(epoll_create1(EPOLL_CLOEXEC)),
       timer_(timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC | TFD_NONBLOCK)),
-      doorbell_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
+      doorbell_(std::make_shared<Descriptor>(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK))),
       timer_watch_(
           *this, *timer_, [this](uint32_t) { armed_for_ = Instant::max(); }, Watch::Rank::kCrowd),
-      doorbell_watch_(*this, *doorbell_, [this](uint32_t) { help_with_sends(); }, Watch::Rank::kCrowd) {
+      doorbell_watch_(*this, **doorbell_, [this](uint32_t) { help_with_sends(); }, Watch::Rank::kCrowd) {
   // Edge-triggered, so neither ever has to be read. They only end a sleep: every turn looks at alarms and posts.
   timer_watch_.set(EPOLLIN | EPOLLET);
   doorbell_watch_.set(EPOLLIN | EPOLLET);
@@ -101,7 +103,10 @@ void EventLoop::free_new_thread() {
 
 int EventLoop::run() {
   ask_for_time_slice(kTimeSlice);
+  running_loop = this;
   while (!exit_status_) turn();
+  running_loop = nullptr;
+  group_->doorbells.ring_all();
   return *std::exchange(exit_status_, std::nullopt);
 }
 
@@ -112,14 +117,23 @@ void EventLoop::post(Task task) {
     asleep = std::exchange(needs_doorbell_, false);
     posted_.push_back(std::move(task));
   }
-  if (asleep) eventfd_write(*doorbell_, 1);
+  if (asleep) wake();
+}
+
+// A thread that has to wait for a core would hold up those that it is to wake.
+void EventLoop::wake() {
+  const bool is_from_first = running_loop != nullptr && running_loop->group_ == group_ && running_loop->is_first();
+  if (!is_from_first || !group_->polls.load(std::memory_order_relaxed) || is_short_of_cores(running_loop->weighed_at_))
+    return void(eventfd_write(**doorbell_, 1));
+  group_->doorbells.add(doorbell_);
+  running_loop->ringer_->this_turn();
 }
 
 bool EventLoop::wake_if_asleep() {
   std::unique_lock lock(mutex_);
   if (!std::exchange(needs_doorbell_, false)) return false;
   lock.unlock();
-  eventfd_write(*doorbell_, 1);
+  eventfd_write(**doorbell_, 1);
   return true;
 }
 
@@ -146,7 +160,7 @@ void EventLoop::release() {
     turning_ = was_held_ = true;
   }
   turning_changed_.notify_all();
-  eventfd_write(*doorbell_, 1);
+  eventfd_write(**doorbell_, 1);
 }
 
 // Until `enter_turn` a holder may act in this thread's place. Returns whether it may sleep.
@@ -163,7 +177,12 @@ bool EventLoop::leave_turn(std::optional<Instant> asleep_since) {
 bool EventLoop::enter_turn() {
   std::unique_lock lock(mutex_);
   needs_doorbell_ = false;
-  if (asleep_since_) idle_ += now() - *std::exchange(asleep_since_, std::nullopt);
+  if (asleep_since_) {
+    const Instant woke = now();
+    const Duration slept = woke - *std::exchange(asleep_since_, std::nullopt);
+    idle_ += slept;
+    if (slept > kSleepMin) group_->background.on_idle(woke);
+  }
   turning_changed_.wait(lock, [this] { return turning_ || !held_; });
   turning_ = true;
   return std::exchange(was_held_, false);
@@ -200,6 +219,7 @@ int EventLoop::look_for_events() {
     armed_for_ = Instant::max();
     count = exit_status_ ? -1 : ask_epoll(false);
   }
+  if (!is_first()) group_->doorbells.ring_all();
   if (free && count == 0) help_with_sends();
   return count == kEventsPerTurn ? add_prompt_events() : count;
 }
@@ -259,12 +279,23 @@ void EventLoop::turn() {
     events_ = events_.subspan(1);
     if (event.data.ptr != nullptr) static_cast<Watch*>(event.data.ptr)->ready_(event.events);
   }
+  look_at_watches();
   run_posted();
   schedule_.run_timers();
   schedule_.run_deferred();
   send(senders_, SIZE_MAX);
   share_sends();
   send(crowd_of_senders_, kCrowdSendsPerTurn);
+}
+
+void EventLoop::look_at_watches() {
+  Chain<Watch> due;
+  due.swap(to_look_at_);
+  while (!due.empty()) {
+    Watch& watch = due.front();
+    due.pop_front();
+    watch.ready_(0);
+  }
 }
 
 // A thread that helps may lose its core in the middle of a send, so it takes a spare core to be worth that.

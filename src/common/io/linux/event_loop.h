@@ -10,8 +10,10 @@
 #include <span>
 #include <vector>
 
+#include "common/io/linux/background_share.h"
 #include "common/io/linux/core_claims.h"
 #include "common/io/linux/descriptor.h"
+#include "common/io/linux/doorbells.h"
 #include "common/io/linux/shared_sends.h"
 #include "common/io/schedule.h"
 
@@ -21,7 +23,7 @@ class EventLoop final : public Loop, SharedSends::Helper {
  public:
   // Calls `ready` with epoll's event bits in every turn in which the descriptor is ready. It may be destroyed there,
   // and must be destroyed before the descriptor is closed.
-  class Watch {
+  class Watch : public ChainLink {
    public:
     // One of a crowd may have to wait some turns, while the others that are ready have theirs.
     enum class Rank : uint8_t { kPrompt, kCrowd };
@@ -30,6 +32,10 @@ class EventLoop final : public Loop, SharedSends::Helper {
     Watch(const Watch&) = delete;
     ~Watch();
     void set(uint32_t events);  // errors and hang-ups are reported even with no bits set
+    // Calls `ready` once with no bits, after the events of the next turn. That does not keep the loop awake.
+    void look_next_turn() {
+      if (!is_linked()) loop_.to_look_at_.push_back(*this);
+    }
 
    private:
     friend EventLoop;
@@ -56,7 +62,9 @@ class EventLoop final : public Loop, SharedSends::Helper {
   // What a loop shares with those of the threads that it starts.
   struct Group {
     SharedSends sends;
+    Doorbells doorbells;
     CoreClaims cores;
+    BackgroundShare background;
     std::atomic<Instant> busy_until;  // any of them
     std::atomic<Instant> short_of_cores_until;
     std::atomic<bool> polls = false;  // for a moment, before each sleep
@@ -96,6 +104,7 @@ class EventLoop final : public Loop, SharedSends::Helper {
   bool is_short_of_cores(Instant now) const {
     return now < group_->short_of_cores_until.load(std::memory_order_relaxed);
   }
+  BackgroundShare& background_share() const { return group_->background; }
   void free_new_thread();  // on one that this loop has started, from what it has inherited of the loop's scheduling
 
  private:
@@ -103,7 +112,10 @@ class EventLoop final : public Loop, SharedSends::Helper {
   // One message may be for thousands of subscribers, and apply must not wait for all those sends.
   static constexpr size_t kCrowdSendsPerTurn = 2 * kEventsPerTurn;
 
+  bool is_first() const { return cores_ > 1; }  // of a group, whose other loops it starts
+  void wake();
   void turn();
+  void look_at_watches();
   static void send(Chain<Sender>& senders, size_t count_max);
   void share_sends();
   void help_with_sends();
@@ -123,12 +135,14 @@ class EventLoop final : public Loop, SharedSends::Helper {
   Descriptor epoll_;
   Descriptor prompt_epoll_;  // also has the prompt watches, and is asked when the first has more than a turn takes
   Descriptor timer_;
-  Descriptor doorbell_;
+  Doorbells::Doorbell doorbell_;
   std::array<epoll_event, 2 * kEventsPerTurn> event_space_{};
   std::span<epoll_event> events_;  // of this turn, and not yet handled
+  Chain<Watch> to_look_at_;
   Watch timer_watch_;
   Watch doorbell_watch_;
   Schedule schedule_{*this};
+  std::unique_ptr<Alarm> ringer_ = schedule_.alarm([this] { group_->doorbells.ring_one(); });
   Instant armed_for_ = Instant::max();
   Chain<Sender> senders_;
   Chain<Sender> crowd_of_senders_;

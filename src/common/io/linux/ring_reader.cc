@@ -14,8 +14,8 @@ namespace lockstep::io {
 namespace {
 
 constexpr unsigned kBatchMax = 128;
-constexpr size_t kPinnedBuffers = 64;
-constexpr size_t kPinnedBytes = 2 * kBlockBytes;  // each
+constexpr size_t kRegisteredBuffers = 64;
+constexpr size_t kRegisteredBytes = 2 * kBlockBytes;  // each
 constexpr Duration kBatchSpacing = 400us;
 constexpr Duration kBatchSpacingWhenShortOfCores = 1ms;
 constexpr size_t kFullBatch = 32;
@@ -76,7 +76,7 @@ class RingReader final : public AsyncReader, EventLoop::Sender {
     size_t bytes = 0;
     Done done;
     int retries = 0;
-    char* into = nullptr;  // a pinned buffer, unless it has its own
+    char* into = nullptr;  // a registered buffer, unless it has its own
     AlignedBuffer own;
   };
 
@@ -93,20 +93,21 @@ class RingReader final : public AsyncReader, EventLoop::Sender {
     return false;
   }
 
-  // Memory that stays pinned saves pinning it for each read. That is done at the first read, so that only a thread
+  // Registered memory saves the kernel mapping it for each read. That is done at the first read, so that only a thread
   // that reads pays for it. The limit on locked memory may forbid it.
-  void pin_buffers() {
-    pinned_ = AlignedBuffer(kPinnedBuffers * kPinnedBytes);
-    const iovec all{pinned_.data(), pinned_.size()};
-    if (io_uring_register_buffers(&ring_, &all, 1) != 0) pinned_ = {};
-    for (size_t at = 0; at < pinned_.size(); at += kPinnedBytes) free_pinned_.push_back(pinned_.data() + at);
+  void register_buffers() {
+    registered_ = AlignedBuffer(kRegisteredBuffers * kRegisteredBytes);
+    const iovec all{registered_.data(), registered_.size()};
+    if (io_uring_register_buffers(&ring_, &all, 1) != 0) registered_ = {};
+    for (size_t at = 0; at < registered_.size(); at += kRegisteredBytes)
+      free_registered_.push_back(registered_.data() + at);
   }
 
   void give_buffer(Read& read) {
-    if (!std::exchange(tried_pinning_, true)) pin_buffers();
-    if (read.bytes <= kPinnedBytes && !free_pinned_.empty()) {
-      read.into = free_pinned_.back();
-      free_pinned_.pop_back();
+    if (!std::exchange(tried_registering_, true)) register_buffers();
+    if (read.bytes <= kRegisteredBytes && !free_registered_.empty()) {
+      read.into = free_registered_.back();
+      free_registered_.pop_back();
     } else {
       read.own = AlignedBuffer(read.bytes);
       read.into = read.own.data();
@@ -124,7 +125,11 @@ class RingReader final : public AsyncReader, EventLoop::Sender {
     io_uring_sqe_set_data(request, &read);
   }
 
-  void set_under_way(size_t reads) { device_.note_change(std::exchange(under_way_, reads), reads); }
+  // The kernel posts finished reads as epoll returns, too late for it to report them. They would wait for a whole turn.
+  void set_under_way(size_t reads) {
+    if (reads != under_way_) device_.note_change(std::exchange(under_way_, reads), reads);
+    if (reads > 0) watch_->look_next_turn();
+  }
 
   void send_gathered() override {
     if (!waiting_.empty() && holds_batch()) return;
@@ -157,7 +162,7 @@ class RingReader final : public AsyncReader, EventLoop::Sender {
       return;
     }
     read.done(read.file->outcome_of_read(read.into, returned));
-    if (read.into != read.own.data()) free_pinned_.push_back(read.into);
+    if (read.into != read.own.data()) free_registered_.push_back(read.into);
     read = {};
     free_.push_back(&read);
   }
@@ -175,9 +180,9 @@ class RingReader final : public AsyncReader, EventLoop::Sender {
   std::unique_ptr<Alarm> retry_;
   Instant next_batch_;
   Instant crowded_until_;
-  bool tried_pinning_ = false;
-  AlignedBuffer pinned_;
-  std::vector<char*> free_pinned_;
+  bool tried_registering_ = false;
+  AlignedBuffer registered_;
+  std::vector<char*> free_registered_;
   std::deque<Read> reads_;
   std::vector<Read*> free_;
   std::deque<Read*> waiting_;

@@ -8,26 +8,42 @@ namespace {
 constexpr size_t kThreadNameBytesMax = 15;
 constexpr int kBackgroundNiceness = 4;
 constexpr Duration kStint = 250us;
-constexpr Duration kRest = 500us;
-constexpr Duration kRestWhenShortOfCores = 1500us;
+constexpr Duration kRest = 500us;  // while there is a core to spare
+constexpr Duration kRestInBurst = 1ms;
 
 // What the job on this thread needs in order to give way.
 struct Running {
   const ThreadPool* pool = nullptr;
   uint64_t job = 0;
   Instant rested_at;
+  Duration worked_until_rest{0};
 };
 thread_local Running running;
+
+// By this thread. Unlike the clock, it leaves out the waits for the disk and for a core.
+Duration time_worked() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec / 1000);
+}
 
 }  // namespace
 
 void give_way() {
   const ThreadPool* pool = running.pool;
   if (pool == nullptr || running.job < pool->hurried_jobs_) return;
-  const Instant now = pool->loop_.now();
-  if (now - running.rested_at < kStint || !pool->loop_.any_busy(now)) return;
-  std::this_thread::sleep_for(pool->loop_.is_short_of_cores(now) ? kRestWhenShortOfCores : kRest);
-  running.rested_at = pool->loop_.now();
+  EventLoop& loop = pool->loop_;
+  const Instant now = loop.now();
+  if (now - running.rested_at < kStint || !loop.any_busy(now)) return;
+  const Duration worked = time_worked() - running.worked_until_rest;
+  running.worked_until_rest += worked;
+  const bool shares_core = loop.cores() == 1 || loop.is_short_of_cores(now);
+  const Instant end = shares_core ? loop.background_share().end_of_rest(now, worked, loop.cores()) : now + kRest;
+  std::this_thread::sleep_for(end - now);
+  while (shares_core && running.job >= pool->hurried_jobs_ &&
+         loop.background_share().extends_rest(loop.now(), now, end))
+    std::this_thread::sleep_for(kRestInBurst);
+  running.rested_at = loop.now();
 }
 
 ThreadPool::ThreadPool(EventLoop& loop, View name, Urgency urgency, size_t threads_max)
@@ -65,7 +81,7 @@ void ThreadPool::serve() {
     Job job = std::move(waiting_.front());
     waiting_.pop_front();
     lock.unlock();
-    if (urgency_ != Urgency::kPrompt) running = {this, job.number, loop_.now()};
+    if (urgency_ != Urgency::kPrompt) running = {this, job.number, loop_.now(), time_worked()};
     if (job.work) job.work();
     lock.lock();
     finished_.push_back(std::move(job));

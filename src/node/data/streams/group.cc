@@ -1,5 +1,7 @@
 #include "node/data/streams/group.h"
 
+#include <map>
+
 #include "node/data/streams/spelling.h"
 
 namespace lockstep::streams {
@@ -97,7 +99,7 @@ void Group::erase_pending_of(View consumer) {
         std::vector<Id> ids;
         const Range part{stream_.locate(owned).first + done, std::min(kPendingPerPart, count - done)};
         stream_.read(part, owned, Direction::kForward, [&](Decoder& in) { ids.push_back(read_id(in)); });
-        erase_from_pending(ids);
+        erase_listed(pending_prefix(), ids);
       });
     }
   }
@@ -105,16 +107,16 @@ void Group::erase_pending_of(View consumer) {
 }
 
 // A consumer reads in batches, so its entries mostly lie side by side, and can go as ranges.
-void Group::erase_from_pending(std::span<const Id> ids) {
+void Group::erase_listed(const ItemKey& prefix, std::span<const Id> ids) {
   if (ids.empty()) return;
-  const Range range = stream_.locate(pending_prefix(), {ids.front(), ids.back()});
+  const Range range = stream_.locate(prefix, {ids.front(), ids.back()});
   if (range.count == ids.size()) return stream_.tree_.erase(range);
   if (ids.size() <= kPendingErasedSinglyMax) {
-    for (const Id id : ids) stream_.remove(pending_prefix().with(id));
+    for (const Id id : ids) stream_.remove(prefix.with(id));
     return;
   }
-  erase_from_pending(ids.first(ids.size() / 2));
-  erase_from_pending(ids.subspan(ids.size() / 2));
+  erase_listed(prefix, ids.first(ids.size() / 2));
+  erase_listed(prefix, ids.subspan(ids.size() / 2));
 }
 
 void Group::erase_consumer(View name) {
@@ -186,6 +188,23 @@ void Group::set_pending(const Pending& pending) {
     if (before) stream_.remove(pending_prefix(before->consumer).with(pending.id));
     stream_.put(pending_prefix(pending.consumer).with(pending.id), {});
   }
+  put_in_group_list(pending);
+}
+
+void Group::change_pending(std::span<const Pending> before, Visitor<Pending(Pending)> change) {
+  std::map<View, std::vector<Id>> taken;  // by the consumer that had them
+  for (const Pending& old : before) {
+    const Pending pending = change(old);
+    if (old.consumer != pending.consumer) {
+      taken[old.consumer].push_back(pending.id);
+      stream_.put(pending_prefix(pending.consumer).with(pending.id), {});
+    }
+    put_in_group_list(pending);
+  }
+  for (const auto& [consumer, ids] : taken) erase_listed(pending_prefix(consumer), ids);
+}
+
+void Group::put_in_group_list(const Pending& pending) {
   Bytes value;
   Encoder(value).varint(pending.delivered).varint(pending.deliveries).raw(pending.consumer);
   stream_.put(pending_prefix().with(pending.id), value);

@@ -49,12 +49,15 @@ class Group {
   std::optional<Pending> find_pending(Id id) const;
   void set_pending(const Pending& pending);  // takes it from its earlier consumer, if any
   bool erase_pending(Id id);
+  // As `set_pending` for each, with less work. `before` are pending, and ascend.
+  void change_pending(std::span<const Pending> before, Visitor<Pending(Pending)> change);
 
  private:
   bool counts_passed_gaps() const;
-  std::optional<uint64_t> read_up_to(Id id) const;   // what a group there has read, told from the totals alone
-  void erase_pending_of(View consumer);              // with no effect recorded
-  void erase_from_pending(std::span<const Id> ids);  // which ascend. Their consumers still list them
+  std::optional<uint64_t> read_up_to(Id id) const;  // what a group there has read, told from the totals alone
+  void erase_pending_of(View consumer);             // with no effect recorded
+  void erase_listed(const ItemKey& prefix, std::span<const Id> ids);  // which ascend, from that one list
+  void put_in_group_list(const Pending& pending);
   ItemKey pending_prefix(std::optional<View> consumer = {}) const;
 
   Stream& stream_;

@@ -70,6 +70,11 @@ void Executor::note_held_up() {
 }
 
 Executor::Progress Executor::advance(QueuedOperation& first) {
+  if (members_have_changed_ && state_.catalog.behaviour >= 4) [[unlikely]] {
+    if (!erase_abandoned_parts(state_.roster, cache_, [&]() -> cache::Hold& { return queue_.hold_of(first); }))
+      return Progress::kWaits;
+    members_have_changed_ = false;
+  }
   if (is_part_or_join(first.bytes) && state_.catalog.behaviour >= 4) [[unlikely]] {
     if (const std::optional<Progress> progress = apply_part(first)) return *progress;
   }
@@ -96,8 +101,7 @@ Executor::Progress Executor::advance(QueuedOperation& first) {
 }
 
 std::optional<Executor::Progress> Executor::apply_part(QueuedOperation& first) {
-  const PartJoiner::Step step =
-      joiner_.advance(first.bytes, first.origin, state_.roster, cache_, queue_.hold_of(first));
+  const PartJoiner::Step step = joiner_.advance(first.bytes, first.origin, cache_, queue_.hold_of(first));
   if (step == PartJoiner::Step::kCold) return Progress::kWaits;
   if (step == PartJoiner::Step::kGoesOn) return Progress::kPauses;
   if (step == PartJoiner::Step::kJoined) {

@@ -57,6 +57,7 @@ keyspace::Version KeyPrefetcher::look_up_batch(keyspace::Version first, Expected
     if (use != Expected::Use::kWrite) continue;
     prefetch_bytes(queued.bytes.data(), std::min(queued.bytes.size(), kPrefetchedBytesMax));
     if (queued.own != nullptr) prefetch_bytes(queued.own, sizeof *queued.own);
+    if (queued.hold) prefetch_bytes(queued.hold.get(), sizeof *queued.hold);
   }
   cache_.warm(keys_from(queue_.at(first), count), use);
   return next - 1;

@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "common/base/long_deque.h"
 #include "node/machine/checkpoint.h"
 #include "node/machine/first_run.h"
 #include "node/machine/outbox.h"
@@ -95,7 +96,7 @@ class OperationQueue {
 
   std::deque<QueuedEntry> entries_;
   size_t entry_bytes_ = 0;
-  std::deque<QueuedOperation> operations_;
+  LongDeque<QueuedOperation> operations_;
   std::vector<std::unique_ptr<Operation>> unused_;  // the last to be used is taken first, as the processor still has it
   Operation unkept_;
 };

@@ -100,8 +100,8 @@ void ClientMemory::share() {
   }
   size_t room = budget().allowance() / 4;
   for (Connection& connection : uploads_) {
-    const bool its_turn = &connection == &uploads_.front() && favoured_ == nullptr;
-    if (!its_turn && room < connection.held_bytes() + Inbox::kChunkBytes) break;
+    const bool is_first = &connection == &uploads_.front() && favoured_ == nullptr;
+    if (!is_first && room < connection.held_bytes() + Inbox::kChunkBytes) break;
     room -= std::min(room, Inbox::kChunkBytes);
     connection.wake();
   }

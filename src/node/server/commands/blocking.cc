@@ -49,7 +49,7 @@ class BlockingJob final : public Job {
     for (;;) {
       if (!trying_) {
         // After a stall, the push can be seen before the close that came first. A pop then would lose its element.
-        const bool pops = takes(call) && (waiter_.has_turn() || timed_out_);
+        const bool pops = takes(call) && (waiter_.may_try() || timed_out_);
         if (blocks() && (connection_.hung_up() || (pops && connection_.is_hanging_up()))) {
           return end_with_connection();
         }
@@ -60,9 +60,9 @@ class BlockingJob final : public Job {
           if (const auto cause = connection_.read_refusal()) return connection_.refuse(*cause);
           if (timed_out_ && !call.once) return finish(timeout_reply_);
           last_try_ = timed_out_;
-          if (!last_try_ && !waiter_.has_turn()) return connection_.wait(Wait::kSignal);
+          if (!last_try_ && !waiter_.may_try()) return connection_.wait(Wait::kSignal);
         }
-        if (!takes(call)) waiter_.end_turn();
+        if (!takes(call)) waiter_.end_try();
       }
       std::optional<Answer> answer = attempt(call);
       trying_ = !answer;
@@ -113,7 +113,7 @@ class BlockingJob final : public Job {
     alarm_->after(std::min(answer.blocked->timeout, kForever));
   }
 
-  // Each waiter's claim takes a round of the log. One that Redis would have served at the push waits for its turn.
+  // Each waiter's claim takes a round of the log. One that Redis would have served at the push waits in line.
   void on_timeout() {
     if (!waiter_.is_in_line() || overtime_ >= kOvertimeMax) return void(unblock(false));
     overtime_ += kOvertimeStep;

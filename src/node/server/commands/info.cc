@@ -225,6 +225,7 @@ std::vector<machine::Figure> figures_of(Clients& clients) {
           {"lockstep", "connections_returned", counters.returned, true},
           {"lockstep", "connections_fetched", counters.fetched, true},
           {"lockstep", "unplaced_subscriptions", counters.unplaced_subscriptions, true},
+          {"lockstep", "logged_reads", counters.logged_reads, true},
           {"lockstep", "passed_reads", counters.passed_reads, true},
           {"lockstep", "repeated_reads", counters.repeated_reads, true},
           {"lockstep", "snapshot_reads", counters.snapshot_reads, true},

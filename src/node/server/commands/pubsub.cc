@@ -161,14 +161,14 @@ void unsubscribe(Call& call) {
   std::ranges::for_each(std::vector<Bytes>(all.begin(), all.end()), leave);
 }
 
-// Of a PUBLISH whose count takes more than one turn.
+// Of a PUBLISH whose count takes more than one step.
 struct CountJob final : Job {
-  static constexpr int kTurnsMax = 64;  // about half a second
+  static constexpr int kStepsMax = 64;  // about half a second
 
   explicit CountJob(Census::Count begun) : count(std::move(begun)) {}
 
   Census::Count count;
-  int turns = 0;
+  int steps = 0;
 };
 
 Flow publish(Call& call) {
@@ -186,7 +186,7 @@ Flow publish(Call& call) {
   if (!call.connection.has_job() && first.run(census, step, steps)) return call.pass_on(first.receivers());
   auto& job = call.connection.job<CountJob>(std::move(first));
   if (job.count.run(census, step, steps)) return call.pass_on(job.count.receivers());
-  if (++job.turns == CountJob::kTurnsMax)
+  if (++job.steps == CountJob::kStepsMax)
     refuse("ERR matching this channel against the subscribers' patterns takes too long, so nothing was published");
   return call.connection.waited() < kWriteWaitMax ? call.connection.wait(Wait::kSlice)
                                                   : call.connection.refuse(machine::Refusal::kTryAgain);

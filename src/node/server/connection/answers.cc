@@ -36,6 +36,14 @@ void Pipeline::on_lost(uint64_t number) {
   go_on_after_replies();
 }
 
+// It runs here as a passed read does, and the writes behind it stay out of the log meanwhile.
+void Pipeline::on_handed_back(uint64_t number) {
+  give_up_logged_before(number);
+  if (InFlight* request = unanswered_.find(number)) unanswered_.fall_back(*request);
+  send_settled();
+  wake();
+}
+
 void Pipeline::on_all_refused(Refusal cause) {
   if (!unanswered_.in_log().empty()) refuse_from(*unanswered_.in_log().front(), cause, {});
   go_on_after_replies();
@@ -131,7 +139,7 @@ void Pipeline::give_up(Started& start, const Started* end) {
       clients_.watch_keeper.on_doubt(connection_);
       fail(request, error_reply(kWriteInDoubt));
     } else if (unanswered_.has_write_behind(request)) {
-      request.is_in_doubt = !request.is_logged;
+      request.is_in_doubt = !request.is_logged || !static_cast<InFlight&>(request).tells_time;
       fail(request, error_reply(kReadInDoubt));
     } else {
       fail(request, refusal_reply(cause, {}));

@@ -12,6 +12,7 @@ class Fifo {
  public:
   std::span<const T> items() const { return std::span(items_).subspan(first_); }
   void push(T item) { items_.push_back(std::move(item)); }
+  T& operator[](size_t index) { return items_[first_ + index]; }
   T pop() {
     T item = std::move(items_[first_++]);
     if (2 * first_ >= items_.size()) {

@@ -46,6 +46,7 @@ struct InFlight final : Started {
   PendingWrites::Effect effect;
   Brief brief;
   std::unique_ptr<TrackedKeys> tracked_keys;
+  std::unique_ptr<Started> fallback;  // of a tentative read: the TriedRead that takes its place if it is handed back
 };
 
 // Over all connections of the node.

@@ -26,6 +26,7 @@ struct Intent {
   Duration patience = kWriteReplyMax;
   std::optional<uint32_t> receivers;  // replaces the integer that PUBLISH replies with
   bool tells_time = false;            // see InFlight
+  bool is_tentative = false;          // see machine::Request
 };
 
 // What a command that goes on after a request learns of it.
@@ -47,7 +48,8 @@ struct PendingRequest {
 
   uint32_t bytes = 0;  // of input; 0 until it is whole
   bool first_try = true;
-  bool set_back = false;  // it has met an error that is no headway
+  bool is_oversized = false;  // and not yet answered. The parser says so only once
+  bool set_back = false;      // it has met an error that is no headway
   std::unique_ptr<Job> job;
 
   // If its command has called `Pipeline::ask`.

@@ -21,6 +21,10 @@ Growth growth_by(const commands::Command& command) {
   return only_marks ? Growth::kByArguments : Growth::kAny;
 }
 
+bool replaces_value(const commands::Command& command) {
+  return command.name == "set" || command.name == "setex" || command.name == "psetex";
+}
+
 // Fast commands look up single elements, and these others give a whole value.
 bool reads_range(const machine::Step& step) {
   constexpr auto kWhole = std::to_array<View>({"mget", "hgetall", "hkeys", "hvals", "smembers", "getrange", "dump"});
@@ -51,6 +55,7 @@ PendingWrites::Effect PendingWrites::effect_of(const machine::Request& write) {
     if (growth == Growth::kAny && step.command->has(commands::kHidden) && effect.keys.size() == keys_before)
       effect.is_on_all_keys = true;
   }
+  effect.replaces = write.steps.size() == 1 && replaces_value(*write.steps[0].command);
   effect.is_on_all_keys = effect.is_on_all_keys || effect.keys.size() > kKeysMax;
   if (effect.is_on_all_keys) effect.keys.clear();
   if (effect.growth == Growth::kAny && modest_writes_left_ > 0) {
@@ -67,11 +72,15 @@ void PendingWrites::add(Effect& effect) {
 
 void PendingWrites::Sum::count(const Effect& effect, int sign) {
   bytes += sign * int64_t{effect.bytes};
+  if (effect.replaces) {
+    replacing_bytes += sign * int64_t{effect.bytes};
+    largest_replacement = replacing_bytes > 0 ? std::max<int64_t>(largest_replacement, effect.bytes) : 0;
+  }
   writes[static_cast<size_t>(effect.growth)] += sign;
 }
 
 void PendingWrites::Sum::add(const Sum& other) {
-  bytes += other.bytes;
+  bytes += other.added_bytes();
   for (size_t growth = 0; growth < writes.size(); ++growth) writes[growth] += other.writes[growth];
 }
 
@@ -94,14 +103,17 @@ PendingWrites::Bound PendingWrites::bound_of(const machine::Request& read, const
     if (const auto entry = by_key_.find(key); entry != by_key_.end()) sum.add(entry->second);
   }
   if (sum.bytes == 0 || is_always_short(read, reply)) return {};
-  if (machine::hides_keys(read)) return {Growth::kAny};  // any change may send a script another way
-  const size_t bytes = std::min(sum.bytes, total_.bytes);
-  if (!sum.has(Growth::kUncovers) && !sum.has(Growth::kModest) && !sum.has(Growth::kAny))
-    return {Growth::kByArguments, bytes};
-  if (std::ranges::any_of(read.steps, reads_range)) return {Growth::kAny};
-  if (!sum.has(Growth::kModest) && !sum.has(Growth::kAny)) return {Growth::kByArguments, bytes};
-  modest_writes_left_ = kModestWrites;
-  return {sum.has(Growth::kAny) ? Growth::kAny : Growth::kModest, bytes};
+  const bool adds_unknown = sum.has(Growth::kModest) || sum.has(Growth::kAny);
+  if (adds_unknown) modest_writes_left_ = kModestWrites;
+  if (sum.has(Growth::kAny)) return {Growth::kAny};
+  const auto argument_bytes = static_cast<size_t>(std::min(sum.bytes, total_.bytes));
+  // A removal brings only other names into a listing of keys, and no name is longer than what a modest write may add.
+  if (stamp.keys.empty() && machine::hides_keys(read) && !machine::has_script(read))
+    return {Growth::kModest, argument_bytes};
+  const bool may_remove = adds_unknown || sum.has(Growth::kUncovers);
+  if (machine::hides_keys(read) || (may_remove && std::ranges::any_of(read.steps, reads_range)))
+    return {Growth::kUncovers};
+  return {adds_unknown ? Growth::kModest : Growth::kByArguments, argument_bytes};
 }
 
 }  // namespace lockstep::server

@@ -168,6 +168,7 @@ Flow Pipeline::submit(const machine::Request& request, const Intent& intent) {
   machine::Request own = request;
   own.reply_room = promise_room(submitted, 0).value_or(Budget::kLeastBytes);
   own.is_modest = submitted.effect.growth == PendingWrites::Growth::kModest;
+  own.is_tentative = intent.is_tentative;
   own.follows_reads = follows_reads;
   own.connection = 1 + session_.id % kConnectionNumbers;
   own.expires = submitted.arrival + kWriteWaitMax;

@@ -126,6 +126,7 @@ class Pipeline {
   void before_apply(uint64_t number, const Point& point = {});
   void on_applied(uint64_t number, View reply, const machine::Outcome& outcome, const Point& point = {});
   void on_lost(uint64_t number);
+  void on_handed_back(uint64_t number);
   bool awaits(uint64_t number) const { return unanswered_.find(number) != nullptr; }
   Instant renewed_expiry(uint64_t number) const;
   void release_room(uint64_t number);
@@ -199,7 +200,8 @@ class Pipeline {
   Instant clock_start();
   void note_headway(Instant now);
   resp::RequestParser::Result parse_first(const commands::Command*& command);
-  void reject_unparsed(resp::RequestParser::Found found);
+  bool answer_oversized();                                 // false if it has to wait
+  Flow refuse_skipped(machine::Refusal cause, View text);  // the request that the parser skips
   void finish_request();
 
   // reads.cc
@@ -226,7 +228,11 @@ class Pipeline {
   bool has_short_trial(const machine::Request& request) const;
   bool use_trial(const machine::Request& request);
   Flow read_behind_writes(const machine::Request& request, const Intent& intent);
-  bool let_pass(const machine::Request& request, bool is_timely, bool is_strict);
+  bool is_cheaper_on_loop() const;
+  bool may_be_passed(const machine::Request& request);
+  std::optional<Flow> log_read(const machine::Request& request);
+  void prepare_rerun(const machine::Request& request, TriedRead& read);
+  bool let_pass(const machine::Request& request, PendingWrites::Bound bound, bool is_timely, bool is_strict);
 
   // reruns.cc
   Started& start_of_reads_before(InFlight& request);
@@ -291,6 +297,8 @@ class Pipeline {
   uint64_t timely_until_ = 0;
   uint64_t refused_behind_read_ = 0;          // the place of the last passed read that holds back a refusal
   Relaxed<uint64_t> last_with_reads_behind_;  // the number of an InFlight
+  uint64_t last_rerun_place_ = 0;
+  uint64_t dense_reruns_ = 0;  // in a row, with few other requests between them
   ReplyRoom reply_room_;
   Preview preview_{inbox_, first_.bytes};
   std::optional<Instant> now_;

@@ -227,7 +227,7 @@ TEST_F(Pipelines, StrictReadsThatArriveTogetherShareABarrier) {
 
 TEST_F(Pipelines, AWriteThatIsNotAppliedInTimeIsInDoubtAndWhatFollowsIsNotRun) {
   front_.stall_log();
-  EXPECT_EQ(codes("INCR n; LPOP list; LINDEX list 0; INCR n; GET n", 1990ms), "INDOUBT INDOUBT NOTRUN NOTRUN NOTRUN");
+  EXPECT_EQ(codes("INCR n; COPY a list; LINDEX list 0; INCR n; GET n", 1990ms), "INDOUBT INDOUBT NOTRUN NOTRUN NOTRUN");
   front_.stall_log(false);
   EXPECT_EQ(codes("WAITAOF 1 1 0; GET n"), R"([1, 1] "1")");
 }
@@ -237,6 +237,78 @@ TEST_F(Pipelines, NoReadHoldsUpTheWritesBehindIt) {
   for (int pair = 0; pair < 200; ++pair) client_.send("INCR n; GET n");
   EXPECT_THAT(codes(400), ::testing::EndsWith(R"(200 "200")"));
   EXPECT_LT(front_.world.now() - start, 10ms) << "a round of the log takes 1 ms";
+}
+
+TEST_F(Pipelines, ARangeBehindARemovalGoesThroughTheLogIfAWriteFollows) {
+  client_("RPUSH list a b c d");
+  front_.stall_log();
+  const size_t sent = client_.send("LPOP list; LINDEX list 0; LLEN list; LINDEX other 0; LPOP list; LINDEX list 0");
+  front_.world.run_for(10ms);
+  EXPECT_EQ(node_.submitted, 4);
+  front_.stall_log(false);
+  EXPECT_EQ(codes(sent), R"("a" "b" 3 nil "b" "c")");
+  client_("LPOP list; SCAN 0; DEL x");
+  EXPECT_EQ(node_.figure("logged_reads"), 1);
+}
+
+TEST_F(Pipelines, ALoggedReadThatIsHandedBackKeepsTheNextWriteOutOfTheLogUntilItIsAnswered) {
+  client_("RPUSH list a b");
+  front_.stall_log();
+  const size_t sent = client_.send("LREM list 0 x; LINDEX list 0; PING; LLEN list; DEL list");
+  front_.world.run_for(10ms);
+  node_.cold = {"list"};
+  node_.answer(0, ":0\r\n");
+  node_.hand_back(1);
+  front_.world.run_for(10ms);
+  EXPECT_FALSE(node_.may_resend(2));
+  node_.warm("list");
+  front_.world.run_for(10ms);
+  EXPECT_TRUE(node_.may_resend(2));
+  front_.stall_log(false);
+  EXPECT_EQ(codes(sent), R"(0 "a" PONG 2 1)");
+}
+
+TEST_F(Pipelines, WritesPassAListingOfKeys) {
+  front_.stall_log();
+  const size_t sent = client_.send("SET a 1; SCAN 0; DEL a; SET b 1; RANDOMKEY; KEYS *; DEL b");
+  front_.world.run_for(10ms);
+  EXPECT_EQ(node_.submitted, 4);
+  front_.stall_log(false);
+  EXPECT_EQ(codes(sent), R"(OK ["0", ["a"]] 1 OK "b" ["b"] 1)");
+}
+
+TEST_F(Pipelines, LargeWritesPassTheReadsBetweenThem) {
+  front_.stall_log();
+  for (int pair = 0; pair < 5; ++pair) client_.send("SET k " + Bytes(200 * kKiB, 'v') + "; GET k");
+  front_.world.run_for(100ms);
+  EXPECT_EQ(node_.submitted, 5);
+}
+
+TEST_F(Pipelines, ALoggedReadThatIsLateIsRefusedIfTheWriteBehindItIs) {
+  for (const bool bounces : {true, false}) {
+    front_.stall_log();
+    client_.send("LPOP list; LINDEX list 0");
+    front_.world.run_for(150ms);
+    EXPECT_EQ(codes(client_.send("DEL x"), 1740ms), "INDOUBT");
+    node_.answer(2, ":0\r\n", {.bounced = bounces});
+    EXPECT_EQ(codes(2), bounces ? "NOTRUN NOTRUN" : "INDOUBT 0");
+    front_.stall_log(false);
+    front_.world.run_for(1s);
+  }
+}
+
+TEST_F(Pipelines, AReadBehindALoggedReadInDoubtDoesNotSeeTheNextWrite) {
+  client_("SET n 0");
+  front_.stall_log();
+  client_.send("LPOP list; LINDEX list 0");
+  front_.world.run_for(150ms);
+  node_.confirms = false;
+  EXPECT_EQ(codes(client_.send("LINDEX list 0; GET n; INCR n"), 1740ms), "INDOUBT");
+  node_.cold = {"n"};
+  front_.stall_log(false);
+  front_.world.run_for(10ms);
+  node_.warm("n");
+  EXPECT_EQ(codes(4), R"(INDOUBT nil "0" 1)");
 }
 
 TEST_F(Pipelines, OnlyAReadWithAWriteBehindItCanBeInDoubt) {

@@ -20,6 +20,7 @@ using Read = machine::Backend::Read;
 using Footing = machine::Backend::Footing;
 
 constexpr Duration kSlice = 500us;
+constexpr uint64_t kDenseRerunGap = 3;  // in requests
 
 TriedRead* as_open_read(Started* request) {
   return request != nullptr && !request->is_logged && !request->is_settled ? static_cast<TriedRead*>(request) : nullptr;
@@ -60,10 +61,10 @@ void Pipeline::settle_reads_from(Started* start, Point point, keyspace::Version 
 }
 
 void Pipeline::before_apply(uint64_t number, const Point& point) {
-  if (unanswered_.in_log().empty() || unanswered_.first().is_logged || unanswered_.in_log().front()->number != number)
-    return;
+  if (unanswered_.in_log().empty() || unanswered_.in_log().front()->number != number) return;
   InFlight& request = *unanswered_.in_log().front();
-  const bool is_passed = point.is_past || request.writes || &request != &unanswered_.last();
+  if (&request == &unanswered_.first()) return;
+  const bool is_passed = point.is_past || !request.tells_time || &request != &unanswered_.last();
   machine::SnapshotPtr snapshot = point.snapshot;
   uint64_t units = 0;
   for (Started* next = &start_of_reads_before(request); TriedRead* read = as_open_read(next);) {
@@ -106,6 +107,8 @@ bool Pipeline::settle_at(const Point& point, TriedRead& read, uint64_t& units) {
     return false;
   }
   ++home_->counters.repeated_reads;
+  const bool is_dense = read.place - std::exchange(last_rerun_place_, read.place) <= kDenseRerunGap;
+  dense_reruns_ = is_dense ? dense_reruns_ + 1 : 0;
   answer(read, reply, outcome.trace, false);
   return true;
 }

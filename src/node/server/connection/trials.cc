@@ -1,4 +1,5 @@
 // How a connection runs reads ahead of time, so that neither their disk reads nor the writes behind them wait.
+#include "node/machine/named_keys.h"
 #include "node/machine/operation.h"
 #include "node/server/clients.h"
 #include "node/server/connection/pipeline.h"
@@ -18,6 +19,8 @@ constexpr uint64_t kUnitsBetweenWritesMax = Pipeline::kUnitsAtOneGo / 2;
 constexpr uint64_t kTriedUnitsMax = 256 * 1024;
 // Each may need a snapshot, with what a modest write has written. Together that is far less than the cache keeps.
 constexpr size_t kReadsBehindModestMax = 64;
+constexpr uint64_t kDenseRerunsForLoop = 64;
+constexpr size_t kWritesForLoop = 16;
 
 }  // namespace
 
@@ -131,6 +134,7 @@ bool Pipeline::use_trial(const machine::Request& request) {
 Flow Pipeline::read_behind_writes(const machine::Request& request, const Intent& intent) {
   if (read_refusal()) return wait(Wait::kReplies);
   if (session_.reply_mode != ReplyMode::kOn) return Flow::kDone;  // nobody could tell whether it has run
+  if (is_cheaper_on_loop() && !require_loop()) return Flow::kLater;
   const TriedRead* trial = first_.trial.get();
   if (trial == nullptr || (trial->verdict != Verdict::kLong && !trial->waits() && !has_short_trial(request))) {
     warm_next_keys();
@@ -139,27 +143,48 @@ Flow Pipeline::read_behind_writes(const machine::Request& request, const Intent&
   // The loop can run more kinds of reads, and longer ones.
   if (first_.trial->verdict == Verdict::kLong && preview_.write_follows() && !require_loop()) return Flow::kLater;
   const bool is_timely = end_of_first() <= unanswered_.in_log().back()->received;
-  if (let_pass(request, is_timely, intent.strict)) return Flow::kDone;
+  if (may_be_passed(request)) {
+    const PendingWrites::Bound bound = unanswered_.bound_of(request, *first_.trial);
+    if (bound.growth == PendingWrites::Growth::kUncovers) {
+      if (const std::optional<Flow> flow = log_read(request)) return *flow;
+    } else if (let_pass(request, bound, is_timely, intent.strict)) {
+      return Flow::kDone;
+    }
+  }
   if (intent.strict && !is_timely) strict_barrier_passed();  // asked for now, so that the two waits overlap
   return wait(Wait::kReplies);
 }
 
-// Puts the first request among the unanswered, if that helps a write, and if it can surely be answered there.
-bool Pipeline::let_pass(const machine::Request& request, bool is_timely, bool is_strict) {
-  if (!has_short_trial(request) || !request.watches.empty() || !preview_.write_follows()) return false;
-  TriedRead& read = *first_.trial;
-  if (clients_.coarse_now() - start_of(unanswered_.first()) >= kLogSilence ||
-      unanswered_.units_behind_last_logged() + read.units > kUnitsBetweenWritesMax ||
-      clients_.in_flight.tried_units + read.units > kTriedUnitsMax) {
-    return false;
-  }
-  const PendingWrites::Bound bound = unanswered_.bound_of(request, read);
-  if (bound.growth == PendingWrites::Growth::kAny) return false;
-  read.follows_modest = bound.growth == PendingWrites::Growth::kModest;
-  if (read.follows_modest && unanswered_.reads_behind_modest() >= kReadsBehindModestMax) return false;
-  read.growth_bytes = bound.argument_bytes + (read.follows_modest ? Budget::kLeastBytes : 0);
-  if (!window_takes(read.reserved_bytes() + write_bytes() + read.reply.size())) return false;
+// A connection that keeps reading what it has just written needs a snapshot for each write while it is on a client
+// thread. If few others write, none shares those, and they cost the loop more than the reads themselves would.
+bool Pipeline::is_cheaper_on_loop() const {
+  const size_t own = unanswered_.in_log().size();
+  return dense_reruns_ >= kDenseRerunsForLoop && own >= kWritesForLoop && 2 * own > home_->requests_in_flight();
+}
 
+bool Pipeline::may_be_passed(const machine::Request& request) {
+  return has_short_trial(request) && request.watches.empty() && preview_.write_may_follow() &&
+         clients_.coarse_now() - start_of(unanswered_.first()) < kLogSilence;
+}
+
+// Every node will run it. So a command on no key, such as FUNCTION LIST, is left to wait.
+std::optional<Flow> Pipeline::log_read(const machine::Request& request) {
+  if (first_.trial->stamp.keys.empty() && !machine::has_script(request)) return std::nullopt;
+  if (home_->write_refusal()) return std::nullopt;  // it may yet be answered here
+  const Intent intent{.logged = true, .is_tentative = true};
+  if (const std::optional<Flow> flow = hold_back(intent)) return flow;
+  ++home_->counters.logged_reads;
+  std::unique_ptr<TriedRead> fallback = std::move(first_.trial);
+  prepare_rerun(request, *fallback);
+  fallback->reply = {};
+  fallback->stamp.is_complete = false;  // so it is run again
+  fallback->is_timely = fallback->holds_writes = true;
+  submit(request, intent);
+  unanswered_.in_log().back()->fallback = std::move(fallback);
+  return Flow::kDone;
+}
+
+void Pipeline::prepare_rerun(const machine::Request& request, TriedRead& read) {
   thread_local Bytes encoded;
   machine::encode_request(request, encoded);
   read.request = {arena_, encoded};
@@ -168,9 +193,25 @@ bool Pipeline::let_pass(const machine::Request& request, bool is_timely, bool is
   read.tally = session_.tally;
   read.arrival = clock_start();
   read.patience = kWriteReplyMax;
+  read.traced = request.traced;
+}
+
+// Puts the first request among the unanswered, if it can surely be answered there.
+bool Pipeline::let_pass(const machine::Request& request, PendingWrites::Bound bound, bool is_timely, bool is_strict) {
+  TriedRead& read = *first_.trial;
+  if (bound.growth == PendingWrites::Growth::kAny ||
+      unanswered_.units_behind_last_logged() + read.units > kUnitsBetweenWritesMax ||
+      clients_.in_flight.tried_units + read.units > kTriedUnitsMax) {
+    return false;
+  }
+  read.holds_writes = bound.growth == PendingWrites::Growth::kModest;
+  if (read.holds_writes && unanswered_.reads_holding_writes() >= kReadsBehindModestMax) return false;
+  read.growth_bytes = bound.argument_bytes + (read.holds_writes ? Budget::kLeastBytes : 0);
+  if (!window_takes(read.reserved_bytes() + write_bytes() + read.reply.size())) return false;
+
+  prepare_rerun(request, read);
   read.is_timely = is_timely;
   read.awaits_point = is_strict && !is_timely;
-  read.traced = request.traced;
   if (const uint64_t number = unanswered_.in_log().back()->number; !has_reads_behind(number))
     last_with_reads_behind_ = number;
   unanswered_.add(std::move(first_.trial));

@@ -27,9 +27,9 @@ struct TriedRead final : Started {
   machine::Backend::Waiter waiter;
 
   // Once the requests behind it may pass it.
-  bool is_timely = false;       // it was sent before the request ahead of it went to the log, or before a later one ran
-  bool awaits_point = false;    // it is not timely, and has to be
-  bool follows_modest = false;  // a write of that kind to its keys: see PendingWrites
+  bool is_timely = false;     // it was sent before the request ahead of it went to the log, or before a later one ran
+  bool awaits_point = false;  // it is not timely, and has to be
+  bool holds_writes = false;  // from going back to the log after a bounce, which may have made it large
   bool traced = false;
   bool parts_failed = false;
   uint32_t growth_bytes = 0;

@@ -41,10 +41,24 @@ InFlight& Unanswered::add(std::unique_ptr<InFlight> request) {
 void Unanswered::add(std::unique_ptr<TriedRead> read) {
   TriedRead& added = *read;
   append(std::move(read));
-  reserved_bytes_ += added.reserved_bytes();
-  reads_behind_modest_ += added.follows_modest ? 1 : 0;
+  count_in(added);
   units_behind_last_logged_ += added.units;
-  set_tried_units(tried_units_ + added.units);
+}
+
+void Unanswered::count_in(const TriedRead& read) {
+  reserved_bytes_ += read.reserved_bytes();
+  reads_holding_writes_ += read.holds_writes ? 1 : 0;
+  set_tried_units(tried_units_ + read.units);
+}
+
+void Unanswered::fall_back(InFlight& request) {
+  std::unique_ptr<Started> read = std::move(request.fallback);
+  settle(request);
+  count_in(static_cast<TriedRead&>(*read));
+  read->place = request.place;
+  read->counted_bytes = request.counted_bytes;
+  read->held_back = std::move(request.held_back);
+  all_[size() - 1 - (places_ - request.place)].swap(read);
 }
 
 Started& Unanswered::begin_refusal(Started& request) {
@@ -65,7 +79,7 @@ void Unanswered::settle(Started& request) {
   if (!request.is_logged) {
     const auto& read = static_cast<TriedRead&>(request);
     reserved_bytes_ -= read.reserved_bytes();
-    reads_behind_modest_ -= read.follows_modest ? 1 : 0;
+    reads_holding_writes_ -= read.holds_writes ? 1 : 0;
     set_tried_units(tried_units_ - read.units);
     return;
   }
@@ -91,14 +105,14 @@ std::unique_ptr<Started> Unanswered::take_first() {
 
 bool Unanswered::must_await_reads(const InFlight& request) const {
   const InFlight* previous = find(request.number - 1);
-  for (const Started* next = &first(); next != &request && reads_behind_modest_ > 0; next = after(*next)) {
+  for (const Started* next = &first(); next != &request && reads_holding_writes_ > 0; next = after(*next)) {
     // Those between the two may in turn be waiting for this request, and all behind them with them.
     const bool is_adjacent = previous == nullptr || previous->place < next->place;
     if (is_adjacent && awaits_fate(*next)) return false;
     if (next->is_logged || next->is_settled) continue;
     const auto& read = static_cast<const TriedRead&>(*next);
     if (is_adjacent && read.awaits_point) return false;
-    if (read.follows_modest) return true;
+    if (read.holds_writes) return true;
   }
   return false;
 }

@@ -28,6 +28,7 @@ class Unanswered {
 
   InFlight& add(std::unique_ptr<InFlight> request);
   void add(std::unique_ptr<TriedRead> read);
+  void fall_back(InFlight& request);      // destroys the first in the log, and puts its fallback in its place
   void settle(Started& request);          // it is back from the log or given up, or it has run for the last time
   std::unique_ptr<Started> take_first();  // which is settled
 
@@ -37,7 +38,7 @@ class Unanswered {
     const uint64_t from_end = logged_count_ - number;
     return from_end < in_log().size() ? in_log()[in_log().size() - 1 - from_end] : nullptr;
   }
-  size_t reads_behind_modest() const { return reads_behind_modest_; }
+  size_t reads_holding_writes() const { return reads_holding_writes_; }
   bool must_await_reads(const InFlight& request) const;  // some of those, before it is sent again
   PendingWrites& pending_writes() { return pending_writes_; }
   PendingWrites::Bound bound_of(const machine::Request& request, const TriedRead& read);  // which is to be added next
@@ -60,6 +61,7 @@ class Unanswered {
     return from_end < size() ? all_.items()[size() - 1 - from_end].get() : nullptr;
   }
   void append(std::unique_ptr<Started> request);
+  void count_in(const TriedRead& read);
   void set_tried_units(uint64_t units);
 
   InFlightTotals& totals_;
@@ -70,7 +72,7 @@ class Unanswered {
   uint64_t places_ = 0;
   uint64_t last_write_place_ = 0;
   uint64_t irrevocable_place_ = 0;
-  uint32_t reads_behind_modest_ = 0;
+  uint32_t reads_holding_writes_ = 0;
   uint64_t units_behind_last_logged_ = 0;
   uint64_t tried_units_ = 0;
   size_t held_back_bytes_ = 0;

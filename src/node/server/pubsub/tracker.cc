@@ -74,9 +74,17 @@ std::vector<Bytes> Tracker::keys_of(const machine::Request& request) {
 
 void Tracker::remember(uint64_t id, const std::vector<Bytes>& keys) {
   for (const Bytes& key : keys) {
-    const auto [entry, added] = readers_.try_emplace(key);
-    key_bytes_ += added ? kEntryBytes + key.size() : 0;
-    items_ += entry->second.insert(id).second ? 1 : 0;
+    auto found = by_key_.find(key);
+    if (found == by_key_.end()) {
+      const auto entry = table_.insert(table_.end(), Entry{key});
+      found = by_key_.emplace(entry->key, entry).first;
+      key_bytes_ += kEntryBytes + key.size();
+    }
+    auto& readers = found->second->readers;
+    const auto* place = std::ranges::lower_bound(readers, id);
+    if (place != readers.end() && *place == id) continue;
+    readers.insert(place, id);
+    ++items_;
     make_room();
   }
 }
@@ -128,9 +136,8 @@ void Tracker::on_reply(uint64_t id, const TrackedKeys& keys) {
   Client* client = find(id);
   if (client == nullptr || client->ignores_own_writes) return;
   for (const View key : keys.rewritten) {
-    if (const auto entry = readers_.find(key); entry != readers_.end() && entry->second.contains(id)) {
-      tell(*client, {&key, 1});
-    }
+    const auto found = by_key_.find(key);
+    if (found != by_key_.end() && std::ranges::binary_search(found->second->readers, id)) tell(*client, {&key, 1});
   }
 }
 
@@ -140,19 +147,15 @@ void Tracker::set_keys_max(int64_t keys) {
 }
 
 void Tracker::make_room() {
-  while (key_bytes_ + items_ * kIdBytes > bytes_max_ || (keys_max_ > 0 && std::ssize(readers_) > keys_max_)) {
-    const auto next = readers_.upper_bound(last_evicted_);
-    const auto victim = next == readers_.end() ? readers_.begin() : next;
-    last_evicted_ = victim->first;
-    invalidate(victim, 0);
-  }
+  while (key_bytes_ + items_ * kIdBytes > bytes_max_ || (keys_max_ > 0 && std::ssize(table_) > keys_max_))
+    invalidate(table_.begin(), 0);
 }
 
 void Tracker::on_events(std::span<const keyspace::Event> events) {
   if (std::ranges::count(events, keyspace::kDatabase, &keyspace::Event::kind) > 0) invalidate_all();
   for (const keyspace::Event& event : events) {
     if (!changes_a_key(event)) continue;
-    if (const auto key = readers_.find(event.subject); key != readers_.end()) invalidate(key, author_);
+    if (const auto key = by_key_.find(event.subject); key != by_key_.end()) invalidate(key->second, author_);
   }
   gather(events);
   if (events.empty() || !events.back().more_parts) author_ = 0;
@@ -170,18 +173,21 @@ void Tracker::on_expiry_lag(Duration lag, Instant now) {
 }
 
 void Tracker::invalidate(Table::iterator key, uint64_t author) {
-  const auto entry = readers_.extract(key);
-  key_bytes_ -= kEntryBytes + entry.key().size();
-  items_ -= entry.mapped().size();
-  const View name = entry.key();
-  for (const uint64_t id : entry.mapped()) {
+  by_key_.erase(key->key);
+  const Entry entry = std::move(*key);
+  table_.erase(key);
+  key_bytes_ -= kEntryBytes + entry.key.size();
+  items_ -= entry.readers.size();
+  const View name = entry.key;
+  for (const uint64_t id : entry.readers) {
     Client* client = find(id);
     if (client != nullptr && client->mode != Mode::kBroadcast && id != author) tell(*client, {&name, 1});
   }
 }
 
 void Tracker::invalidate_all() {
-  readers_.clear();
+  by_key_ = {};
+  table_.clear();
   key_bytes_ = items_ = 0;
   for (auto& [id, client] : clients_) tell(client, {});
 }

@@ -2,6 +2,10 @@
 // so it needs no other node for that. A needless invalidation is always allowed, and is the way out when in doubt.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include <list>
 #include <map>
 #include <set>
 
@@ -60,12 +64,16 @@ class Tracker {
   void on_expiry_lag(Duration lag, Instant now);
 
   size_t clients() const { return clients_.size(); }
-  size_t keys() const { return readers_.size(); }
+  size_t keys() const { return table_.size(); }
   size_t items() const { return items_; }  // pairs of a key and a client
   size_t prefixes() const { return listeners_.size(); }
 
  private:
-  using Table = std::map<Bytes, std::set<uint64_t>, std::less<>>;
+  struct Entry {
+    Bytes key;
+    absl::InlinedVector<uint64_t, 2> readers;  // their ids, sorted
+  };
+  using Table = std::list<Entry>;
 
   void invalidate(Table::iterator key, uint64_t author);
   void make_room();
@@ -78,9 +86,9 @@ class Tracker {
   Find find_;
   GatheredKeys gathered_;
   std::map<uint64_t, Client> clients_;
-  Table readers_;    // by key, in whichever database. When it is full, keys are invalidated in rotation
-  Table listeners_;  // by prefix
-  Bytes last_evicted_;
+  Table table_;  // of keys in whichever database. When it is full, the oldest are invalidated
+  absl::flat_hash_map<View, Table::iterator> by_key_;
+  std::map<Bytes, std::set<uint64_t>, std::less<>> listeners_;  // by prefix
   size_t key_bytes_ = 0;
   size_t items_ = 0;
   size_t prefix_bytes_ = 0;

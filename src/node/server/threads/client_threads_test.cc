@@ -37,6 +37,20 @@ TEST_F(Threads, OrdinaryCommandsNeverBringAConnectionToTheLoop) {
   EXPECT_EQ(node_.figure("connections_returned"), 0);
 }
 
+TEST_F(Threads, OnlyAConnectionThatKeepsReadingBackItsWritesGoesToTheLoop) {
+  const auto send_rounds = [&](View commands) {
+    for (int round = 0; round < 3; ++round) {
+      size_t sent = 0;
+      for (int count = 0; count < 100; ++count) sent += client_.send(commands);
+      client_.receive(sent);
+    }
+  };
+  send_rounds("INCR n; INCR n; INCR n; INCR n; GET n");
+  EXPECT_EQ(node_.figure("connections_returned"), 0);
+  send_rounds("INCR n; GET n");
+  EXPECT_GT(node_.figure("connections_returned"), 0);
+}
+
 TEST_F(Threads, AWatchGuardsATransactionThatNeverLeavesItsThread) {
   client_("WATCH k");
   front_.connect()("SET k other");

@@ -169,8 +169,10 @@ void WatchKeeper::on_transaction_over(uint64_t id) {
 bool WatchKeeper::has_delivered_reply(Held& held, Instant now) {
   const Connection& connection = *held.connection;
   if (!held.owes_reply) return true;
-  if (!held.receipt && (connection.in_flight() == 0 || now - *held.over_at > kReplyMax))
+  if (!held.receipt && (connection.in_flight() == 0 || now - *held.over_at > kReplyMax)) {
     held.receipt.emplace(connection.socket(), connection.end_of_output());
+    held.over_at = now;  // it lingers from here on, or a jump of the clock could end it before its reply
+  }
   return held.receipt && held.receipt->has_come(connection.socket(), connection.end_of_output());
 }
 

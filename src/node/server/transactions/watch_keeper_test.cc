@@ -243,6 +243,21 @@ TEST_F(WatchLeftBehind, ByAnExecInDoubtGuardsItsResendOnTheSameConnection) {
   EXPECT_EQ(buy(watcher), kDiscarded);
 }
 
+TEST_F(WatchLeftBehind, ByAnExecThatAJumpOfTheClockPutsInDoubt) {
+  Connection& watcher = spoiled_watch();
+  for (sim::Member& replica : cluster.replicas()) replica.pause();
+  const Bytes& outcome = send(watcher, purchase);
+  world.run_for(50ms);
+  cluster.node(0).machine.loop().step_clocks(1h);
+  cluster.node(0).machine.loop().step_wall_clock(-1h);
+  EXPECT_EQ(await(outcome), "INDOUBT");
+  for (sim::Member& replica : cluster.replicas()) replica.resume();
+  heal();
+  world.network().reset("node0", "shop");
+  world.run_for(1s);
+  EXPECT_EQ(buy(connect(1)), kDiscarded);
+}
+
 TEST_F(WatchLeftBehind, ByARefusedExecWhoseConnectionIsThenReset) {
   Connection& watcher = spoiled_watch();
   for (sim::Member& replica : cluster.replicas()) replica.pause();

@@ -18,7 +18,11 @@ class ChangeList {
     return index < items_.size() && items_[index] == item;
   }
   void fetch_place_of(const Item* item) const {  // into the processor's cache, for `holds`
-    if (item->change_place < items_.size()) __builtin_prefetch(static_cast<const void*>(&items_[item->change_place]));
+    const uint32_t index = item->change_place - first_place_;
+    if (index < items_.size()) __builtin_prefetch(static_cast<const void*>(&items_[index]));
+  }
+  void fetch_size_of(const Item* item) const {  // likewise, for `replace` by an item of another size
+    if (item->change_place < sizes_.size()) __builtin_prefetch(&sizes_[item->change_place]);
   }
   void add(Item* item) {
     item->change_place = static_cast<uint32_t>(items_.size());

@@ -10,10 +10,8 @@ SpaceSize DirectWrite::size(Space space) const {
 // A load owns its placeholder, the store's threads read what is frozen, and older snapshots read the rest.
 bool DirectWrite::may_edit(const Change& change) const {
   const Item& original = *change.slot->original;
-  if (original.loading != 0) return false;
-  if (!cache().frozen(&original) && !cache().versions_.is_seen(change.space->table, original)) return true;
-  cache().queues_[original.queue].fetch_place_of(&original);  // the commit will put the copy there
-  return false;
+  return original.loading == 0 && !cache().versions_.is_seen(change.space->table, original) &&
+         !cache().frozen(&original);
 }
 
 // An abort has undone the changes already. If the original was edited before the value moved, only the copy is right.

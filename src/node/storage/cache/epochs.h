@@ -6,8 +6,8 @@
 
 #include <array>
 #include <atomic>
-#include <deque>
 
+#include "common/base/long_deque.h"
 #include "common/io/interleave.h"
 #include "common/io/loop.h"
 
@@ -79,7 +79,7 @@ class Epochs {
   std::array<Thread, io::kClientThreadsMax> threads_;
   alignas(64) std::atomic<uint64_t> current_ = 0;
   alignas(64) uint64_t epoch_ = 0;  // the same, in a cache line that no reader takes away
-  std::deque<Retired> retired_;
+  LongDeque<Retired> retired_;
   size_t retired_bytes_ = 0;
   bool is_open_ = false;
   const bool frees_early_;  // a planted bug

@@ -29,10 +29,18 @@ constexpr double kBytesDoublingReadCost = 8 * kKiB;
 
 size_t spare_bytes_max(size_t budget_bytes) { return std::min(budget_bytes / kSpareShare, kSpareBytesMax); }
 
+// After a burst, a table's few entries would lie scattered over more than the processor's cache holds.
+void tighten(auto& table) {
+  if (table.capacity() > 1024 + (8 * table.size())) table.rehash(0);
+}
+
 }  // namespace
 
 void Cache::set_budget(size_t bytes, size_t leeway_bytes) {
   budget_bytes_ = std::min(bytes, budget_bytes_max_);
+  heap_.fit_budget(budget_bytes_);
+  tighten(pins_);
+  tighten(loads_);
   ghosts_.fit(budget_bytes_ / kBudgetBytesPerGhost);
   reclaim();
   leeway_bytes_ = used_bytes() > budget_bytes_ + (budget_bytes_ / kSlackShare) ? leeway_bytes : 0;

@@ -61,12 +61,12 @@ TEST_F(FetcherTest, SuspendsAtEachMissAndScanIfToldTo) {
 
 TEST_F(FetcherTest, SuspendsWhileReadingAheadOnlyInTurn) {
   fetcher_.suspend_with([this] { return wait(); }, Fetcher::Suspends::kWhileReadingAhead);
-  for (const bool in_turn : {false, true}) {
+  for (const bool applying : {false, true}) {
     txn_.begin({}, &hold_);
-    if (in_turn) fetcher_.set_in_turn();
+    if (applying) fetcher_.set_applying();
     fetcher_.set_reads_ahead(true);
-    EXPECT_EQ(txn_.find(kSpace, "0").exists(), in_turn);
-    EXPECT_EQ(fetcher_.misses_in_turn(), in_turn ? 1 : 0);
+    EXPECT_EQ(txn_.find(kSpace, "0").exists(), applying);
+    EXPECT_EQ(fetcher_.stalling_misses(), applying ? 1 : 0);
     txn_.abort();
   }
 }

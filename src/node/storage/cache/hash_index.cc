@@ -28,10 +28,12 @@ uint64_t HashIndex::pack(const void* pointer) {
   return word;
 }
 
-HashIndex::Cell HashIndex::Cell::of(const Item* item) { return {tag_of(item->hash) << (64 - kTagBits) | pack(item)}; }
+HashIndex::Cell HashIndex::Cell::of(uint64_t hash, const Item* item) {
+  return {tag_of(hash) << (64 - kTagBits) | pack(item)};
+}
 
-HashIndex::Cell HashIndex::Cell::of(const OldVersion* version) {
-  return {tag_of(version->item.load()->hash) << (64 - kTagBits) | uint64_t{1} << kPointerBits | pack(version)};
+HashIndex::Cell HashIndex::Cell::of(uint64_t hash, const OldVersion* version) {
+  return {tag_of(hash) << (64 - kTagBits) | uint64_t{1} << kPointerBits | pack(version)};
 }
 
 void HashIndex::Cells::put(Cell cell) const {
@@ -42,7 +44,7 @@ void HashIndex::Cells::put(Cell cell) const {
 
 HashIndex::Place HashIndex::place_of(const Item& named) const {
   return part_of(named.hash).cells().probe(named.hash, [&](Cell cell) {
-    return cell.named() == &named || cell.named()->name() == named.name();
+    return cell.seen_by(kLatest) == &named || cell.named() == &named || cell.named()->name() == named.name();
   });
 }
 
@@ -110,7 +112,7 @@ void HashIndex::remove_from(Part& part, uint32_t gap) {
 
 void HashIndex::insert(Item* item) {
   OldVersion* chain = chains_without_latest_ > 0 ? newest_old_version(*item) : nullptr;
-  if (chain == nullptr) return add(item->hash, Cell::of(item));
+  if (chain == nullptr) return add(item->hash, Cell::of(item->hash, item));
   chain->latest.store(item, std::memory_order_release);
   --chains_without_latest_;
 }
@@ -119,7 +121,7 @@ void HashIndex::replace(const Item* old, Item* item) {
   const auto [cell, at] = place_of(*old);
   CHECK(cell.seen_by(kLatest) == old);
   if (cell.has_chain()) return cell.chain()->latest.store(item, std::memory_order_release);
-  part_of(old->hash).cells().set(at, Cell::of(item));
+  part_of(old->hash).cells().set(at, Cell::of(item->hash, item));
 }
 
 void HashIndex::erase(const Item* item) {
@@ -141,25 +143,27 @@ void HashIndex::link(OldVersion* version) {
   version->latest.store(cell.seen_by(kLatest), std::memory_order_relaxed);
   if (cell.has_chain()) {
     version->older.store(cell.chain(), std::memory_order_relaxed);
+    version->since = cell.chain()->until;
     cell.chain()->newer = version;
   }
   if (cell.word == 0) ++chains_without_latest_;
-  cell.word == 0 ? add(named.hash, Cell::of(version)) : part_of(named.hash).cells().set(at, Cell::of(version));
+  const Cell linked = Cell::of(named.hash, version);
+  cell.word == 0 ? add(named.hash, linked) : part_of(named.hash).cells().set(at, linked);
   io::interleave();
 }
 
 void HashIndex::unlink(OldVersion* newest) {
   const Item& named = *newest->item.load();
   const auto [cell, at] = place_of(named);
-  if (cell.word != Cell::of(newest).word) return;  // its space has been dropped and made again
+  if (cell.word != Cell::of(named.hash, newest).word) return;  // its space has been dropped and made again
   Part& part = part_of(named.hash);
   Item* latest = newest->latest.load();
   if (OldVersion* older = newest->older.load()) {
     older->latest.store(latest, std::memory_order_release);
     io::interleave();
-    part.cells().set(at, Cell::of(older));
+    part.cells().set(at, Cell::of(named.hash, older));
   } else if (latest != nullptr) {
-    part.cells().set(at, Cell::of(latest));
+    part.cells().set(at, Cell::of(named.hash, latest));
   } else {
     --chains_without_latest_;
     remove_from(part, at);

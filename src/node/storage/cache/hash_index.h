@@ -84,13 +84,13 @@ class HashIndex {
 
   // From the top: the tag, whether it points to an old version, and the pointer. It is 0 if empty.
   struct Cell {
-    static Cell of(const Item* item);
-    static Cell of(const OldVersion* version);
+    static Cell of(uint64_t hash, const Item* item);
+    static Cell of(uint64_t hash, const OldVersion* version);
 
     uint64_t tag() const { return word >> (64 - kTagBits); }
     bool has_chain() const { return (word >> kPointerBits & 1) != 0; }
     OldVersion* chain() const { return unpack<OldVersion>(word); }
-    // The writer may be editing the latest version of a record that has old ones, so its name is taken from those.
+    // A record that has old versions may have no latest one in memory, so its name is taken from those.
     const Item* named() const {
       return has_chain() ? chain()->item.load(std::memory_order_acquire) : unpack<Item>(word);
     }
@@ -123,12 +123,14 @@ class HashIndex {
       }
     }
     Item* find(uint64_t hash, View name, size_t expected_bytes, SnapshotNumber snapshot) const {
+      Item* seen = nullptr;
       const auto has_the_name = [&](Cell cell) {
-        const Item* item = cell.named();
+        seen = cell.seen_by(snapshot);
+        const Item* item = seen != nullptr ? seen : cell.named();  // so only one version has to come from memory
         item->fetch(expected_bytes);
         return item->name() == name;
       };
-      return probe(hash, has_the_name).cell.seen_by(snapshot);
+      return probe(hash, has_the_name).cell.word != 0 ? seen : nullptr;
     }
 
     std::atomic<uint64_t>* first = nullptr;

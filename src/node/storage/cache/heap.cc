@@ -13,7 +13,7 @@ namespace {
 
 constexpr size_t kSlabHeaderBytes = 64;
 constexpr size_t kSlabsCompared = 8;
-constexpr size_t kRecycledBytesMax = 16 * kKiB;  // of each class
+constexpr size_t kRecycledShare = 8192;  // of the budget, for each class
 
 size_t class_of(size_t bytes) {
   if (bytes <= kEvenClassBytes) return bytes / kItemAlignment;
@@ -115,9 +115,13 @@ void Heap::free(Item* item) {
   if (slab.items == 0 && size.holes > size.cells_per_slab) release(slab);
 }
 
+void Heap::fit_budget(size_t bytes) {
+  recycled_bytes_max_ = std::clamp(bytes / kRecycledShare, kRecycledBytesMin, kRecycledBytesMax);
+}
+
 void Heap::recycle(Item* item) {
   Class& size = classes_.at(item->slab_class);
-  const bool has_room = item->slab_class != 0 && size.recycled_bytes < kRecycledBytesMax;
+  const bool has_room = item->slab_class != 0 && size.recycled_bytes < recycled_bytes_max_;
   if (!has_room || item->shared != 0 || (size.emptied_slabs > 0 && slab_of(item).is_emptied))
     return Item::destroy(item);
   item->hash = std::bit_cast<uint64_t>(std::exchange(size.recycled, item));

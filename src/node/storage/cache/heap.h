@@ -27,10 +27,12 @@ class Heap {
 
   Item* make(const store::Key& key, size_t room_bytes);  // an absent record with room for a value
   Item* copy(const Item& item);
-  void expect_copy(const Item& item) const { classes_.at(item.slab_class).fetch_next_cell(); }
   static void free(Item* item);
   void recycle(Item* item);                 // a faster Item::destroy, for an item of this heap
   void retire(Item* item, Epochs& epochs);  // in its place, for one that an index has pointed to
+
+  // Where there is memory to spare, it keeps enough recycled cells for all that a round of readers lets go of at once.
+  void fit_budget(size_t bytes);
 
   size_t loose_bytes() const { return loose_slabs_ * kSlabBytes; }  // that moving items could give back
   // Tries one slab of the class with the most holes. If all its items `can_move`, each is passed to `move`, which
@@ -38,7 +40,9 @@ class Heap {
   bool empty_a_slab(Visitor<bool(const Item&)> can_move, Visitor<void(Item*)> move);
 
  private:
-  static constexpr size_t kFetchedBytesMax = kKiB;
+  static constexpr size_t kFetchedBytesMax = 4 * kKiB;
+  static constexpr size_t kRecycledBytesMin = 16 * kKiB;
+  static constexpr size_t kRecycledBytesMax = 256 * kKiB;
   static constexpr size_t kSlabBytes = SlabPool::kSlabBytes;
 
   struct Class;
@@ -66,7 +70,8 @@ class Heap {
     Item* take_recycled();
     void free_recycled();
     void fetch_next_cell() const {
-      if (recycled != nullptr) prefetch_to_write(recycled, std::min<size_t>(cell_bytes, kFetchedBytesMax));
+      const Item* next = recycled != nullptr || open.empty() ? recycled : open.front().first_hole;
+      if (next != nullptr) prefetch_to_write(next, std::min<size_t>(cell_bytes, kFetchedBytesMax));
     }
   };
 
@@ -77,6 +82,7 @@ class Heap {
   SlabPool pool_;
   std::array<Class, kSmallClasses> classes_;
   size_t loose_slabs_ = 0;
+  size_t recycled_bytes_max_ = kRecycledBytesMin;  // of each class
 };
 
 }  // namespace lockstep::cache

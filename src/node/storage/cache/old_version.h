@@ -1,8 +1,6 @@
 // A record as it was until some change, for the snapshots that were taken before that.
 #pragma once
 
-#include <boost/intrusive/slist.hpp>
-
 #include "common/io/interleave.h"
 #include "node/storage/cache/item.h"
 
@@ -13,9 +11,7 @@ using SnapshotNumber = uint64_t;
 constexpr SnapshotNumber kLatest = UINT64_MAX;  // sees every change
 
 // A record's old versions form a chain, and its cell in the index points to the newest. Other records pay nothing.
-struct OldVersion : boost::intrusive::slist_base_hook<boost::intrusive::link_mode<boost::intrusive::normal_link>> {
-  OldVersion(Item* before, SnapshotNumber first_to_see_change) : item(before), until(first_to_see_change) {}
-
+struct OldVersion {
   // For the newest of a chain. Null: the snapshot sees the latest version, and only the store has that.
   Item* seen_by(SnapshotNumber snapshot) const {
     if (snapshot >= until) return latest.load();
@@ -27,14 +23,12 @@ struct OldVersion : boost::intrusive::slist_base_hook<boost::intrusive::link_mod
     }
   }
 
-  std::atomic<Item*> item;  // it changes only from `unread` to what the store had
-  const SnapshotNumber until;
+  std::atomic<Item*> item;              // it changes only from `unread` to what the store had
+  SnapshotNumber since = 0;             // of the snapshots that still exist, those from here up to `until` see it
+  SnapshotNumber until = 0;             // the first that sees the change. Neither changes once it is linked
   std::atomic<Item*> latest = nullptr;  // kept current only in the newest
   std::atomic<OldVersion*> older = nullptr;
   OldVersion* newer = nullptr;
 };
-
-using OldVersions = boost::intrusive::slist<OldVersion, boost::intrusive::cache_last<true>,
-                                            boost::intrusive::constant_time_size<false>>;
 
 }  // namespace lockstep::cache

@@ -1,7 +1,6 @@
 #pragma once
 
-#include <deque>
-
+#include "common/base/long_deque.h"
 #include "node/storage/cache/item.h"
 
 namespace lockstep::cache {
@@ -42,13 +41,13 @@ class Queue {
     bytes_ += item->allocation() - old->allocation();
   }
 
-  const std::deque<Item*>& items() const { return items_; }
+  const LongDeque<Item*>& items() const { return items_; }
   size_t size() const { return items_.size(); }
   size_t bytes() const { return bytes_; }
 
  private:
   uint32_t id_;
-  std::deque<Item*> items_;
+  LongDeque<Item*> items_;
   uint32_t front_place_ = 0;
   size_t bytes_ = 0;
 };

@@ -67,7 +67,7 @@ class RetainedSnapshot final : public Snapshot {
   absl::InlinedVector<SeenSpace, 8> spaces_;
   SpaceSize total_;
   Task on_revoked_;
-  OldVersions kept_;  // that no later snapshot sees
+  std::vector<OldVersion*> kept_;  // that no later snapshot sees
   absl::InlinedVector<uint64_t, 2> resting_on_;
   int readers_ = 0;
   bool holds_back_removals_ = false;

@@ -3,9 +3,21 @@
 namespace lockstep::cache {
 namespace {
 
-constexpr size_t kFetchedTogether = 16;
+constexpr size_t kMadeTogether = 16;
+constexpr size_t kSettledTogether = 32;
+constexpr size_t kUsuallyKept = 32;  // by one snapshot
 
 size_t bytes_of(const OldVersion& version) { return sizeof version + version.item.load()->allocation(); }
+
+void add_to(std::vector<OldVersion*>& kept, OldVersion* version) {
+  if (kept.empty()) kept.reserve(kUsuallyKept);
+  kept.push_back(version);
+}
+
+void prefetch_last(std::span<OldVersion* const> versions) {
+  for (const OldVersion* version : versions.last(std::min(versions.size(), kSettledTogether)))
+    prefetch_bytes(version, sizeof *version);
+}
 
 }  // namespace
 
@@ -25,7 +37,9 @@ void Versions::remove(RetainedSnapshot& snapshot) {
   if (place == std::ssize(snapshots_) || snapshots_[place] != &snapshot) return;
   snapshots_.erase(snapshots_.begin() + place);
   numbers_.erase(numbers_.begin() + place);
-  unsettled_.splice_after(unsettled_.last(), snapshot.kept_);
+  if (snapshot.kept_.empty()) return;
+  prefetch_last(snapshot.kept_);
+  unsettled_.push_back({snapshot.number(), std::exchange(snapshot.kept_, {})});
 }
 
 void Versions::rest(RetainedSnapshot& snapshot, std::span<const uint64_t> hashes) {
@@ -44,10 +58,20 @@ void Versions::wake(uint64_t hash) {
   }
 }
 
+// The allocator gives memory that readers have just had. The waits for it overlap if several are made at once.
+void Versions::make_blanks() {
+  while (blank_.size() < kMadeTogether)
+    prefetch_to_write(blank_.emplace_back(std::make_unique<OldVersion>()).get(), sizeof(OldVersion));
+}
+
 void Versions::keep(HashIndex& table, Item* item) {
-  auto* version = new OldVersion(item, next_number());
+  if (blank_.empty()) make_blanks();
+  OldVersion* version = blank_.back().release();
+  blank_.pop_back();
+  version->item.store(item, std::memory_order_relaxed);
+  version->until = next_number();
   table.link(version);
-  snapshots_.back()->kept_.push_back(*version);
+  add_to(snapshots_.back()->kept_, version);
   bytes_ += bytes_of(*version);
 }
 
@@ -57,34 +81,38 @@ void Versions::fill(OldVersion& version, Item* item) {
   bytes_ += bytes_of(version);
 }
 
-// Removing a version writes to its item and to its cell in the index, and readers may have taken both to their cores.
-void Versions::fetch_unsettled() {
-  absl::InlinedVector<const Item*, kFetchedTogether> items;
-  for (auto next = unsettled_.begin(); next != unsettled_.end() && items.size() < kFetchedTogether; ++next)
-    prefetch_to_write(items.emplace_back(next->item.load()));
-  for (const Item* item : items) {
-    if (const SpaceState* space = find_space_(item->space)) space->table.fetch_cell_to_write(item->hash);
+void Versions::settle(size_t count) {
+  absl::InlinedVector<OldVersion*, 2 * kSettledTogether> unseen;
+  while (count > 0 && !unsettled_.empty()) {
+    auto& [ended, versions] = unsettled_.back();
+    const ptrdiff_t older = count_before(ended);
+    for (size_t left = std::min({count, versions.size(), kSettledTogether}); left > 0; --left, --count) {
+      OldVersion* version = versions.back();
+      versions.pop_back();
+      const bool is_seen = older > 0 && version->since <= numbers_[older - 1];
+      is_seen ? add_to(snapshots_[older - 1]->kept_, version) : unseen.push_back(version);
+    }
+    versions.empty() ? unsettled_.pop_back() : prefetch_last(versions);
+    if (unseen.size() < kSettledTogether) continue;
+    erase_together(unseen);
+    unseen.clear();
   }
+  erase_together(unseen);
 }
 
-void Versions::settle(size_t count) {
-  size_t fetched = 0;
-  for (size_t settled = 0; settled < count && !unsettled_.empty(); ++settled) {
-    OldVersion& version = unsettled_.front();
-    const bool is_unseen = snapshots_.empty() || numbers_.front() >= version.until;
-    if (is_unseen && settled >= fetched) {
-      fetch_unsettled();
-      fetched = settled + kFetchedTogether;
-    }
-    unsettled_.pop_front();
-    if (is_unseen) {
-      erase(&version);
-      continue;
-    }
-    RetainedSnapshot& heir = *snapshots_[count_before(version.until) - 1];
-    const OldVersion* older = version.older.load();
-    older == nullptr || older->until <= heir.number() ? heir.kept_.push_back(version) : erase(&version);
+// Removing a version writes to its item and to what points to it, and readers may have taken those to their cores.
+void Versions::erase_together(std::span<OldVersion* const> versions) {
+  for (const OldVersion* version : versions) {
+    prefetch_to_write(version->item.load(), sizeof(Item));
+    if (const OldVersion* older = version->older.load()) prefetch_to_write(older, sizeof *older);
+    if (version->newer != nullptr) prefetch_to_write(&version->newer->older);
   }
+  for (const OldVersion* version : versions) {
+    const Item& item = *version->item.load();
+    if (const SpaceState* space = version->newer == nullptr ? find_space_(item.space) : nullptr)
+      space->table.fetch_cell_to_write(item.hash);
+  }
+  for (OldVersion* version : versions) erase(version);
 }
 
 void Versions::erase(OldVersion* version) {

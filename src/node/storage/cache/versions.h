@@ -47,11 +47,18 @@ class Versions {
   size_t memory_bytes() const { return bytes_; }
 
  private:
+  // What was in the care of a snapshot that has ended.
+  struct Unsettled {
+    SnapshotNumber snapshot;
+    std::vector<OldVersion*> versions;
+  };
+
   void wake(uint64_t hash);
   ptrdiff_t count_before(SnapshotNumber number) const {
     return std::ranges::lower_bound(numbers_, number) - numbers_.begin();
   }
-  void fetch_unsettled();
+  void make_blanks();
+  void erase_together(std::span<OldVersion* const> versions);
   void erase(OldVersion* version);
 
   Epochs& epochs_;
@@ -60,7 +67,8 @@ class Versions {
   std::deque<RetainedSnapshot*> snapshots_;
   std::deque<SnapshotNumber> numbers_;  // theirs, so that a search does not wait for memory at each step
   absl::flat_hash_map<uint64_t, absl::InlinedVector<RetainedSnapshot*, 1>> resting_;  // by hash
-  OldVersions unsettled_;
+  std::vector<Unsettled> unsettled_;                                                  // none is empty
+  std::vector<std::unique_ptr<OldVersion>> blank_;
   SnapshotNumber last_number_ = 0;
   size_t bytes_ = 0;
 };

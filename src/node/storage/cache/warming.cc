@@ -44,10 +44,15 @@ void Cache::warm(std::span<Expected> records, Expected::Use use) {
     }
     item->fetch(sizeof(Item) + item->name_bytes + std::min<size_t>(item->value_bytes, kValueBytesMax));
     changed_.staying.fetch_place_of(item);
-    if (!copies) continue;
-    queues_[item->queue].fetch_place_of(item);
-    heap_.expect_copy(*item);
+    for (const auto& batch : batches_) batch->changes.staying.fetch_place_of(item);
+    if (copies) queues_[item->queue].fetch_place_of(item);
   }
+}
+
+void Cache::expect_replacement(const SpaceState& space, const Item& old, size_t value_bytes) const {
+  space.table.fetch_cell_to_write(old.hash);
+  queues_[old.queue].fetch_place_of(&old);
+  if (old.allocation_for(value_bytes) != old.allocation()) changed_.staying.fetch_size_of(&old);
 }
 
 }  // namespace lockstep::cache

@@ -55,6 +55,9 @@ class WorkMeter {
   void charge_pass(uint64_t bytes) {  // for copying, hashing or comparing so many
     if (bytes >= kBytesPassedPerUnit && prices_.passes) charge(bytes / kBytesPassedPerUnit);
   }
+  void charge_search(View sought) {  // in a command's own hash table, which hashes it and compares it
+    if (prices_.large_jobs) charge(2 * (sought.size() / kBytesPassedPerUnit));
+  }
   void charge_bytes(uint64_t bytes) {  // for memory that a command takes besides records
     scratch_bytes_ += bytes;
     charge_lasting_bytes(bytes);

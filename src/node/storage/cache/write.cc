@@ -144,6 +144,7 @@ void Write::recount(Change& change, size_t size, bool present) {
 
 void Write::move_to(Change& change, size_t room_bytes, size_t kept_bytes) {
   Slot& slot = *change.slot;
+  if (slot.item == slot.original) cache_.expect_replacement(*change.space, *slot.original, room_bytes);
   // The cache cannot move a transaction's copies, so many of them in its slabs would keep it from shrinking.
   const bool is_apart = keeps_originals_ && meter_.peak_bytes() > kBytesInSlabsMax;
   Item* copy = is_apart ? Item::make_in(::operator new(slot.item->allocation_for(room_bytes)), slot.item->key())
@@ -182,6 +183,10 @@ uint64_t Write::changed_bytes() const {
     if (change.writes > 0 && item.present != 0) bytes += item.name_bytes + Stub::value_bytes_of(item);
   }
   return bytes;
+}
+
+size_t Write::changed_records() const {
+  return std::ranges::count_if(changes_, [](const Change& change) { return change.writes > 0; });
 }
 
 bool Write::settle_undos(const Slot& slot) {

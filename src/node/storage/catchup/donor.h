@@ -41,7 +41,7 @@ class Donor {
  private:
   friend class Transfer;
 
-  void give_turn();
+  void serve_next();
 
   io::Loop& loop_;
   Source source_;
@@ -51,7 +51,7 @@ class Donor {
   std::list<std::shared_ptr<Transfer>> transfers_;
   std::deque<std::weak_ptr<Transfer>> due_;  // to read a chunk
   bool reading_ = false;
-  std::unique_ptr<io::Alarm> turn_;
+  std::unique_ptr<io::Alarm> serve_alarm_;
   std::unique_ptr<io::Worker> worker_;
   std::unique_ptr<io::Worker> prompt_worker_;  // for small data
 };

@@ -15,8 +15,8 @@ void Lane::set_patience(Duration patience) {
 }
 
 void Lane::wait_afresh() {
-  const bool donors_turn = !offer_ || (awaits_chunks_ && unwritten_chunks_ == 0);
-  if (patience_ && donors_turn) return overdue_->after(*patience_);
+  const bool awaits_donor = awaits_offer_ || (awaits_chunks_ && unwritten_chunks_ == 0);
+  if (patience_ && awaits_donor) return overdue_->after(*patience_);
   overdue_->cancel();
 }
 
@@ -30,13 +30,20 @@ void Lane::begin(store::Intake& intake, const Want& want) {
   wait_afresh();
 }
 
+void Lane::ask_again() {
+  awaits_offer_ = true;
+  send(Ask{history().mark.position});
+  wait_afresh();
+}
+
 void Lane::on_received(Message message) {
   if (auto* chunk = std::get_if<store::Chunk>(&message); chunk != nullptr && awaits_chunks_)
     return take(std::move(*chunk));
   Offer* offer = std::get_if<Offer>(&message);
-  if (offer == nullptr || offer_ || !offer->stock.history.mark.is_known())
+  if (offer == nullptr || !awaits_offer_ || !offer->stock.history.mark.is_known())
     return end(failure("the donor spoke out of turn"));
   offer_ = std::move(*offer);
+  awaits_offer_ = false;
   wait_afresh();
   owner_.on_offer(*this);
 }

@@ -22,9 +22,10 @@ class Lane final : private Conversation {
   using Conversation::end;
   void set_patience(Duration patience);
   void begin(store::Intake& intake, const Want& want);
+  void ask_again();  // it is not usable until the new offer comes
 
   bool ended() const { return ended_; }
-  bool usable() const { return offer_ && !ended_; }
+  bool usable() const { return !awaits_offer_ && !ended_; }
   bool was_used() const { return intake_ != nullptr; }
   const Offer& offer() const { return *offer_; }
   const store::History& history() const { return offer_->stock.history; }
@@ -40,6 +41,7 @@ class Lane final : private Conversation {
 
   Owner& owner_;
   std::optional<Offer> offer_;
+  bool awaits_offer_ = true;
   bool ended_ = false;
 
   store::Intake* intake_ = nullptr;

@@ -2,7 +2,8 @@
 //
 // The receiver asks several donors for a checkpoint, and each offers a new one of its own. It then wants one range
 // after another from each, and the donor streams the records in chunks. Since position 0 means all of them, the same
-// request serves for a first copy, an old one, a damaged one and one that was interrupted.
+// request serves for a first copy, an old one, a damaged one and one that was interrupted. Between ranges the
+// receiver may ask again, and gets a newer checkpoint.
 #pragma once
 
 #include "common/wire/link.h"

@@ -12,6 +12,7 @@ constexpr uint64_t kMemoryBytesPerLane = 16 * kMiB;
 constexpr uint64_t kWindowBytesMax = 64 * kMiB;
 // A donor that has yet to offer may be able to give a difference. It is awaited for a part of a whole copy's time.
 constexpr uint64_t kBytesPerAwaitedMs = 4 * kMiB;
+constexpr Duration kShortRound = 700ms;  // so much of the log is soon applied
 
 // Hashes are evenly spread within each space.
 std::vector<store::Range> share_out(const store::Stock& stock, uint64_t count) {
@@ -78,6 +79,7 @@ void RangeFetch::fill(const store::Options& options, Result<store::Intake::Found
     if (old == store::Intake::OldCheckpoint::kInTheWay && &lane != &lanes_[*first_donor_])
       lane.end(failure("only one donor is wanted"));
   }
+  may_repeat_ = old == store::Intake::OldCheckpoint::kSound || old == store::Intake::OldCheckpoint::kWrong;
   const store::Stock& stock = lanes_[*first_donor_].offer().stock;
   const uint64_t count =
       env_.chaos.sometimes("a small copy is shared") ? kSharesOfSmallCopy : (stock.total_bytes() / kShareBytesMin) + 1;
@@ -104,6 +106,7 @@ void RangeFetch::advance() {
     if (std::ranges::all_of(lanes_, &Lane::ended)) end(last_failure_);
     return;
   }
+  if (complete_) return take_newer_or_finish();
   const auto is_busy = [](const Lane& lane) { return lane.range().has_value(); };
   const auto busy_max = static_cast<ptrdiff_t>(intake_->options().memory_bytes / kMemoryBytesPerLane) + 2;
   for (Lane& lane : lanes_) {
@@ -143,15 +146,47 @@ void RangeFetch::conclude() {
   }
   const std::vector<store::Coverage::Stretch> stretches = intake_->coverage().within({});
   const store::Mark mark = lane->history().mark;
-  if (stretches.size() == 1 && stretches.front().since == store::Since::of(mark)) {
-    hang_up();
-    return intake_->finish(lane->offer().checkpoint, lane->offer().stock, [this] { done_({}); });
-  }
+  if (stretches.size() == 1 && stretches.front().since == store::Since::of(mark))
+    return wants_newer(lane->offer()) ? ask_for_newer(*lane) : finish(lane->offer());
   if (assign(*lane, std::array{store::Range()}, mark.position)) return;
   if (offers_may_come && env_.loop.now() < offers_awaited_until_)
     return next_->after(offers_awaited_until_ - env_.loop.now());
   intake_->start_over();
   next_->this_turn();
+}
+
+// Small data needs none, since the others slow their writes for a node that applies the log too slowly (slowdown.h).
+bool RangeFetch::wants_newer(const Offer& complete) {
+  const uint64_t data_bytes = complete.stock.total_bytes();
+  if (!may_repeat_ || intake_->usage().disk_bytes + (data_bytes / 4) > store::usual_bytes_max(intake_->options()))
+    return false;
+  if (data_bytes < kLargeDataBytes) return !last_round_ && env_.chaos.sometimes("a small copy has a second round");
+  const Duration round = env_.loop.now() - round_began_;
+  return round > kShortRound && (!last_round_ || round < *last_round_ * 3 / 4);
+}
+
+void RangeFetch::ask_for_newer(Lane& lane) {
+  const Instant now = env_.loop.now();
+  last_round_ = now - std::exchange(round_began_, now);
+  complete_ = lane.offer();
+  for (Lane& other : lanes_) &other == &lane ? other.ask_again() : other.end(failure("one donor gives the rest"));
+  next_->this_turn();
+}
+
+// The store has a whole checkpoint, which will do if the donor is gone, is slow, or can give no difference.
+void RangeFetch::take_newer_or_finish() {
+  const Lane* const lane = newest_lane();
+  const Duration patience = round_began_ + *last_round_ - env_.loop.now();
+  if (lane == nullptr && patience > 0us && !std::ranges::all_of(lanes_, &Lane::ended)) return next_->after(patience);
+  if (lane == nullptr || !lane->history().covers(store::Since::of(complete_->stock.history.mark)))
+    return finish(*complete_);
+  complete_.reset();
+  conclude();
+}
+
+void RangeFetch::finish(const Offer& complete) {
+  hang_up();
+  intake_->finish(complete.checkpoint, complete.stock, [this] { done_({}); });
 }
 
 Lane* RangeFetch::newest_lane() {

@@ -3,6 +3,9 @@
 // First, each range that is older than the position asked for comes from whichever donor is free. The donors'
 // checkpoints are a moment apart, so the one with the newest then gives what has changed since the others'. If no donor
 // still has the erasures that a range lacks, the copy starts over from nothing.
+//
+// The log grows meanwhile, and a cold node may apply it hardly faster than it grows. A difference is much cheaper. So a
+// copy that took long is followed by ever shorter ones, as in the live migration of a virtual machine.
 #pragma once
 
 #include <deque>
@@ -40,6 +43,10 @@ class RangeFetch final : public Fetch, private Lane::Owner, private store::Intak
   void advance();
   bool assign(Lane& lane, std::span<const store::Range> shares, Position older_than);
   void conclude();
+  bool wants_newer(const Offer& complete);
+  void ask_for_newer(Lane& lane);
+  void take_newer_or_finish();
+  void finish(const Offer& complete);
   Lane* newest_lane();
   void hang_up();
   void end(const Status& outcome);
@@ -56,6 +63,12 @@ class RangeFetch final : public Fetch, private Lane::Owner, private store::Intak
   size_t chunk_bytes_max_ = SIZE_MAX;
   Status last_failure_ = failure("no donor has come far enough");
   bool ended_ = false;
+
+  // A round runs from asking for a checkpoint until the store has all of it.
+  Instant round_began_ = env_.loop.now();
+  std::optional<Duration> last_round_;
+  bool may_repeat_ = false;
+  std::optional<Offer> complete_;  // while a newer one is awaited
 
   std::optional<store::Intake> intake_;
   std::deque<Lane> lanes_;

@@ -40,7 +40,7 @@ struct Peer {
                                 .checkpoint = [this](auto done) { done(driver->store().snapshot()); },
                                 .on_damage = [this](const Status& cause) { damage = cause; },
                                 .zone = "east",
-                                .stored_bytes = [] { return uint64_t{0}; }},
+                                .stored_bytes = [this] { return claimed_bytes; }},
                   kGiB);
     applied = checkpointed = mark_in(driver->store().snapshot()->checkpoint()).position;
   }
@@ -64,6 +64,7 @@ struct Peer {
   io::Env& env = machine.env();
   const std::vector<OwnedBatch>& log;
   store::Options options{.directory = "store", .memory_bytes = 16 * kMiB, .mark_of = mark_in};
+  uint64_t claimed_bytes = 0;  // the size by which its donor decides whether to rest
   uint64_t term = 1;
   ClusterId cluster = 1;
   Position applied = 0;
@@ -107,7 +108,8 @@ struct Rig {
       offered.fill(receiver.options, store::Intake::find(receiver.env.disk, receiver.options), old);
       return Status();
     };
-    const Ask ask{std::ranges::min_element(donors, {}, &Peer::applied)->applied, std::move(zone)};
+    asked_for = std::ranges::min_element(donors, {}, &Peer::applied)->applied;
+    const Ask ask{asked_for, std::move(zone)};
     fetch.emplace(receiver.env, std::move(links), ask, fill, [this](const Status& status) { outcome = status; });
   }
   bool run_until_received(uint64_t bytes) {
@@ -125,7 +127,7 @@ struct Rig {
   }
   void expect_right_copy() {
     receiver.open();
-    EXPECT_GE(receiver.applied, std::ranges::min_element(donors, {}, &Peer::applied)->applied);
+    EXPECT_GE(receiver.applied, asked_for);
     testing::Records right;
     for (const OwnedBatch& batch : std::span(log).first(receiver.applied)) testing::apply(batch, right);
     testing::Records wrong;
@@ -150,6 +152,7 @@ struct Rig {
   std::vector<OwnedBatch> log;
   std::deque<Peer> donors;
   Peer receiver{world, "receiver", log};
+  Position asked_for = 0;
   std::optional<Status> outcome;
   std::optional<RangeFetch> fetch;
   Fetch::Progress progress;
@@ -193,6 +196,65 @@ TEST_F(CatchUp, WithNoDonorLeftItFails) {
   ASSERT_TRUE(run_until_received(kDataBytes / 2));
   for (Peer& donor : donors) donor.close();
   EXPECT_FALSE(finish().ok());
+}
+
+TEST_F(CatchUp, ADonorWhoseLoopHasLongTurnsStillGivesLargeDataQuickly) {
+  while (donors.size() > 1) donors.pop_back();
+  donors_apply();
+  donors[0].claimed_bytes = kLargeDataBytes;
+  donors[0].machine.loop().processor().set_costs({.look = 10us});
+  io::Loop& loop = donors[0].env.loop;
+  std::unique_ptr<io::Alarm> work;
+  work = loop.alarm([&] {
+    for (const Instant end = loop.now() + 3ms; loop.now() < end;) continue;
+    work->next_turn();
+  });
+  work->next_turn();
+  receiver.options.memory_bytes = 256 * kMiB;
+  const Duration began = world.now();
+  start();
+  ASSERT_TRUE(run_until_received(kDataBytes));
+  EXPECT_LT(world.now() - began, 500ms);
+}
+
+class SecondRound : public CatchUp {
+ protected:
+  void SetUp() override {
+    world.chaos().force("a small copy has a second round", 1);
+    while (donors.size() > 1) donors.pop_back();
+    donors_apply();
+    start();
+    ASSERT_TRUE(run_until_received(kMiB));
+  }
+};
+
+TEST_F(SecondRound, BringsWhatChangedDuringTheFirst) {
+  receiver.machine.pause();
+  write(kKeys, 100, 1000);
+  write(kKeys, 77, std::nullopt);
+  donors_apply();
+  receiver.machine.resume();
+  ASSERT_EQ(finish(), Status());
+  expect_right_copy();
+  EXPECT_EQ(receiver.applied, log.size());
+  EXPECT_LT(progress.bytes, kDataBytes / 10 * 11);
+}
+
+TEST_F(SecondRound, IsLeftOutIfTheDonorCanGiveNoDifference) {
+  receiver.machine.pause();
+  write(kKeys, 77, std::nullopt);
+  donors[0].driver->store().forget_before({log.size(), 1});
+  donors_apply();
+  receiver.machine.resume();
+  ASSERT_EQ(finish(), Status());
+  expect_right_copy();
+  EXPECT_EQ(receiver.applied, 1);
+}
+
+TEST_F(SecondRound, IsLeftOutIfTheDonorMakesNoNewCheckpoint) {
+  donors[0].checkpointed = 0;
+  ASSERT_EQ(finish(), Status());
+  expect_right_copy();
 }
 
 TEST_F(CatchUp, OnlyWhatChangedIsReadAndSent) {
@@ -396,8 +458,8 @@ class RandomCatchUps : public Rig {
   using Rig::Rig;
 
   void run() {
-    for (const char* path :
-         {"a small copy is shared", "a small copy saves its progress", "the store makes tiny tables"})
+    for (const char* path : {"a small copy is shared", "a small copy saves its progress",
+                             "a small copy has a second round", "the store makes tiny tables"})
       world.chaos().force(path, rng.chance(0.7) ? 0.7 : 0);
     world.chaos().force("the store merges early", rng.chance(0.3) ? 0.05 : 0);
     write(rng.chance(0.8) ? 4000 : 0, 1, 1000);  // so that most merges leave the oldest run alone
@@ -406,6 +468,7 @@ class RandomCatchUps : public Rig {
       for (uint64_t faults = rng.below(3); faults > 0; --faults) {
         go_on();
         start();
+        if (rng.chance(0.5)) go_on();
         interrupt();
       }
       go_on();

@@ -29,7 +29,10 @@ struct RangeTransfer::Walk {
 bool RangeTransfer::take(const Message& message) {
   return std::visit(Cases{
                         [&](const Ask& ask) {
-                          if (was_asked() || (!ask.zone.empty() && !zone().empty() && ask.zone != zone())) return false;
+                          if (walk_ || (was_asked() && !holds_snapshot())) return false;
+                          if (!ask.zone.empty() && !zone().empty() && ask.zone != zone()) return false;
+                          release_snapshot();
+                          stock_ = {};
                           prepare_snapshot(ask.at_least);
                           return true;
                         },

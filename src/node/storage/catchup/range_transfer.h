@@ -17,6 +17,7 @@ class RangeTransfer final : public Transfer {
   bool is_unfinished() const override { return walk_ != nullptr; }
   bool wants_to_read() const override;
   Reading next_reading(size_t enough_bytes) override;
+  bool decodes_records() const override { return false; }
 
   store::Stock stock_;
   std::shared_ptr<Walk> walk_;      // until the range's last chunk is sent

@@ -87,6 +87,7 @@ void Tail::write_if_due() {
   if (newest_bytes_ < kFileBytes || room_bytes() == 0) return;
   const auto file = files_.emplace_back(
       std::make_shared<File>(fmt::format("{}/{}", directory_, files_made_++), std::exchange(newest_bytes_, 0)));
+  file->last = newest_.back().position;
   file_bytes_ += file->bytes;
   ++writes_;
   run(
@@ -113,6 +114,14 @@ std::vector<feed::Entry> Tail::take() {
   }
   if (!reading_ && !files_.empty()) read_oldest();
   return taken;
+}
+
+void Tail::skip_through(Position position) {
+  if (reading_ || !oldest_.empty()) return;
+  for (; !files_.empty() && files_.front()->last <= position; files_.pop_front()) {
+    worker_.run([&disk = disk_, path = files_.front()->path] { disk.remove(path).IgnoreError(); }, nullptr);
+    file_bytes_ -= files_.front()->bytes;
+  }
 }
 
 void Tail::read_oldest() {

@@ -26,6 +26,7 @@ class Tail {
 
   // The oldest entries, some megabytes at most. None if they must first be read, and then `on_change` follows.
   std::vector<feed::Entry> take();
+  void skip_through(Position position);  // before the first `take`, which may still give some of those entries
   bool empty() const { return files_.empty() && newest_.empty(); }
   const Status& status() const { return status_; }  // of the disk
 
@@ -33,6 +34,7 @@ class Tail {
   struct File {
     Bytes path;
     size_t bytes = 0;  // at most
+    Position last = 0;
     // The worker's.
     size_t length = 0;
     uint64_t checksum = 0;

@@ -23,6 +23,26 @@ TEST(Tail, KeepsWithinItsLimitThoughEntriesGoOnArriving) {
   EXPECT_TRUE(world.run_until([&] { return (taken += tail.take().size()) == 7; }, 1s));
 }
 
+TEST(Tail, SkipsTheFilesThatACheckpointCovers) {
+  sim::World world(1);
+  sim::Machine& machine = world.add_machine("node");
+  const auto worker = machine.env().loop.worker("tail", io::Urgency::kPrompt);
+  Tail tail(machine.disk(), *worker, "tail", kGiB, [] {});
+  const auto payload = std::make_shared<const Bytes>(kMiB / 2, 'p');  // two fill a file
+  for (Position position = 1; position <= 8; ++position)
+    tail.append({.position = position, .proposals = {{7, position, *payload}}, .storage = payload, .bytes = kMiB / 2});
+  tail.skip_through(5);
+  world.run_for(1s);
+  EXPECT_LT(machine.disk().used_bytes(), 3 * kMiB);
+  std::vector<Position> taken;
+  const auto take_all = [&] {
+    for (const feed::Entry& entry : tail.take()) taken.push_back(entry.position);
+    return tail.empty();
+  };
+  ASSERT_TRUE(world.run_until(take_all, 1s));
+  EXPECT_EQ(taken, (std::vector<Position>{5, 6, 7, 8}));
+}
+
 TEST(Tail, GivesBackEveryEntryInOrderWhileMoreArrive) {
   sim::World world(1);
   io::Env& env = world.add_machine("node").env();

@@ -9,13 +9,15 @@ constexpr Duration kPoll = 5ms;
 constexpr Duration kDrainPoll = 1ms;
 constexpr Duration kStalledAfter = 2s;
 constexpr Duration kDiskSharedFor = 1s;  // after another's read
-// How late an alarm rings is how long a client's request now waits for the loop. After a full reading, the donor rests
-// for this many times that.
+// How late an alarm rings is how long a client's request now waits for the loop. The donor rests for this many times
+// that after each chunk, but no longer than leaves the loop nine tenths of its time.
 constexpr int kRestPerLateness = 8;
-constexpr Duration kLatenessMax = 5ms;
-// A reading waits for two turns of the loop, so it is long unless sending it all at once would hold clients up.
+constexpr Duration kRestPerChunkMax = 1200us;
+// A reading waits for the loop, so it is long unless sending it all at once would add much to the clients' wait.
 constexpr size_t kLongReadingBytes = kMiB;
 constexpr Duration kLatenessOfIdleLoop = 200us;
+constexpr Duration kLatenessOfLongTurns = 1ms;
+constexpr Duration kLatenessMax = 5ms;
 constexpr size_t kUnsentBytesMax = kMiB;
 
 }  // namespace
@@ -26,7 +28,7 @@ Transfer::Transfer(Donor& donor, std::unique_ptr<wire::Link> link)
       rests_(donor.source_.stored_bytes() >= kLargeDataBytes),
       disk_reads_(donor.source_.disk_reads ? donor.source_.disk_reads() : 0),
       poll_(donor.loop_.alarm([this] { checkpoint_if_due(); })),
-      rest_(donor.loop_.alarm([this] { await_turn(); })) {}
+      rest_(donor.loop_.alarm([this] { join_queue(); })) {}
 
 // A receiver that has stalled must not stop the others, and by then the node has made room for what it holds.
 size_t Transfer::held_bytes() const { return now() < read_at_ + kStalledAfter ? kept_bytes() + unsent() : 0; }
@@ -83,44 +85,53 @@ void Transfer::advance() {
   rest_->after(rested_at_ - at);
 }
 
-void Transfer::await_turn() {
+void Transfer::join_queue() {
   if (unsent() > kUnsentBytesMax) {
     rested_at_ = now() + kDrainPoll;
     return rest_->after(kDrainPoll);
   }
   lateness_ = std::clamp(now() - rested_at_, 0us, kLatenessMax);
   donor_.due_.push_back(weak_from_this());
-  donor_.give_turn();
+  donor_.serve_next();
 }
 
 void Transfer::read_chunks() {
   const bool has_clients = shares_disk() || lateness_ > kLatenessOfIdleLoop;
-  Reading reading = next_reading(rests_ && has_clients ? kChunkBytesMax : kLongReadingBytes);
-  auto bytes = std::make_shared<Result<size_t>>();
+  const bool is_short = rests_ && has_clients && (decodes_records() || !has_long_turns_);
+  Reading reading = next_reading(is_short ? kChunkBytesMax : kLongReadingBytes);
+  auto outcome = std::make_shared<Outcome>(now());
   io::Worker& worker = rests_ ? *donor_.worker_ : *donor_.prompt_worker_;
   worker.run(
-      [bytes, job = std::move(reading.job)]() mutable { *bytes = job(); },
-      [&donor = donor_, weak = weak_from_this(), bytes, send = std::move(reading.send), began = now()]() mutable {
+      [outcome, &loop = donor_.loop_, job = std::move(reading.job)]() mutable {
+        outcome->bytes = job();
+        outcome->ended = loop.now();
+      },
+      [&donor = donor_, weak = weak_from_this(), outcome, send = std::move(reading.send)]() mutable {
         donor.reading_ = false;
-        donor.turn_->this_turn();
+        donor.serve_alarm_->this_turn();
         const auto self = weak.lock();
         if (!self) return;
-        if (!bytes->ok()) {
-          donor.source_.on_damage(bytes->status());
-          return self->end(bytes->status());
+        if (!outcome->bytes.ok()) {
+          donor.source_.on_damage(outcome->bytes.status());
+          return self->end(outcome->bytes.status());
         }
-        self->on_read(**bytes, began);
+        self->on_read(*outcome);
         send();
         self->advance();
       });
+  if (!decodes_records()) worker.hurry();  // rests within a reading would multiply with those after it
 }
 
-// While others read the disk, it also rests for as long as it read, which leaves the disk to them for half the time.
-void Transfer::on_read(size_t bytes, Instant began) {
+// While others read the disk, it rests for at least as long as it read, which leaves the disk to them half the time.
+void Transfer::on_read(const Outcome& outcome) {
   busy_ = false;
   read_at_ = now();
-  const Duration rest = rests_ ? (shares_disk() ? read_at_ - began : 0us) + kRestPerLateness * lateness_ : 0us;
-  rested_at_ = read_at_ + rest * std::min(bytes, kChunkBytesMax) / kChunkBytesMax;
+  has_long_turns_ = std::max(lateness_, read_at_ - outcome.ended) > kLatenessOfLongTurns;
+  const Duration for_chunk =
+      std::min(kRestPerLateness * lateness_, decodes_records() ? Duration::max() : kRestPerChunkMax);
+  const Duration for_loop = for_chunk * std::min(*outcome.bytes, kLongReadingBytes) / kChunkBytesMax;
+  const Duration for_disk = shares_disk() ? outcome.ended - outcome.began : 0us;
+  rested_at_ = outcome.ended + (rests_ ? std::max(for_loop, for_disk) : 0us);
 }
 
 }  // namespace lockstep::catchup

@@ -13,7 +13,7 @@ class Transfer : public Conversation, public std::enable_shared_from_this<Transf
   bool holds_snapshot() const { return snapshot_ != nullptr; }
   size_t held_bytes() const;
   void checkpoint_if_due();
-  void read_chunks();  // when the donor gives it a turn
+  void read_chunks();  // when the donor comes to it
 
  protected:
   struct Reading {
@@ -27,6 +27,8 @@ class Transfer : public Conversation, public std::enable_shared_from_this<Transf
   virtual bool wants_to_read() const = 0;
   virtual Reading next_reading(size_t enough_bytes) = 0;
   virtual size_t kept_bytes() const { return 0; }  // of chunks in memory
+  // Such a reading takes several times as long as one that only copies, so it gives way, and a busy donor rests longer.
+  virtual bool decodes_records() const { return true; }
 
   void prepare_snapshot(Position at_least);
   bool was_asked() const { return at_least_.has_value(); }
@@ -38,14 +40,20 @@ class Transfer : public Conversation, public std::enable_shared_from_this<Transf
   void give(Message message);
 
  private:
+  struct Outcome {  // of a reading
+    Instant began;
+    Instant ended;
+    Result<size_t> bytes;
+  };
+
   void on_received(Message message) final;
   void on_ended(const Status& cause) final;
 
   Instant now() const { return donor_.loop_.now(); }
   bool shares_disk();
   void advance();
-  void await_turn();
-  void on_read(size_t bytes, Instant began);
+  void join_queue();
+  void on_read(const Outcome& outcome);
 
   Donor& donor_;
   const bool rests_;
@@ -59,6 +67,7 @@ class Transfer : public Conversation, public std::enable_shared_from_this<Transf
   Instant read_at_;
   Instant rested_at_;
   Duration lateness_{0};
+  bool has_long_turns_ = false;
   std::unique_ptr<io::Alarm> poll_;
   std::unique_ptr<io::Alarm> rest_;
 };

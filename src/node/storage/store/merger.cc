@@ -20,6 +20,9 @@ constexpr size_t kRunsMax = 160;
 constexpr uint64_t kDebtPerWrittenByteMin = 4;  // a merge of everything needs 3 to free garbage as fast as it comes
 constexpr double kDebtPerWrittenByteMax = 12;
 constexpr uint64_t kBytesPerSecondMin = 32 * kMiB;
+// A long merge takes from the clients for minutes, which their queues cannot absorb, so it goes this much slower.
+// That keeps up while newer merges free most of the garbage. If they do not, the pressure speeds it up.
+constexpr uint64_t kLongMergeSlowdown = 4;
 constexpr uint64_t kMergeSecondsMax = 3600;
 // A checkpoint brings ten seconds' debt at once, and paying that quickly would crowd out reads.
 constexpr double kSecondsToPayMax = 10;
@@ -63,7 +66,8 @@ bool Merger::admits(uint64_t write_bytes) {
   const bool first_asked = !waiting_write_bytes_;
   waiting_write_bytes_ = write_bytes;
   if (first_asked && short_of_disk()) plan();
-  if (first_asked && any_overdue()) patience_alarm_->after(patience_);
+  const bool should_wait = any_overdue() && !has_grace();
+  if (first_asked && should_wait) patience_alarm_->after(patience_);
 
   const bool patient = patience_alarm_->pending() || stack_.runs()->size() > kRunsMax * width() || short_of_memory();
   const bool space_is_coming = planning_ || !merges_.empty() || leaving_bytes() > 0;
@@ -71,7 +75,7 @@ bool Merger::admits(uint64_t write_bytes) {
     if (steps_ == 0) next_step_->next_turn();
     return false;
   }
-  patience_ = any_overdue() ? std::min(2 * patience_, kPatienceMax) : kPatienceMin;
+  patience_ = should_wait ? std::min(2 * patience_, kPatienceMax) : kPatienceMin;
   patience_alarm_->cancel();
   waiting_write_bytes_.reset();
   return true;
@@ -86,7 +90,7 @@ void Merger::on_write(uint64_t stored_bytes, uint64_t index_bytes) {
   const uint64_t room = std::max({memory_left, options_.memory_bytes / 16, index_bytes});
   for (const auto& merge : merges_) {
     const uint64_t debt_for_memory = __uint128_t{merge->input_bytes} * index_bytes / room;
-    merge->debt_bytes += std::max(debt_for(counted_bytes), debt_for_memory);
+    merge->debt_bytes += std::max(debt_for(*merge, counted_bytes), debt_for_memory);
     // Merges run flat out by now. A write waits only for so much as keeps things from getting worse.
     merge->overdue_bytes = behind() ? std::max(counted_bytes * kDebtPerWrittenByteMin, debt_for_memory) : 0;
   }
@@ -120,7 +124,15 @@ uint64_t Merger::spare_bytes_max() const {
   return short_of_disk() ? 0 : std::min(room, 6 * recent_write_bytes_);
 }
 
-struct Merger::Survey {
+// A checkpoint also writes the changed records that the cache would have kept. So on a disk with room, spills may add
+// up for half a second before they call for one.
+uint64_t Merger::spilled_bytes_max() const {
+  if (short_of_disk()) return 0;
+  const uint64_t for_fast_writes = std::min(bytes_of_a_second() / 2, garbage_room() / 16);
+  return std::max({options_.scale_bytes() / 16, live_bytes_ / 16, for_fast_writes});
+}
+
+struct Merger::Weighing {
   std::shared_ptr<const Runs> runs;
   RunSpan spilled;
   RunSpan checkpointed;
@@ -150,44 +162,46 @@ void Merger::plan() {
   plan_is_stale_ = planning_;
   if (planning_ || failed_) return;
   planning_ = true;
-  auto survey =
-      std::make_shared<Survey>(Survey{stack_.runs(), stack_.spilled(), stack_.checkpointed(), recent_count()});
+  auto weighing =
+      std::make_shared<Weighing>(Weighing{stack_.runs(), stack_.spilled(), stack_.checkpointed(), recent_count()});
   hurried_workers_.front()->run(
-      [survey] {
-        survey->spilled_weights = weigh(survey->spilled);
-        survey->checkpointed_weights = weigh(survey->checkpointed);
-        if (survey->recent_count > 0) survey->older_weights = weigh(survey->checkpointed.subspan(survey->recent_count));
+      [weighing] {
+        weighing->spilled_weights = weigh(weighing->spilled);
+        weighing->checkpointed_weights = weigh(weighing->checkpointed);
+        if (weighing->recent_count > 0)
+          weighing->older_weights = weigh(weighing->checkpointed.subspan(weighing->recent_count));
       },
-      [this, survey] {
+      [this, weighing] {
         planning_ = false;
-        on_surveyed(*survey);
-        survey->runs.reset();
+        on_weighed(*weighing);
+        weighing->runs.reset();
         if (plan_is_stale_) plan();
         resume();
         owner_.on_progress();
       });
 }
 
-void Merger::on_surveyed(const Survey& survey) {
-  const std::span<const RunWeight> weights = survey.checkpointed_weights;
+void Merger::on_weighed(const Weighing& weighing) {
+  const std::span<const RunWeight> weights = weighing.checkpointed_weights;
   live_bytes_ = erasure_bytes_ = 0;
   for (const RunWeight& weight : weights) {
     live_bytes_ += weight.live_bytes;
     erasure_bytes_ += weight.erasure_bytes;
   }
-  for (const RunWeight& weight : survey.spilled_weights) erasure_bytes_ += weight.erasure_bytes;
+  for (const RunWeight& weight : weighing.spilled_weights) erasure_bytes_ += weight.erasure_bytes;
   garbage_bytes_ = garbage_in(weights);
 
   const uint64_t limit = garbage_limit();
-  const uint64_t recent_garbage = garbage_bytes_ - std::min(garbage_bytes_, garbage_in(survey.older_weights));
+  const uint64_t recent_garbage = garbage_bytes_ - std::min(garbage_bytes_, garbage_in(weighing.older_weights));
   const bool needs_all = short_of_disk() || short_of_memory() || (garbage_bytes_ > limit && recent_garbage > limit / 2);
-  if (const size_t recent = survey.recent_count; recent == 0 || needs_all) {
-    consider(survey.checkpointed, weights, limit);
+  if (const size_t recent = weighing.recent_count; recent == 0 || needs_all) {
+    consider(weighing.checkpointed, weights, limit);
   } else {
-    consider(survey.checkpointed.subspan(recent), survey.older_weights, limit - std::min(recent_garbage, limit / 2));
-    consider(survey.checkpointed.first(recent), weights.first(recent), limit);
+    consider(weighing.checkpointed.subspan(recent), weighing.older_weights,
+             limit - std::min(recent_garbage, limit / 2));
+    consider(weighing.checkpointed.first(recent), weights.first(recent), limit);
   }
-  consider(survey.spilled, survey.spilled_weights, limit);
+  consider(weighing.spilled, weighing.spilled_weights, limit);
 }
 
 // `side` may be a little out of date, so only those of its runs count that are still there and free.
@@ -215,15 +229,22 @@ void Merger::add_merge(uint64_t output_id, std::span<const RunWeight> inputs) {
   Merge merge{.output_id = output_id, .input_count = inputs.size()};
   // Erasures are kept for peers only while they take little memory. Their index is a fraction of their bytes.
   const Runs& runs = *stack_.runs();
-  merge.forgets = stack_.index_of(output_id) + inputs.size() + 1 == runs.size() ||
-                  erasure_bytes_ > std::max(options_.memory_bytes / 32, runs.back()->index_bytes() / 4);
+  const bool takes_oldest = stack_.index_of(output_id) + inputs.size() + 1 == runs.size();
+  merge.forgets = takes_oldest || erasure_bytes_ > std::max(options_.memory_bytes / 32, runs.back()->index_bytes() / 4);
   for (const RunWeight& weight : inputs) {
     merge.input_bytes += weight.data_bytes;
     merge.output_bytes += weight.live_bytes + weight.erasure_bytes;
   }
+  merge.is_long = takes_oldest && merge.input_bytes > 3 * recent_write_bytes_;
   // So that a long one starts at the pace which the writes will set.
-  merge.debt_bytes = std::min(debt_for(recent_write_bytes_), merge.input_bytes);
+  merge.debt_bytes = std::min(debt_for(merge, recent_write_bytes_), merge.input_bytes);
   merges_.push_back(std::make_unique<Merge>(std::move(merge)));
+}
+
+uint64_t Merger::bytes_of_a_second() const { return std::min(recent_write_bytes_ / 10, options_.memory_bytes); }
+
+uint64_t Merger::garbage_with_spills() const {
+  return garbage_bytes_ + std::min(stack_.spilled_bytes(), live_bytes_ / 4);
 }
 
 uint64_t Merger::garbage_room() const {
@@ -234,8 +255,15 @@ uint64_t Merger::garbage_room() const {
 // A merge of everything copies all that is live, however much it frees. So on a disk with room it waits until it frees
 // as much as it copies, and for a second's writes: little data that is all rewritten that fast is not worth copying.
 uint64_t Merger::garbage_goal() const {
-  const uint64_t last_second = std::min(recent_write_bytes_ / 10, options_.memory_bytes);
-  return std::max(live_bytes_ / 2, std::min(std::max(live_bytes_, last_second), garbage_room() / 3));
+  return std::max(live_bytes_ / 2, std::min(std::max(live_bytes_, bytes_of_a_second()), garbage_room() / 3));
+}
+
+// Where a second's writes are as much as the data, one checkpoint takes the garbage from its goal to where merges count
+// as behind, before the merge has had any time. So it gets a second at full speed, if the disk has room for that.
+bool Merger::has_grace() const {
+  if (static_cast<double>(stack_.runs()->size()) > kRunCounts.first) return false;
+  const auto behind_bytes = static_cast<uint64_t>(kGarbageShares.second * static_cast<double>(garbage_goal()));
+  return garbage_with_spills() < std::min(behind_bytes + bytes_of_a_second(), garbage_room() / 2);
 }
 
 uint64_t Merger::garbage_limit() const {
@@ -266,16 +294,22 @@ double Merger::pressure() const {
   const auto way_through = [](double value, std::pair<double, double> range) {
     return std::clamp((value - range.first) / (range.second - range.first), 0.0, 1.0);
   };
-  const auto garbage = static_cast<double>(garbage_bytes_ + std::min(stack_.spilled_bytes(), live_bytes_ / 4));
+  const auto garbage = static_cast<double>(garbage_with_spills());
   const double share =
       (garbage - static_cast<double>(table_bytes_min(options_))) / static_cast<double>(garbage_goal() + 1);
   return std::max(way_through(share, kGarbageShares),
                   way_through(static_cast<double>(stack_.runs()->size()) / static_cast<double>(width()), kRunCounts));
 }
 
-uint64_t Merger::debt_for(uint64_t written_bytes) const {
+uint64_t Merger::slowdown(const Merge& merge) const {
+  const bool needed_soon = short_of_disk() || behind();
+  return merge.is_long && !needed_soon && !is_quiet(recent_write_bytes_, garbage_bytes_) ? kLongMergeSlowdown : 1;
+}
+
+uint64_t Merger::debt_for(const Merge& merge, uint64_t written_bytes) const {
+  const double least = double{kDebtPerWrittenByteMin} / static_cast<double>(slowdown(merge));
   return static_cast<uint64_t>(static_cast<double>(written_bytes) *
-                               std::lerp(double{kDebtPerWrittenByteMin}, kDebtPerWrittenByteMax, pressure()));
+                               std::lerp(least, kDebtPerWrittenByteMax, pressure()));
 }
 
 bool Merger::any_overdue() const {
@@ -368,10 +402,11 @@ void Merger::end_leg(Merge& merge) {
 
 Duration Merger::time_for(uint64_t bytes) const {
   if (any_overdue()) return Duration(0);
-  uint64_t bytes_per_second = kBytesPerSecondMin;
+  uint64_t bytes_per_second = 1;
   uint64_t debt_bytes = 0;
   for (const auto& merge : merges_) {
-    bytes_per_second = std::max(bytes_per_second, merge->input_bytes / kMergeSecondsMax);
+    bytes_per_second =
+        std::max({bytes_per_second, kBytesPerSecondMin / slowdown(*merge), merge->input_bytes / kMergeSecondsMax});
     debt_bytes += merge->debt_bytes;
   }
   const double seconds_to_pay = std::lerp(kSecondsToPayMax, kSecondsToPayMin, pressure());

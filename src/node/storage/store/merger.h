@@ -41,6 +41,7 @@ class Merger {
   uint64_t live_bytes() const { return live_bytes_; }  // of the last checkpoint, as last estimated
   uint64_t table_bytes() const;
   uint64_t spare_bytes_max() const;
+  uint64_t spilled_bytes_max() const;  // past which a checkpoint is due
   uint64_t disk_bytes() const { return stack_.disk_bytes() + factory_.spares.bytes(); }
   bool short_of_disk() const { return disk_bytes() + waiting_write_bytes_.value_or(0) > usual_bytes_max(options_); }
 
@@ -48,6 +49,7 @@ class Merger {
   struct Merge {
     uint64_t output_id = 0;
     size_t input_count = 0;
+    bool is_long = false;  // it takes the oldest run, and over half a minute's writes
     bool forgets = false;  // the erasures that hide nothing in this store, though they may at a peer
     uint64_t input_bytes = 0;
     uint64_t output_bytes = 0;  // still to come, as estimated
@@ -58,14 +60,17 @@ class Merger {
     std::unique_ptr<ReadAhead> ahead;  // between legs
   };
 
-  struct Survey;
+  struct Weighing;
 
   void plan();
-  void on_surveyed(const Survey& survey);
+  void on_weighed(const Weighing& weighing);
   void consider(RunSpan side, std::span<const RunWeight> weights, uint64_t garbage_bytes_max);
   size_t recent_count() const;
   void add_merge(uint64_t output_id, std::span<const RunWeight> inputs);
   size_t width() const { return always_wide_ ? kWidthMax : width_for(live_bytes_, options_.memory_bytes); }
+  bool has_grace() const;              // whether writes need not wait yet for merges that are behind
+  uint64_t bytes_of_a_second() const;  // that have lately been written, up to the size of the memory
+  uint64_t garbage_with_spills() const;
   uint64_t garbage_room() const;
   uint64_t garbage_goal() const;   // while writes go on
   uint64_t garbage_limit() const;  // past which a merge is due now
@@ -74,7 +79,8 @@ class Merger {
   double pressure() const;  // of garbage and runs, from 0 to 1
   bool short_of_memory() const;
   bool behind() const { return pressure() >= 1 || short_of_memory(); }
-  uint64_t debt_for(uint64_t written_bytes) const;
+  uint64_t slowdown(const Merge& merge) const;  // by which its least pace is divided
+  uint64_t debt_for(const Merge& merge, uint64_t written_bytes) const;
   bool any_overdue() const;
 
   Merge* most_urgent() const;

@@ -94,10 +94,7 @@ class RunStore final : public Store, PointReads::Owner, Merger::Owner {
   void forget_before(Mark mark) override { stack_.forget_before(mark); }
 
   bool wants_checkpoint() const override {
-    if (stack_.has_spilled_drops()) return true;
-    const uint64_t tolerated =
-        merger_.short_of_disk() ? 0 : std::max(options_.scale_bytes() / 16, merger_.live_bytes() / 16);
-    return stack_.spilled_bytes() > tolerated;
+    return stack_.has_spilled_drops() || stack_.spilled_bytes() > merger_.spilled_bytes_max();
   }
 
   std::shared_ptr<const Snapshot> snapshot() override {

@@ -287,6 +287,66 @@ TEST(RunStore, CopiesLessOfValuesThatAreAllRewrittenWithinASecond) {
   EXPECT_LT(node.machine.disk().used_bytes(), kValues * kValueBytes * 5 / 4) << "and the space comes back";
 }
 
+TEST(RunStore, AsksForFewerCheckpointsUnderFastWritesIfTheDiskHasRoom) {
+  const auto checkpoints = [](uint64_t disk_bytes) {
+    Node node(1, disk_bytes, 8 * kMiB);
+    int count = 0;
+    for (int round = 0; round < 600; ++round) {
+      const bool wanted = node.store().wants_checkpoint();
+      count += wanted ? 1 : 0;
+      node.put(1, 10 * node.rng.below(10), 10, 20'000, wanted);
+    }
+    return count;
+  };
+  const int with_room = checkpoints(kGiB);
+  EXPECT_GT(with_room, 20);
+  EXPECT_LT(with_room, checkpoints(16 * kMiB) / 2);
+}
+
+TEST(RunStore, TakesASecondOfWritesAtOnceWithoutWaitingForMerges) {
+  constexpr int kWritesPerSecond = 20;
+  Node node(1, kGiB, 64 * kMiB);
+  const auto slowest_of = [&](int writes, Duration pause) {
+    Duration slowest{};
+    for (; writes > 0; --writes) {
+      const auto began = node.world.now();
+      node.put(1, 50 * node.rng.below(10), 50, 20'000);
+      slowest = std::max(slowest, node.world.now() - began);
+      node.world.run_for(pause);
+    }
+    return slowest;
+  };
+  constexpr Duration kPause = Duration(1s) / kWritesPerSecond;
+  const Duration usual = slowest_of(20 * kWritesPerSecond, kPause);
+  for (int burst = 0; burst < 8; ++burst) {
+    EXPECT_LT(slowest_of(kWritesPerSecond, 0ms), usual * 3 / 2) << "burst " << burst;
+    slowest_of(kWritesPerSecond + (3 * burst), kPause);  // so that each burst meets another amount of garbage
+  }
+}
+
+TEST(RunStore, SpreadsAMergeOfEverythingOverTheWritesThatFollow) {
+  constexpr uint64_t kValues = 8000;
+  constexpr uint64_t kValueBytes = 20'000;
+  constexpr uint64_t kHot = 200;
+  constexpr uint64_t kCold = 100;
+  constexpr uint64_t kBytesPerSecond = (kHot + kCold) * kValueBytes;
+  Node node(1, 4 * kValues * kValueBytes, 64 * kMiB);
+  node.put(1, 0, kValues, kValueBytes);
+  uint64_t busiest = 0;
+  for (uint64_t second = 0; second < 120;) {
+    const uint64_t before = node.store().usage().bytes_written;
+    for (const uint64_t end = second + 5; second < end; ++second) {
+      const auto began = node.world.now();
+      node.put(1, 0, kHot, kValueBytes, false);
+      node.put(1, second * kCold % kValues, kCold, kValueBytes);
+      node.world.run_for(began + 1s - node.world.now());
+    }
+    busiest = std::max(busiest, (node.store().usage().bytes_written - before) / 5);
+    ASSERT_LT(node.machine.disk().used_bytes(), kValues * kValueBytes / 2 * 5) << "second " << second;
+  }
+  EXPECT_LT(busiest, 4 * kBytesPerSecond) << "short merges keep their pace, and one can come beside the long one";
+}
+
 TEST(RunStore, WritesOverItsOldFilesWhileBusy) {
   Node node(1);
   const auto rewrite = [&](int rounds) {

@@ -17,8 +17,8 @@ void Lane::set_patience(Duration patience) {
 }
 
 void Lane::wait_afresh() {
-  const bool donors_turn = !is_complete() && to_compare_.empty();
-  patience_&& donors_turn ? overdue_->after(*patience_) : overdue_->cancel();
+  const bool awaits_donor = !is_complete() && to_compare_.empty();
+  patience_&& awaits_donor ? overdue_->after(*patience_) : overdue_->cancel();
 }
 
 void Lane::on_received(Message message) {
