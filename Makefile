@@ -103,9 +103,9 @@ else
 	HELM=$(HELM) $(pytest) tests/test_chart.py
 endif
 
-# Earlier programs, as far as this checkout has their history. The last runs beside this one in a rolling upgrade, and
-# the other leaves stopped directories.
-RELEASES := 0.3.0=a25b17b 0.4.0=5ffb1b1
+# Earlier programs, as far as this checkout has their history. The last two run beside this one in a rolling upgrade,
+# and the other leaves stopped directories.
+RELEASES := 0.3.0=a25b17b 0.4.0=5ffb1b1 0.5.0=d6aa59b1
 releases: packages
 	$(call each,$(RELEASES)) -n 1 scripts/build-release $(JOBS)
 
