@@ -252,13 +252,13 @@ Admission::Waiting Admission::take_first(Queue& queue) {
 void Admission::advance() {
   for (auto& [connection, queue] : queues_) plan_first(queue);
   refuse_the_late();
-  if (listener_.outbox() != nullptr) {
+  if (Outbox* outbox = listener_.outbox()) {
     const Instant now = loop_.now();
     fence_bounces();
     for (auto& [connection, queue] : queues_) find_room(queue);
     if (longest_waiting(true) != nullptr) turns_.call();
     const bool waits = listener_.waits_for_slower_nodes(queues_.size() > 1);
-    send_ordinary(waits);
+    send_ordinary(*outbox, waits);
     const Duration linger = kLinger + margins_.of_ordinary(now, queues_.size());
     std::erase_if(queues_, [&](const auto& entry) {
       const Queue& queue = entry.second;
@@ -386,14 +386,14 @@ Admission::Queue* Admission::longest_waiting(bool heavy) {
   return longest;
 }
 
-void Admission::send_ordinary(bool waits) {
+void Admission::send_ordinary(Outbox& outbox, bool waits) {
   if (turns_.is_still() || holds_writes(loop_.now())) return;
   const bool holds_back = turns_.has_right_of_way(loop_.now());
   // If all went up step by step, a crowd of heavy requests would run out of time before any had proved heavy.
   const bool probes = !probing_ && !holds_back && !waits && longest_waiting(true) == nullptr;
   if (Queue* queue = probes ? longest_waiting(false) : nullptr) {
     probing_ = queue->waiting.front().submission.probe = true;
-    send_first(*queue, Terms::kOrdinaryScale);
+    send_first(outbox, *queue, Terms::kOrdinaryScale);
   }
   using Due = std::pair<Instant, uint32_t>;
   std::priority_queue<Due, std::vector<Due>, std::greater<>> order;
@@ -409,7 +409,7 @@ void Admission::send_ordinary(bool waits) {
     order.pop();
     Queue& queue = queues_.at(connection);
     if (units_on_their_way_ > 0 && units_on_their_way_ + expected_units(queue) > window) return;
-    send_first(queue, std::max(queue.waiting.front().submission.scale, scale_above(queue.cost + 1)));
+    send_first(outbox, queue, std::max(queue.waiting.front().submission.scale, scale_above(queue.cost + 1)));
     enqueue(connection, queue);
   }
 }
@@ -450,7 +450,8 @@ std::optional<Bytes> Admission::footprint_of_quiet_preflight() {
 
 // One that has no footprint can use any turn.
 bool Admission::take_turn() {
-  if (listener_.outbox() == nullptr) return false;
+  Outbox* outbox = listener_.outbox();
+  if (outbox == nullptr) return false;
   refuse_the_late();
   const Preflighter::PreflightPtr chosen = chosen_.lock();
   Queue* taker = nullptr;
@@ -469,11 +470,11 @@ bool Admission::take_turn() {
     if (&queue == taker || queue.waiting.empty() || !chosen || queue.waiting.front().preflight != chosen) continue;
     queue.waiting.front().preflight.reset();
   }
-  send_first(*taker, Terms::kUnlimitedScale);
+  send_first(*outbox, *taker, Terms::kUnlimitedScale);
   return true;
 }
 
-void Admission::send_first(Queue& queue, uint8_t scale) {
+void Admission::send_first(Outbox& outbox, Queue& queue, uint8_t scale) {
   const uint64_t expected = expected_units(queue);
   auto [submission, operation, preflight, planned, reply_room, still_at] = take_first(queue);
   if (submission.scale == 0) queue.moved_at = loop_.now();
@@ -498,7 +499,7 @@ void Admission::send_first(Queue& queue, uint8_t scale) {
   } else if (submission.seed) {
     operation_.request.terms->plan = {.seed = *submission.seed};
   }
-  listener_.outbox()->add(operation_.request, submission);
+  outbox.add(operation_.request, submission);
   plan_first(queue);
   find_room(queue);
 }

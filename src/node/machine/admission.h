@@ -22,7 +22,8 @@ class Admission final : private Turns::Owner {
   class Listener {
    public:
     virtual ~Listener() = default;
-    virtual Outbox* outbox() { return nullptr; }  // null unless the node may propose
+    // Null unless the node may propose. That goes by the clock, so a second call may differ from the first.
+    virtual Outbox* outbox() { return nullptr; }
     virtual feed::Incarnation incarnation() const { return 0; }
     virtual bool waits_for_slower_nodes(bool /*in_crowd*/) const { return false; }
     virtual void on_refused(uint64_t /*ticket*/) {}  // see Submitter::on_applied
@@ -124,8 +125,8 @@ class Admission final : private Turns::Owner {
   void refuse_the_late();
   void refuse(const Waiting& waiting);
   Queue* longest_waiting(bool heavy);
-  void send_ordinary(bool waits);  // for slower nodes
-  void send_first(Queue& queue, uint8_t scale);
+  void send_ordinary(Outbox& outbox, bool waits);  // for slower nodes
+  void send_first(Outbox& outbox, Queue& queue, uint8_t scale);
   static bool may_send(const Queue& queue, bool heavy);
   uint64_t link_units(const Queue& queue) const;  // both of its first request
   uint64_t expected_units(const Queue& queue) const;

@@ -101,6 +101,33 @@ TEST_F(Admitted, APipelineThatKeepsBouncingIsNotLoggedWholeEachTime) {
   EXPECT_LT(rig.machine->applier().counters().operations - before, 7000);
 }
 
+// The lease ends by the clock, and so between any two looks at it.
+TEST_F(Admitted, AQueuedWriteIsSentOrKeptWheneverTheLeaseEnds) {
+  struct Expiring : Admission::Listener {
+    Outbox* outbox() override { return looks_left-- > 0 ? while_serving : nullptr; }
+    Outbox* while_serving = nullptr;
+    int looks_left = 0;
+  };
+  world.run_for(100ms);
+  rig.on_proposal = [](const Bytes& /*payload*/) {};
+  Words wide{"DEL"};  // which is queued for its preflight
+  for (int key = 0; key < 5000; ++key) wide.push_back(std::to_string(key));
+  testing::Parsed parsed({wide});
+  parsed.request.connection = kPipeline;
+  parsed.request.expires = Instant::max();
+  for (int looks = 0; looks < 10; ++looks) {
+    Expiring node;
+    node.while_serving = &rig.outbox;
+    node.looks_left = looks;
+    Admission admission(rig.machine->ground(), node);
+    const size_t before = rig.outbox.operations();
+    admission.submit(parsed.request, 1, rig.outbox);
+    world.run_for(100ms);
+    EXPECT_EQ(admission.waiting_operations() + rig.outbox.operations() - before, 1);
+  }
+  EXPECT_GT(rig.outbox.operations(), 0);
+}
+
 TEST_F(Admitted, ACostlyPipelineGoesOnForAsLongAsItsTimeIsRenewed) {
   round_of_the_log = 200ms;
   world.run_for(100ms);
