@@ -277,7 +277,8 @@ void Front::apply_all() {
     log_.pop_front();
     machine::Operation operation;
     CHECK(operation.decode(Decoder(submitted.request).string()));
-    if (submitted.origin->server_) submitted.origin->observer_->before_apply(submitted.ticket);
+    if (submitted.origin->server_ && submitted.origin->tells_before_apply)
+      submitted.origin->observer_->before_apply(submitted.ticket);
     ++position_;
     const Bytes reply = run(operation.request, submitted.protocol);
     data.outcome.reply_weight = reply.size();

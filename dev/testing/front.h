@@ -64,6 +64,8 @@ class Front {
     uint64_t figure(View name) const;
     // Whether the request at this place in a stalled log could be sent again, had it bounced.
     bool may_resend(size_t index) { return submitter_->promise_room(front_.log_.at(index).ticket, 0).has_value(); }
+    // As if what is at this place in a stalled log had been found void, and been sent again.
+    void begin_in_vain(size_t index) { observer_->before_apply(front_.log_.at(index).ticket); }
     // Ends what is at this place in a stalled log, out of turn.
     void answer(size_t index, View reply, const machine::Outcome& outcome = {});
 
@@ -78,6 +80,7 @@ class Front {
     size_t crowded_from = UINT32_MAX;         // requests in the log
     uint64_t unreachable_after = UINT64_MAX;  // the log is, once so many have been submitted
     bool hears_notes = true;
+    bool tells_before_apply = true;
     bool confirms = true;                // trials, if nothing has been written since
     machine::SnapshotPtr next_snapshot;  // to be given in place of a new one
     bool reads_are_long = false;         // the cold ones: they are pinned and under way

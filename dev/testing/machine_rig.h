@@ -95,12 +95,14 @@ class MachineRig final : private AdmittingListener, private feed::LogClient {
   Callback<void(uint64_t ticket, View reply)> on_reply;
   Callback<void(const machine::Outcome&)> on_outcome;  // just before that
   Callback<void()> on_entry;                           // has been applied
+  machine::Observer* observed_by = nullptr;
   uint64_t sweeps = 0;
   UnixMs swept_at = 0;
 
   std::unique_ptr<machine::Machine> machine;
 
  private:
+  machine::Observer* observer() override { return observed_by; }
   void on_damage(const Status& cause) override;
   void on_own(uint64_t ticket, View reply, const machine::Outcome& outcome) override;
   void on_signal(machine::Kind kind, feed::Incarnation origin, View detail) override;

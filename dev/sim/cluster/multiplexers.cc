@@ -60,14 +60,44 @@ void Multiplexers::read_own(Stream& stream) {
 }
 
 void Multiplexers::count(Stream& stream) {
+  if (rng_.chance(0.1)) chat(stream);
+  if (rng_.chance(0.2)) return count_in_transaction(stream);
+  if (rng_.chance(0.1)) return count_in_script(stream);
   stream.connection.send({"INCR", Bytes(kCounter)}, [this, &stream](const Answer& answer) {
-    if (!answer.is(resp::Type::kInteger)) return;
-    verdict_.require(answer.value.number > stream.count_seen, "a write gave {} behind a request that saw {}",
-                     answer.value.number, stream.count_seen);
-    stream.count_seen = answer.value.number;
-    int64_t& acknowledged = counts_acknowledged_[stream.connection.node()];
-    acknowledged = std::max(acknowledged, stream.count_seen);
+    if (answer.is(resp::Type::kInteger)) on_count(stream, answer.value.number);
   });
+}
+
+void Multiplexers::count_in_transaction(Stream& stream) {
+  stream.connection.send({"MULTI"});
+  for (uint64_t left = rng_.below(12); left > 0; --left) stream.connection.send({"SET", stream.prefix + "note", "1"});
+  stream.connection.send({"INCR", Bytes(kCounter)});
+  stream.connection.send({"EXEC"}, [this, &stream](const Answer& answer) {
+    if (answer.is(resp::Type::kArray) && answer.value.items.back().type == resp::Type::kInteger)
+      on_count(stream, answer.value.items.back().number);
+  });
+}
+
+// Now and then it costs far more than its node expects. It then bounces, and the writes behind it are sent again.
+void Multiplexers::count_in_script(Stream& stream) {
+  const Words words{"EVAL", "for i = 1, ARGV[1] do end return redis.call('INCR', KEYS[1])", "1", Bytes(kCounter),
+                    rng_.chance(0.2) ? "100000" : "1"};
+  stream.connection.send(words, [this, &stream](const Answer& answer) {
+    if (answer.is(resp::Type::kInteger)) on_count(stream, answer.value.number);
+  });
+}
+
+void Multiplexers::on_count(Stream& stream, int64_t count) {
+  verdict_.require(count > stream.count_seen, "a write gave {} behind a request that saw {}", count, stream.count_seen);
+  stream.count_seen = count;
+  int64_t& acknowledged = counts_acknowledged_[stream.connection.node()];
+  acknowledged = std::max(acknowledged, count);
+}
+
+// Commands that the connection answers by itself.
+void Multiplexers::chat(Stream& stream) {
+  const std::array<Words, 3> commands{Words{"PING"}, Words{"ECHO", "hello"}, Words{"SELECT", "0"}};
+  for (uint64_t left = rng_.below(12); left > 0; --left) stream.connection.send(commands.at(rng_.below(3)));
 }
 
 void Multiplexers::read_count(Stream& stream) {

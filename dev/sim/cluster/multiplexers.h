@@ -30,6 +30,10 @@ class Multiplexers {
   void write_own(Stream& stream);
   void read_own(Stream& stream);
   void count(Stream& stream);
+  void count_in_transaction(Stream& stream);
+  void count_in_script(Stream& stream);
+  void on_count(Stream& stream, int64_t count);
+  void chat(Stream& stream);
   void read_count(Stream& stream);
   void watch_lifetime(Stream& stream);
   Bytes own_key(const Stream& stream) { return stream.prefix + std::to_string(rng_.below(3)); }

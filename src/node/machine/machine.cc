@@ -247,7 +247,7 @@ void Machine::checkpoint(Callback<void(SnapshotPtr)> done) {
 }
 
 void Machine::on_signal(Kind kind, feed::Incarnation origin, View detail) {
-  if (kind == Kind::kUpgrade) cache_.recent_changes().note_all(state_.version + 1);
+  if (kind == Kind::kUpgrade) cache_.recent_changes().note_all(state_.version);
   swept_ = swept_ || kind == Kind::kSweep;
   listener_.on_signal(kind, origin, detail);
 }

@@ -132,5 +132,32 @@ TEST_F(Snapshots, AreNotNeededForKeysThatAreKnownToBeUnchanged) {
   EXPECT_FALSE(is_unchanged_by("k", "FLUSHALL"));
 }
 
+// A WATCH takes that version. If it were one too low, a write that its client has seen would discard the transaction.
+TEST_F(Snapshots, ThatAreTakenWhileAWritesEventsArePassedOnHaveItsVersion) {
+  struct Subscriber final : Observer {
+    bool wants_events() const override { return true; }
+    void on_events(std::span<const keyspace::Event> /*events*/) override { hear(); }
+    void on_note(uint64_t /*origin*/, View /*note*/, const Outcome& /*outcome*/) override {}
+    Task hear;
+  } subscriber;
+  write("SET stock 1");
+  read_on_thread("GET stock");
+  write("SET stock 2");
+  Bytes seen;
+  Outcome on_thread;
+  SnapshotPtr lent;
+  subscriber.hear = [&] {
+    resp::Reply reply(seen, resp::Protocol::kResp2);
+    rig_.machine->read_aside(testing::Parsed({split("GET stock")}).request, {.thread = 1}, reply, on_thread);
+    lent = rig_.machine->snapshot();
+  };
+  rig_.observed_by = &subscriber;
+  write("SET stock 3");
+  rig_.observed_by = nullptr;
+  EXPECT_EQ(seen, "$1\r\n3\r\n");
+  EXPECT_EQ(on_thread.version, rig_.machine->state().version);
+  EXPECT_EQ(lent->version, rig_.machine->state().version);
+}
+
 }  // namespace
 }  // namespace lockstep::machine

@@ -140,7 +140,6 @@ Progress Applier::apply_first() {
   switch (progress) {
     case Progress::kDone:
     case Progress::kDoneAfterLongWork:
-      ++state_.version;
       ++counters_.operations;
       if (const std::optional<size_t> reply_bytes = executor_.finish(first)) note_reply(*reply_bytes);
       queue_.pop();

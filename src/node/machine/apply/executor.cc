@@ -79,6 +79,7 @@ Executor::Progress Executor::advance(QueuedOperation& first) {
   const bool runs = operation != nullptr && !voided && is_to_be_run(*operation, state_);
   Progress progress = runs ? run(first, *operation) : Progress::kDone;
   if (!suspended()) suspects_.set_running({});  // one that never ends may be aborted between two slices
+  current_.observer = listener_.observer();
 
   // Reads may run between two passes of a sweep. What a pass removes is hidden from them already.
   if (runs && is_done(progress) && outcome_.sweeps_on) {
@@ -89,9 +90,11 @@ Executor::Progress Executor::advance(QueuedOperation& first) {
   }
   if (!is_done(progress)) {
     note_held_up();
-  } else if (operation != nullptr) {
-    conclude(first, *operation, voided, runs);
+    return progress;
   }
+  // Before anybody is told, since whoever reads or takes a snapshot from now on sees what it has done.
+  state_.version = first.version;
+  if (operation != nullptr) conclude(first, *operation, voided, runs);
   return progress;
 }
 
@@ -252,7 +255,7 @@ bool Executor::settle(QueuedOperation& first, const Operation& operation) {
   if (request.terms) changed_in_entry_ += outcome_.changed_bytes;
   const bool is_owed_reply = first.is_owed_reply();
   if (state_.catalog.behaviour >= 4) follow_watches(first, request);
-  if (Observer* observer = current_.held_up_since ? listener_.observer() : nullptr)
+  if (Observer* observer = current_.held_up_since ? current_.observer : nullptr)
     observer->on_stall(first.origin, request, outcome_, env_.loop.now() - *current_.held_up_since);
   if (is_owed_reply) {
     outcome_.bounced ? admission_.on_bounced(*first.own, first.bytes, cost.units, cost.links, outcome_)
@@ -265,7 +268,7 @@ void Executor::follow_watches(const QueuedOperation& first, const Request& reque
   if (!outcome_.bounced) state_.watches.on_note(first.origin, request.note, first.version, first.time);
   if (!request.guard) return;
   state_.watches.on_transaction(*request.guard, outcome_);
-  Observer* observer = first.own != nullptr ? listener_.observer() : nullptr;
+  Observer* observer = first.own != nullptr ? current_.observer : nullptr;
   if (observer == nullptr) return;
   if (!outcome_.contested_by.empty()) observer->on_contest(*request.guard, outcome_.contested_by);
   if (outcome_.discarded_by != 0) observer->on_discard(*request.guard, outcome_.discarded_by);
@@ -282,7 +285,7 @@ void Executor::hear(feed::Incarnation origin, View detail) {
 void Executor::deliver_events(const QueuedOperation& first, const Request& request) {
   if (request.note.empty() && events_.empty()) return;
   listener_.on_changed();
-  if (Observer* observer = listener_.observer()) {
+  if (Observer* observer = current_.observer) {
     if (!request.note.empty()) observer->on_note(first.origin, request.note, outcome_);
     events_.visit_in_parts([&](std::span<const keyspace::Event> part) { observer->on_events(part); });
   }

@@ -37,10 +37,9 @@ class Executor {
   ~Executor() { lane_.give_up(); }
 
   // An operation takes these calls in order, and repeats the first two until it is done.
-  bool is_ready(QueuedOperation& first);  // whether the disk has delivered what it has asked for so far
-  Progress advance(QueuedOperation& first);
-  // The state has its version by now, so the listener may read. Returns the size of its reply, if it is this node's
-  // own.
+  bool is_ready(QueuedOperation& first);     // whether the disk has delivered what it has asked for so far
+  Progress advance(QueuedOperation& first);  // once it is done, the state has its version
+  // Returns the size of its reply, if it is this node's own.
   std::optional<size_t> finish(QueuedOperation& first);
 
   void begin_entry();
@@ -61,6 +60,7 @@ class Executor {
     bool is_long = false;
     bool is_delivered = false;
     uint8_t sweep_pass = 0;
+    Observer* observer = nullptr;          // who is to hear of it, which depends on the version before it
     Duration heavy_time{0};                // that it has taken so far, if it is heavy
     std::optional<Instant> held_up_since;  // once it has proved not to be quick
   };

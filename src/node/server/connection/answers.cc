@@ -57,7 +57,10 @@ void Pipeline::end_overdue(Instant now) {
 }
 
 void Pipeline::complete(InFlight& request, View reply, const machine::Outcome& outcome, const Point& point) {
-  if (request.writes) unanswered_.note_irrevocable(request);
+  if (request.writes) {
+    unanswered_.note_irrevocable(request);
+    unanswered_.note_version(request, outcome.version);
+  }
   current_until_ = request.received;
   Bytes receivers;
   if (request.tells_time) {

@@ -79,11 +79,12 @@ bool Connection::needs_loop() const {
 // a full log would gather all such connections on the loop, which would then keep it full.
 void Connection::note_need_of_loop() {
   const bool awaits_room = waits_for() == Wait::kRoom || waits_for() == Wait::kProgress;
-  if (!awaits_room || write_bytes() < kBytesWorthMoving) placement.stay.on_need(session().commands);
+  if (!awaits_room || write_bytes() < kBytesWorthMoving)
+    placement.stay.on_need(session().commands, unanswered().next_place());
 }
 
 bool Connection::can_leave_loop() const {
-  return placement.stay.is_over(session().commands, in_flight()) && is_ordinary() && still_sweeps_ <= 1 &&
+  return placement.stay.is_over(session().commands, unanswered()) && is_ordinary() && still_sweeps_ <= 1 &&
          !was_jammed_ && !cornered_ && !replies_.is_queued() && !replies_.has_draft() && !UploadHook::is_linked() &&
          !clients().memory.favoured(*this) && !clients().watch_keeper.holds(*this);
 }

@@ -186,7 +186,10 @@ Flow Pipeline::refuse_barred() {
 // Its keys are remembered now, in case the request itself changes them, and again once it has run.
 void Pipeline::submit_tracked(machine::Request request, InFlight& submitted) {
   Tracker& tracker = clients_.tracker;
-  submitted.is_cached = tracker.caches(session_.id);
+  const auto may_read = [](const machine::Step& step) {
+    return !step.command->has(commands::kWrite) || runs_script(*step.command);
+  };
+  submitted.is_cached = tracker.caches(session_.id) && std::ranges::any_of(request.steps, may_read);
   if (submitted.is_cached)
     submitted.tracked_keys = std::make_unique<TrackedKeys>(tracker.on_submit(session_.id, request));
   const Bytes author = serialize(Note(Author{session_.id}));

@@ -141,6 +141,7 @@ class Pipeline {
 
   const Inbox& inbox() const { return inbox_; }
   Unanswered& unanswered() { return unanswered_; }
+  const Unanswered& unanswered() const { return unanswered_; }
   Wait waits_for() const { return wait_; }
   Instant now() { return now_ ? *now_ : read_clock(); }  // the clock is read once for each request, if at all
   void set_now(std::optional<Instant> now) { now_ = now; }

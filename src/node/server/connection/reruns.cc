@@ -172,6 +172,10 @@ Flow Pipeline::rerun(TriedRead& read, bool is_cornered) {
   if (result == Read::kPart && !replies_.has_draft()) replies_.begin_draft(reply, 0);
   if (result == Read::kPart || result == Read::kCold) return wait(Wait::kDisk);
   if (result != Read::kDone) return rerun_afresh(read, result, was_long);
+  if (outcome.version >= read.must_precede) {  // it has missed its snapshot, so no answer would be right
+    give_up_first_read();
+    return Flow::kDone;
+  }
   if (!was_long && !has_room_for(reply.size())) {
     first_.needed_bytes = reply.size();
     return wait(Wait::kMemory);

@@ -33,7 +33,8 @@ struct TriedRead final : Started {
   bool traced = false;
   bool parts_failed = false;
   uint32_t growth_bytes = 0;
-  Arena::String request;  // encoded as for the log
+  keyspace::Version must_precede = UINT64_MAX;  // the first write behind it, once that has run
+  Arena::String request;                        // encoded as for the log
 };
 
 }  // namespace lockstep::server

@@ -55,6 +55,17 @@ Started& Unanswered::begin_refusal(Started& request) {
   return request;
 }
 
+// Reads further ahead have the version of an earlier write.
+void Unanswered::note_version(const InFlight& write, keyspace::Version version) const {
+  for (Started* ahead = before(write); ahead != nullptr; ahead = before(*ahead)) {
+    if (!ahead->is_logged) {
+      static_cast<TriedRead&>(*ahead).must_precede = version;
+    } else if (static_cast<InFlight&>(*ahead).writes) {
+      return;
+    }
+  }
+}
+
 void Unanswered::set_tried_units(uint64_t units) {
   const uint64_t steps = units / kUnitsCountedTogether - std::exchange(tried_units_, units) / kUnitsCountedTogether;
   if (steps != 0) totals_.tried_units += steps * kUnitsCountedTogether;

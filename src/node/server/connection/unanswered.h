@@ -17,6 +17,7 @@ class Unanswered {
   bool empty() const { return all_.items().empty(); }
   Started& first() const { return *all_.items().front(); }
   Started& last() const { return *all_.items().back(); }
+  uint64_t next_place() const { return places_ + 1; }
   Started* after(const Started& request) const { return at(request.place + 1); }
   Started* before(const Started& request) const { return at(request.place - 1); }
   bool has_write_behind(const Started& request) const { return last_write_place_ > request.place; }
@@ -25,6 +26,7 @@ class Unanswered {
   bool awaits_fate(const Started& request) const { return request.is_in_doubt && irrevocable_place_ < request.place; }
   Started& begin_refusal(Started& request);  // of all that is in the log. Returns the first that is refused with it
   void note_irrevocable(const InFlight& write) { irrevocable_place_ = write.place; }  // it has run, or is in doubt
+  void note_version(const InFlight& write, keyspace::Version version) const;          // see TriedRead::must_precede
 
   InFlight& add(std::unique_ptr<InFlight> request);
   void add(std::unique_ptr<TriedRead> read);

@@ -28,6 +28,11 @@ Tracker::Client* Tracker::find(uint64_t id) {
   return found == clients_.end() ? nullptr : &found->second;
 }
 
+Tracker::Client* Tracker::reader(uint64_t id) {
+  Client* client = find(id);
+  return client != nullptr && client->mode != Mode::kBroadcast ? client : nullptr;
+}
+
 Tracker::Client& Tracker::start(Connection& connection) {
   connection.session().tracking = true;
   serving_ = true;  // so that the next look decides
@@ -59,8 +64,8 @@ void Tracker::add_prefix(uint64_t id, View prefix) {
 
 bool Tracker::caches(uint64_t id) const {
   const Client& client = clients_.at(id);
-  return client.mode == Mode::kAll ||
-         (client.mode != Mode::kBroadcast && client.exception == (client.mode == Mode::kOptIn));
+  return client.mode == Mode::kAll || client.mode == Mode::kBroadcast ||
+         client.exception == (client.mode == Mode::kOptIn);
 }
 
 std::vector<Bytes> Tracker::keys_of(const machine::Request& request) {
@@ -73,6 +78,7 @@ std::vector<Bytes> Tracker::keys_of(const machine::Request& request) {
 }
 
 void Tracker::remember(uint64_t id, const std::vector<Bytes>& keys) {
+  if (reader(id) == nullptr) return;
   for (const Bytes& key : keys) {
     const auto [entry, added] = readers_.try_emplace(key);
     key_bytes_ += added ? kEntryBytes + key.size() : 0;
@@ -83,7 +89,7 @@ void Tracker::remember(uint64_t id, const std::vector<Bytes>& keys) {
 
 // The script's own changes were announced before its reads are known, so those are made up for here.
 void Tracker::remember(uint64_t id, const commands::ScriptTrace& trace, std::span<const Bytes> read_by_steps) {
-  Client* client = find(id);
+  Client* client = reader(id);
   if (client == nullptr) return;
   if (!trace.complete()) return tell(*client, {});
   std::set<View> read(read_by_steps.begin(), read_by_steps.end());
@@ -175,8 +181,8 @@ void Tracker::invalidate(Table::iterator key, uint64_t author) {
   items_ -= entry.mapped().size();
   const View name = entry.key();
   for (const uint64_t id : entry.mapped()) {
-    Client* client = find(id);
-    if (client != nullptr && client->mode != Mode::kBroadcast && id != author) tell(*client, {&name, 1});
+    Client* client = reader(id);
+    if (client != nullptr && id != author) tell(*client, {&name, 1});
   }
 }
 

@@ -67,6 +67,7 @@ class Tracker {
  private:
   using Table = std::map<Bytes, std::set<uint64_t>, std::less<>>;
 
+  Client* reader(uint64_t id);  // if it is told of the keys that it has read, and not by prefix
   void invalidate(Table::iterator key, uint64_t author);
   void make_room();
   void invalidate_all();

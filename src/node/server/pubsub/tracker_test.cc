@@ -140,5 +140,17 @@ TEST_F(Tracking, AFullTableInvalidatesWhatItForgets) {
   EXPECT_EQ(client_.replies.size(), kKeys + (kKeys - kept));
 }
 
+TEST_F(Tracking, ABroadcastThatOvertakesAnOldReplyIsMadeUpFor) {
+  client_("SET price old; CLIENT TRACKING ON BCAST PREFIX price");
+  front_.stall_log();
+  client_.send("SET a 1; GET slow; GET price; SET price new");
+  front_.world.run_for(5ms);
+  front_.node().cold = {"slow"};
+  front_.stall_log(false);
+  EXPECT_THAT(client_.receive(100, 300ms), ::testing::StartsWith(R"(OK; >["invalidate", ["price"]])"));
+  front_.node().warm("slow");
+  EXPECT_THAT(told(), ::testing::MatchesRegex(R"(.*"old";.* >\["invalidate", (nil|\["price"\])\].*)"));
+}
+
 }  // namespace
 }  // namespace lockstep::server

@@ -203,5 +203,30 @@ TEST_F(Threads, EachCommandIsCountedOnceAndAtOnce) {
   EXPECT_THAT(figures, HasSubstr("cmdstat_client|id:calls=1,"));
 }
 
+TEST_F(Threads, ReadsKeepTheirPlacesAmongWritesThatWereVoidAndAreSentAgain) {
+  front_.stall_log();
+  client_.send("INCR n; GET n; INCR n; GET n; INCR n");
+  front_.world.run_for(5ms);
+  for (const size_t index : {1, 2}) node_.begin_in_vain(index);
+  front_.stall_log(false);
+  EXPECT_EQ(client_.receive(5), R"(1; "1"; 2; "2"; 3)");
+}
+
+TEST_F(Threads, AReadThatHasMissedItsSnapshotIsInDoubtAndNeverSeesALaterWrite) {
+  node_.tells_before_apply = false;
+  EXPECT_THAT(client_("INCR n; GET n; INCR n"), ::testing::MatchesRegex("1; .*INDOUBT this read had no effect.*; 2"));
+}
+
+TEST_F(Threads, AConnectionStaysOnTheLoopWhileARequestThatNeededItIsUnanswered) {
+  front_.stall_log();
+  client_.send("CLIENT TRACKING ON; INCR n; CLIENT TRACKING OFF; PING; PING; PING; PING; PING; PING");
+  front_.world.run_for(5ms);
+  EXPECT_EQ(node_.figure("connections_on_threads"), 0);
+  front_.stall_log(false);
+  client_.receive(9);
+  client_("PING");
+  EXPECT_EQ(node_.figure("connections_on_threads"), 1);
+}
+
 }  // namespace
 }  // namespace lockstep::server

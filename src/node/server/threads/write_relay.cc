@@ -116,7 +116,8 @@ void WriteRelay::submit(const Batch& batch, const Exchange::Header& header, View
 }
 
 void WriteRelay::before_apply(Connection& connection, uint64_t ticket, const Tickets::Holder& request) {
-  if (connection.placement.last_announced >= request.number) return;
+  // A write that bounces or is void comes here again, and needs an announcement each time.
+  if (std::exchange(connection.placement.announced_ahead, 0) == request.number) return;
   const machine::SnapshotPtr snapshot = clients_.backend.snapshot();
   announce(connection, request, snapshot);
   while (!unannounced_.empty() && unannounced_.front().ticket < ticket) unannounced_.pop_front();
@@ -130,13 +131,13 @@ void WriteRelay::before_apply(Connection& connection, uint64_t ticket, const Tic
         (other->placement.last_replied + 1 != next.request.number && !strikes(announces_early_))) {
       return;
     }
+    other->placement.announced_ahead = next.request.number;
     announce(*other, next.request, snapshot);
   }
 }
 
 void WriteRelay::announce(Connection& connection, const Tickets::Holder& request,
                           const machine::SnapshotPtr& snapshot) {
-  connection.placement.last_announced = request.number;
   gathered_for(connection, request.connection).emplace_back(request.number, snapshot);
 }
 
