@@ -52,7 +52,9 @@ std::optional<View> OldOnceLedger::find(uint64_t sequence) {
   if (!replies.exists() || txn_.cold()) return View();
   const View onward = replies.value().substr(place & ((1 << kOffsetBits) - 1));
   Decoder in(onward);
-  KeptReply::decode(in);
+  in.fixed<uint64_t>();  // the fingerprint, and then the reply in both protocols
+  in.string();
+  in.string();
   return onward.substr(0, onward.size() - in.rest().size());
 }
 

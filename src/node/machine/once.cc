@@ -23,10 +23,7 @@ void keep_to(Share share, Context& context) {
   refuse(kNoRoomError);
 }
 
-bool is_small(View reply) {
-  Decoder in(reply);
-  return KeptReply::decode(in).resp2.size() <= OnceLedger::kSmallReplyBytesMax;
-}
+bool is_small(View reply) { return KeptReply::decode(reply).resp2.size() <= OnceLedger::kSmallReplyBytesMax; }
 
 // A record holds the replies of neighbouring numbers of one id, each behind its number. Names come round again once
 // the window has passed, so a busy id writes over its own old replies and not those of others.
@@ -118,6 +115,22 @@ void convert(Context& context, View record_name, const OnceName& name) {
   old.erase();
 }
 
+StrongHash strong_hash_of(const Request& request) {
+  StrongHasher hasher;
+  hasher.add(request.database * 2 + (request.transaction ? 1 : 0));
+  for (const Step& step : request.steps) {
+    hasher.add(step.args.size()).add(step.command->name);
+    for (const View arg : step.args.subspan(1)) hasher.add(arg);
+  }
+  return hasher.finish();
+}
+
+bool is_reply_to(const KeptReply& reply, const Request& request) {
+  return std::visit(Cases{[&](uint64_t fingerprint) { return fingerprint == fingerprint_of(request); },
+                          [&](const StrongHash& hash) { return hash == strong_hash_of(request); }},
+                    reply.request);
+}
+
 }  // namespace
 
 uint64_t fingerprint_of(const Request& request) {
@@ -130,20 +143,26 @@ uint64_t fingerprint_of(const Request& request) {
 }
 
 OnceLedger::OnceLedger(Context& context, const Request& request, const Once& once)
-    : context_(context),
-      sequence_(once.sequence),
-      user_(once.user),
-      fingerprint_(fingerprint_of(request)),
-      name_(once_name(once.client)) {
+    : context_(context), sequence_(once.sequence), user_(once.user), request_(request), name_(once_name(once.client)) {
   const bool current = context.catalog.behaviour >= 2;
   if (!current || context.txn.size(kOnceSpace).records > 0) {
     old_.emplace(context.txn, OldOnceLedger::record_name(once.client));
   }
   if (!current) return;
-  record_ = id_record(context, name_);
-  id_ = OnceId(record_->value());
+  if (context.catalog.behaviour >= 5) identity_ = StrongHasher().add(once.client).finish();
+  open_record();
   // Most likely the number before this one is the latest, and its reply will move to the shelf.
   if (context.txn.cold() && sequence_ > 1) Shelf::small(context).fetch(name_, sequence_ - 1);
+}
+
+// Records of ids are never removed, so an id always comes to the same one.
+void OnceLedger::open_record() {
+  for (;;) {
+    record_ = id_record(context_, name_);
+    id_ = OnceId(record_->value());
+    if (!identity_ || id_.identity.value_or(*identity_) == *identity_) return;
+    name_ = next_once_name(name_, *identity_);
+  }
 }
 
 std::optional<View> OnceLedger::find() {
@@ -162,11 +181,10 @@ bool OnceLedger::replay(resp::Reply& reply) {
   }
   const std::optional<View> found = find();
   if (!found) return false;
-  Decoder in(*found);
-  const KeptReply first = KeptReply::decode(in);
+  const KeptReply first = KeptReply::decode(*found);
   if (found->empty()) {
     reply.error("STALESEQ this number is too old, or its reply too large, for the reply to be known; it was not run");
-  } else if (first.fingerprint != fingerprint_) {
+  } else if (!is_reply_to(first, request_)) {
     reply.error(kReusedError);
   } else {
     reply.raw(first.resp2, first.resp3);
@@ -180,7 +198,11 @@ void OnceLedger::admit() const {
 }
 
 void OnceLedger::remember(View resp2, View resp3, const Outcome& outcome) {
-  Bytes reply = resp2.size() > kReplyBytesMax ? Bytes() : KeptReply{fingerprint_, resp2, resp3}.encode();
+  Bytes reply;
+  if (resp2.size() <= kReplyBytesMax) {
+    reply = identity_ ? KeptReply{strong_hash_of(request_), resp2, resp3}.encode()
+                      : KeptReply{fingerprint_of(request_), resp2, resp3}.encode();
+  }
   // Nothing reads these numbers, but they are part of the state that nodes of 0.4.0 compare.
   if (!reply.empty() && !outcome.refused_steps.empty() && context_.catalog.behaviour == 3) {
     Encoder(reply).varint(outcome.version);
@@ -193,6 +215,9 @@ void OnceLedger::remember(View resp2, View resp3, const Outcome& outcome) {
   }
   note_run(context_, name_, id_, sequence_, reply);
   if (user_ && !id_.owner) id_.owner = user_->name;
+  // An older id does not take room for its identity from the part of the share that keeps known ids working.
+  if (!id_.identity && (!record_->exists() || !context_.exceeds(context_.catalog.since2.once.ids, Share::kNewOnceIds)))
+    id_.identity = identity_;
   const Bytes changed = id_.encode();
   if (changed.size() > record_->value().size()) keep_to(Share::kOnceIds, context_);
   record_->assign(changed);

@@ -11,7 +11,7 @@
 
 namespace lockstep::machine {
 
-uint64_t fingerprint_of(const Request& request);  // of its commands and its database
+uint64_t fingerprint_of(const Request& request);  // of its commands and its database. A client can make two alike
 
 class OnceLedger {
  public:
@@ -28,12 +28,14 @@ class OnceLedger {
   void remember(View resp2, View resp3, const Outcome& outcome);
 
  private:
+  void open_record();
   std::optional<View> find();
 
   keyspace::Context& context_;
   uint64_t sequence_;
   std::optional<Once::User> user_;
-  uint64_t fingerprint_;
+  const Request& request_;
+  std::optional<StrongHash> identity_;  // from behaviour 5
   OnceName name_;
   std::optional<OldOnceLedger> old_;
   std::optional<cache::Record> record_;

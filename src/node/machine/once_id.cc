@@ -3,7 +3,11 @@
 namespace lockstep::machine {
 namespace {
 
-constexpr char kOwnerMark = 0;  // no highest number begins so
+// No highest number begins like the first two, and no operation count, which behaviour 3 puts behind a reply, like the
+// last.
+constexpr View kIdentityMark{"\x80\0", 2};
+constexpr char kOwnerMark = 0;
+constexpr char kStrongHashMark = 0;
 
 }  // namespace
 
@@ -12,21 +16,40 @@ OnceName once_name(View client) {
   return {hash.low64, hash.high64};
 }
 
+OnceName next_once_name(const OnceName& taken, const StrongHash& identity) {
+  return StrongHasher().add(bytes_of(taken)).add(bytes_of(identity)).finish();
+}
+
 Bytes KeptReply::encode() const {
+  const auto* hash = std::get_if<StrongHash>(&request);
   Bytes bytes;
-  Encoder(bytes).fixed(fingerprint).string(resp2).string(resp3 == resp2 ? View() : resp3);
+  Encoder out(bytes);
+  out.fixed(hash != nullptr ? hash->front() : std::get<uint64_t>(request))
+      .string(resp2)
+      .string(resp3 == resp2 ? View() : resp3);
+  if (hash != nullptr) out.fixed(kStrongHashMark).fixed(hash->back());
   return bytes;
 }
 
-KeptReply KeptReply::decode(Decoder& in) {
-  KeptReply reply{.fingerprint = in.fixed<uint64_t>(), .resp2 = in.string(), .resp3 = in.string()};
+KeptReply KeptReply::decode(View bytes) {
+  Decoder in(bytes);
+  const auto first = in.fixed<uint64_t>();
+  KeptReply reply{.request = first, .resp2 = in.string(), .resp3 = in.string()};
+  if (in.rest().starts_with(kStrongHashMark)) {
+    in.fixed<char>();
+    reply.request = StrongHash{first, in.fixed<uint64_t>()};
+  }
   if (reply.resp3.empty()) reply.resp3 = reply.resp2;
   return reply;
 }
 
 OnceId::OnceId(View record) {
   Decoder in(record);
-  if (record.starts_with(kOwnerMark)) {
+  if (record.starts_with(kIdentityMark)) {
+    in.raw(kIdentityMark.size());
+    identity = in.fixed<StrongHash>();
+  }
+  if (in.rest().starts_with(kOwnerMark)) {
     in.fixed<char>();
     owner = in.fixed<uint64_t>();
   }
@@ -40,6 +63,7 @@ OnceId::OnceId(View record) {
 Bytes OnceId::encode() const {
   const View gaps = gaps_.any() ? bytes_of(gaps_) : View();
   Bytes bytes;
+  if (identity) Encoder(bytes).raw(kIdentityMark).fixed(*identity);
   if (owner) Encoder(bytes).fixed(kOwnerMark).fixed(*owner);
   Encoder(bytes).varint(highest_).string(gaps.substr(0, gaps.find_last_not_of('\0') + 1)).raw(latest_reply);
   return bytes;

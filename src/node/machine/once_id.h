@@ -2,24 +2,29 @@
 #pragma once
 
 #include <bitset>
+#include <variant>
 
 #include "common/base/codec.h"
+#include "common/base/strong_hash.h"
 #include "node/data/keyspace/catalog.h"
 
 namespace lockstep::machine {
 
 constexpr uint64_t kOnceWindow = 1024;  // how far below an id's highest number another may still run
 
-using OnceName = std::array<uint64_t, 2>;  // an id's 128-bit hash, which stands for it
+// Where an id's records lie. Two ids can be made to have the same first name, so one that finds it taken tries the
+// next.
+using OnceName = std::array<uint64_t, 2>;
 OnceName once_name(View client);
+OnceName next_once_name(const OnceName& taken, const StrongHash& identity);
 
 struct KeptReply {
-  uint64_t fingerprint = 0;  // of the request
+  std::variant<uint64_t, StrongHash> request;  // before behaviour 5, only its fingerprint
   View resp2;
   View resp3;
 
   Bytes encode() const;
-  static KeptReply decode(Decoder& in);
+  static KeptReply decode(View bytes);
 };
 
 class OnceId {
@@ -33,8 +38,9 @@ class OnceId {
   bool may_run(uint64_t number) const;
   void mark_run(uint64_t number);
 
-  std::optional<uint64_t> owner;  // the first user that ran a number: see Once
-  Bytes latest_reply;             // of `highest()`, encoded; empty if it lies elsewhere
+  std::optional<StrongHash> identity;  // of the id, from behaviour 5
+  std::optional<uint64_t> owner;       // the first user that ran a number: see Once
+  Bytes latest_reply;                  // of `highest()`, encoded; empty if it lies elsewhere
 
  private:
   uint64_t highest_ = 0;

@@ -28,7 +28,7 @@ class OnceFixture : public ::testing::Test {
 struct OnceTest : OnceFixture, ::testing::WithParamInterface<std::tuple<bool, uint32_t>> {
   OnceTest() : OnceFixture(std::get<0>(GetParam()), std::get<1>(GetParam())) {}
 };
-INSTANTIATE_TEST_SUITE_P(EachBehaviour, OnceTest, ::testing::Combine(::testing::Bool(), ::testing::Values(1, 2)));
+INSTANTIATE_TEST_SUITE_P(EachBehaviour, OnceTest, ::testing::Combine(::testing::Bool(), ::testing::Values(1, 2, 5)));
 
 struct OnceShares : OnceFixture, ::testing::WithParamInterface<bool> {
   static constexpr uint64_t kCapacityBytes = 256 * kKiB;
@@ -176,6 +176,45 @@ TEST(OnceId, HasTheDocumentedBytes) {
   for (const uint64_t number : {1, 4, 12}) id.mark_run(number);
   id.latest_reply = "r";
   EXPECT_EQ(id.encode(), "\x0c\x02\x7f\x03r");
+}
+
+struct OnceLookalikes : OnceFixture, ::testing::WithParamInterface<bool> {
+  OnceLookalikes() : OnceFixture(GetParam(), 5) {}
+
+  // Each word begins with the bytes that make XXH3 multiply its rest by 0.
+  static Bytes id(char first, char second) {
+    return fmt::format("\xb8\xfe\x6c\x39{:60}\x7c\x01\x81\x2c{:188}", first, second);
+  }
+  static Bytes set(char filler) {
+    return "SET gold \xe9\xec\x83\xab\xac\x9f\xcd\xfc" + Bytes(8, filler) + Bytes(16, '\0');
+  }
+};
+INSTANTIATE_TEST_SUITE_P(HotAndCold, OnceLookalikes, ::testing::Bool());
+
+TEST_P(OnceLookalikes, IdsWithTheSameQuickHashHaveTheirOwnNumbersAndReplies) {
+  ASSERT_EQ(once_name(id('1', '2')), once_name(id('2', '1')));
+  for (int pass = 0; pass < 2; ++pass) {
+    for (uint64_t number = 1; number <= 3; ++number) {
+      EXPECT_EQ(once(id('1', '2'), number, "INCR n"), std::to_string(2 * number - 1));
+      EXPECT_EQ(once(id('2', '1'), number, "INCR n"), std::to_string(2 * number));
+    }
+  }
+}
+
+TEST_P(OnceLookalikes, ACommandWithTheSameQuickHashIsAnotherCommand) {
+  EXPECT_EQ(once("a", 1, set('1')), "OK");
+  EXPECT_THAT(once("a", 1, set('2')), StartsWith("-ERR this ONCE id"));
+  EXPECT_EQ(once("a", 1, set('1')), "OK");
+}
+
+TEST_P(OnceLookalikes, AnIdFromBeforeTheUpgradeKeepsItsRepliesAndGainsAnIdentity) {
+  redis.catalog.behaviour = 4;
+  for (const uint64_t number : {1, 2}) once(id('1', '2'), number, "INCR n");
+  redis.catalog.behaviour = 5;
+  for (const uint64_t number : {1, 2, 3, 1, 2, 3})
+    EXPECT_EQ(once(id('1', '2'), number, "INCR n"), std::to_string(number));
+  EXPECT_THAT(once(id('1', '2'), 2, "INCR other"), StartsWith("-ERR this ONCE id"));
+  EXPECT_EQ(once(id('2', '1'), 1, "INCR n"), "4");
 }
 
 }  // namespace
