@@ -207,3 +207,29 @@ def test_as_many_tls_clients_as_may_connect_fit_the_memory(make_cluster, tmp_pat
             socket.socket.sendall(client.socket, b"\x17\x03\x03\x40\x00" + bytes(16_000))  # most of a record
         assert watcher("ECHO", "still") == b"still"
         assert node.resident_bytes() < 80 << 20
+
+
+def test_neither_monitor_nor_the_slow_log_shows_a_password(make_cluster):
+    (node,) = make_cluster(logs=1, nodes=1).nodes
+    admin, monitor = node.client(), node.client()
+    admin("CONFIG", "SET", "slowlog-log-slower-than", 0)
+    monitor("MONITOR")
+    for command in (
+        "AUTH hunter2",
+        "HELLO 2 AUTH default hunter2",
+        "CONFIG SET requirepass hunter2",
+        "CONFIG SET masterauth hunter2",
+        "ACL SETUSER game on >hunter2",
+        "MIGRATE 127.0.0.1 1 key 0 1 AUTH hunter2",
+        "SENTINEL SET lockstep auth-pass hunter2",
+        "SENTINEL CONFIG SET sentinel-pass hunter2",
+    ):
+        for port in (node.port, node.sentinel_port):
+            words = command.split()
+            with Client(port) as client:
+                client.pipeline([words, ["STRICT", *words], ["ONCE", "id", 1, *words], ["MULTI"], words, ["EXEC"]])
+    admin("ECHO", "over")
+    shown = [str(admin("SLOWLOG", "GET", -1))]
+    while '"over"' not in shown[-1]:
+        shown.append(str(monitor.read()))
+    assert [line for line in shown if "hunter2" in line] == []

@@ -210,6 +210,7 @@ Bytes sentinel_info(const Call& call) {
   return text;
 }
 
-std::vector<Handler> sentinel_handlers() { return {{"sentinel", sentinel}}; }
+// Some of the subcommands that it refuses carry passwords.
+std::vector<Handler> sentinel_handlers() { return {{"sentinel", sentinel, kSecret}}; }
 
 }  // namespace lockstep::server
