@@ -190,14 +190,15 @@ def test_a_signal_handler_may_write_at_any_line_of_another_write(shared_cluster)
     subprocess.run([sys.executable, "-c", program, *addresses(shared_cluster)], env=environment, check=True, timeout=60)
 
 
-def test_a_child_with_its_ancestors_pid_draws_new_ids(shared_cluster):
-    program = """if True:
-        import os, sys
+@pytest.mark.parametrize("fork", ["os.fork", "ctypes.PyDLL(None).fork"])
+def test_a_child_with_its_ancestors_pid_uses_none_of_its_numbers(shared_cluster, fork):
+    program = f"""if True:
+        import ctypes, os, sys
         from lockstep_once import Lockstep
         os.getpid = lambda: 1
         Lockstep(sys.argv[1:]).incr("gold")
         for _ in range(2):
-            if os.fork() == 0:
+            if {fork}() == 0:
                 Lockstep(sys.argv[1:]).incr("gold")
                 os._exit(0)
             os.wait()

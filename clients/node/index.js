@@ -8,18 +8,35 @@ const { randomInt, randomUUID } = require("node:crypto");
 const { setTimeout: sleep } = require("node:timers/promises");
 const { Command, Redis } = require("ioredis");
 
-const PASSING = /^(LOADING|CLUSTERDOWN|TRYAGAIN|NOTRUN|INDOUBT) /;
-const USES_NO_NUMBER = /^(OOM|NOSCRIPT) /;
+const PASSING = /^(LOADING|CLUSTERDOWN|TRYAGAIN|NOTRUN|INDOUBT|ERR max number of clients) /;
+const USES_NO_NUMBER = /^(OOM|NOSCRIPT|NOPERM) /;
 const USED = /^STALESEQ |already used for another command/;
 const CONNECTION_STATE = /^(auth|consistency|discard|exec|hello|monitor|multi|quit|reset|select|(un)?watch|[ps]?(un)?subscribe)$/;
 const WINDOW = 512; // half of the server's
 const REPLY_MS = 6000; // a node that is alive answers sooner
+const PAUSE_MS_MIN = 5; // before the next node is tried
+const PAUSE_MS_MAX = 250;
+const SHUT_OUT = "this user was turned away while a write was retried";
+const FIXED_OPTIONS = {
+  protocol: 2,
+  retryStrategy: null,
+  reconnectOnError: null,
+  enableReadyCheck: false,
+  enableOfflineQueue: true,
+  enableAutoPipelining: false, // it loses the name of a command that is sent by `callBuffer`
+};
 
 // A cluster remembers each id for good, so all clients of this process with the same nodes and user share theirs.
 const idsByCluster = new Map();
 
 /** No node answered in time. A write has taken effect once or not at all. */
 class GaveUp extends Error {}
+
+function parseAddress(address) {
+  const [, host, port] = address.match(/^\[?(.*?)\]?:(\d+)$/) ?? [];
+  if (!port) throw new Error(`${address} is not HOST:PORT`);
+  return { host, port: Number(port) };
+}
 
 function hangUp(redis) {
   redis.disconnect();
@@ -28,30 +45,45 @@ function hangUp(redis) {
 
 /** One connection. ioredis never reconnects or resends on it: half of a resent transaction would run singly. */
 class Link {
+  #unanswered = 0;
   #blocking = 0;
-  #probing = null;
+  #silence = null; // a timer, while something is unanswered
+  #waiting = []; // calls, until it is ready
+  #ready;
+  #closed = false;
   signsOfLife = 0; // given while a command was blocked
+  oldestAnswered = Infinity; // the place of a call
   level = false; // whether its node is known to have all that the client has seen elsewhere
 
-  constructor(address, options) {
-    const [, host, port] = address.match(/^\[?(.*?)\]?:(\d+)$/);
-    const fixed = { host, port: Number(port), protocol: 2, retryStrategy: null, enableReadyCheck: false, enableOfflineQueue: true };
-    this.redis = new Redis({ connectTimeout: 2000, keepAlive: 5000, ...options, ...fixed });
+  constructor(address, options, pause) {
+    this.#ready = this.#open(address, options, pause);
+    const release = () => {
+      for (const { resume } of this.#waiting.sort((one, other) => one.place - other.place)) resume();
+      this.#waiting = null;
+    };
+    this.#ready.then(release, release);
+  }
+
+  async #open(address, options, pause) {
+    if (pause > 0) await sleep(pause);
+    if (this.#closed) throw new Error("Connection is closed.");
+    this.redis = new Redis({ connectTimeout: 2000, keepAlive: 5000, ...options, ...FIXED_OPTIONS, ...address });
     this.redis.on("error", (error) => (this.cause = error));
-    this.flags = this.send([["COMMAND"]]).then(([table]) => {
-      if (this.cause?.name === "ReplyError") throw this.cause; // ioredis goes on after a refused SELECT
-      const rows = table.flatMap((row) => [row, ...row[9]]);
-      return new Map(rows.map((row) => [String(row[0]), row[2].map(String)]));
-    });
+    this.redis.on("connect", () => this.redis.stream.on("data", () => this.#silence?.refresh()));
+    const [table] = await this.send([["COMMAND"]]);
+    if (this.cause?.name === "ReplyError") throw this.cause; // ioredis goes on after a refused SELECT
+    const rows = table.flatMap((row) => [row, ...row[9]]);
+    this.table = new Map(rows.map((row) => [String(row[0]), row[2].map(String)]));
+  }
+
+  /** Waits until the call with this place may be sent. Those that wait together go on in the order of their places. */
+  async turn(place) {
+    await (this.#waiting && new Promise((resume) => this.#waiting.push({ place, resume })));
+    await this.#ready;
   }
 
   async send(commands, blocks = false) {
-    let waiting = true;
-    const timer = setTimeout(async () => {
-      const alive = this.#blocking > 0 && (await (this.#probing ??= this.#probe()));
-      this.signsOfLife += alive;
-      if (waiting) alive ? timer.refresh() : this.close();
-    }, REPLY_MS);
+    if (this.#unanswered++ === 0) this.#silence = setTimeout(() => this.#onSilence(), REPLY_MS);
     this.#blocking += blocks;
     try {
       return await Promise.all(commands.map((words) => this.redis.callBuffer(words[0], words.slice(1))));
@@ -59,9 +91,18 @@ class Link {
       throw this.cause?.name === "ReplyError" ? this.cause : error; // such as a wrong password
     } finally {
       this.#blocking -= blocks;
-      waiting = false;
-      clearTimeout(timer);
+      if (--this.#unanswered === 0) {
+        clearTimeout(this.#silence);
+        this.#silence = null;
+      }
     }
+  }
+
+  async #onSilence() {
+    const timer = this.#silence;
+    const alive = this.#blocking > 0 && (await this.#probe());
+    this.signsOfLife += alive;
+    if (timer === this.#silence) alive ? timer.refresh() : this.close();
   }
 
   /** Whether the node answers on another connection, while this one is blocked. A refusal is a sign of life too. */
@@ -73,14 +114,14 @@ class Link {
     } catch (error) {
       return error.name === "ReplyError";
     } finally {
-      this.#probing = null;
       clearTimeout(timer);
       hangUp(redis);
     }
   }
 
   close() {
-    hangUp(this.redis);
+    if (this.redis && !this.#closed) hangUp(this.redis);
+    this.#closed = true;
   }
 }
 
@@ -183,8 +224,7 @@ class Transaction extends Commands {
 
 /**
  * A failed command is retried on the next node for `patience` milliseconds. Reads reflect this client's earlier writes,
- * also after it has moved. Commands that were not awaited one by one may change order when they are retried. Further
- * options go to ioredis.
+ * also after it has moved. Commands are retried in the order in which they were given. Further options go to ioredis.
  */
 class Lockstep extends Commands {
   #nodes;
@@ -192,12 +232,14 @@ class Lockstep extends Commands {
   #patience;
   #options;
   #link = null;
+  #pause = 0;
+  #calls = 0;
   #ids;
   #closed = false;
 
   constructor(nodes, { patience = 30000, keyPrefix, ...options } = {}) {
     super(keyPrefix);
-    this.#nodes = nodes;
+    this.#nodes = nodes.map(parseAddress);
     const cluster = JSON.stringify([options.username, ...[...nodes].sort()]);
     if (!idsByCluster.has(cluster)) idsByCluster.set(cluster, []);
     this.#ids = idsByCluster.get(cluster);
@@ -231,8 +273,8 @@ class Lockstep extends Commands {
   async #run(command) {
     refuseConnectionState(command);
     const words = wordsOf(command);
-    return this.#numbered(async (link, table, number) => {
-      const flags = flagsOf(table, words);
+    return this.#numbered(async (link, number) => {
+      const flags = flagsOf(link.table, words);
       const prefix = flags.includes("write") ? number() : link.level || command.name === "strict" ? [] : ["STRICT"];
       const [reply] = await link.send([[...prefix, ...words]], flags.includes("blocking"));
       link.level ||= flags.includes("readonly") && !flags.includes("write");
@@ -241,7 +283,7 @@ class Lockstep extends Commands {
   }
 
   #transaction(watches, given) {
-    const attempt = (commands) => (link, _, number) => link.send([...watches, ["MULTI"], ...commands, [...number(), "EXEC"]]);
+    const attempt = (commands) => (link, number) => link.send([...watches, ["MULTI"], ...commands, [...number(), "EXEC"]]);
     return new Transaction(this.keyPrefix, async (commands) => (await this.#numbered(attempt(commands))).at(-1), given);
   }
 
@@ -254,31 +296,33 @@ class Lockstep extends Commands {
     return { words: ["ONCE", id.name, sequence], release: () => id.open.delete(sequence) };
   }
 
-  /** `attempt` calls its third argument for the words that number a write. */
+  /** `attempt` calls its second argument for the words that number a write. */
   async #numbered(attempt) {
     let taken;
     let sent = 0;
     const number = () => (sent++, (taken ??= this.#takeNumber()).words);
-    const run = () => this.#retry((link, table) => attempt(link, table, number));
+    const run = () => this.#retry((link) => attempt(link, number), () => sent > 0);
     try {
       return await run();
     } catch (error) {
       if (sent < 2 || !USES_NO_NUMBER.test(error.message) || (await this.#withdraw(taken.words))) throw error;
-      return await run();
+      return await run().catch((cause) => {
+        throw /^NOPERM /.test(cause.message) ? new GaveUp(SHUT_OUT, { cause }) : cause;
+      });
     } finally {
       taken?.release();
     }
   }
 
   /**
-   * OOM and NOSCRIPT leave a number free for an earlier attempt that is still on its way. This uses it up, in either way
+   * Some refusals leave a number free for an earlier attempt that is still on its way. This uses it up, in either way
    * that the user is allowed, and returns false if it had been.
    */
   async #withdraw(number) {
     let cause;
     for (const nothing of [[["MULTI"], [...number, "EXEC"]], [[...number, "EVAL", "return", 0]]]) {
       try {
-        await this.#retry((link) => link.send(nothing));
+        await this.#retry((link) => link.send(nothing), () => true);
         return true;
       } catch (error) {
         if (error instanceof GaveUp) throw error;
@@ -289,25 +333,35 @@ class Lockstep extends Commands {
     throw new GaveUp("a write was refused, but an earlier attempt of it may still take effect", { cause });
   }
 
-  async #retry(attempt) {
-    let deadline;
-    for (let pause = 5; ; pause = Math.min(2 * pause, 250)) {
+  /** While `isInDoubt`, an error from logging in would pass for the write's own, and so for proof that it has not run. */
+  async #retry(attempt, isInDoubt = () => false) {
+    const place = this.#calls++;
+    for (let deadline; ; ) {
       if (this.#closed) throw new GaveUp("the client was disconnected");
-      const link = (this.#link ??= new Link(this.#nodes[this.#next++ % this.#nodes.length], this.#options));
+      const link = (this.#link ??= new Link(this.#nodes[this.#next++ % this.#nodes.length], this.#options, this.#pause));
       const { signsOfLife } = link;
       try {
-        return await attempt(link, await link.flags);
+        await link.turn(place);
+        const reply = await attempt(link);
+        link.oldestAnswered = Math.min(link.oldestAnswered, place);
+        return reply;
       } catch (error) {
         const final = error.name === "ReplyError" && !PASSING.test(error.message);
-        if (final && (await link.flags.catch(() => null))) throw error;
-        if (link === this.#link) this.#link = null;
-        link.close();
-        if (final) throw error;
-        if (!deadline || link.signsOfLife > signsOfLife) deadline = Date.now() + this.#patience;
+        if (final && link.table) throw error;
+        const madeHeadway = link.oldestAnswered < place || link.signsOfLife > signsOfLife;
+        this.#leave(link, madeHeadway);
+        if (final) throw isInDoubt() ? new GaveUp(SHUT_OUT, { cause: error }) : error;
+        if (!deadline || madeHeadway) deadline = Date.now() + this.#patience;
         if (Date.now() >= deadline) throw new GaveUp(`no node answered within ${this.#patience} ms`, { cause: error });
-        await sleep(pause);
       }
     }
+  }
+
+  #leave(link, madeHeadway) {
+    link.close();
+    if (link !== this.#link) return;
+    this.#link = null;
+    this.#pause = madeHeadway ? PAUSE_MS_MIN : Math.min(Math.max(2 * this.#pause, PAUSE_MS_MIN), PAUSE_MS_MAX);
   }
 }
 

@@ -6,6 +6,7 @@
 
 from __future__ import annotations
 
+import mmap
 import os
 import random
 import socket
@@ -28,6 +29,7 @@ _PROBE_SECONDS = 2
 _KEEPALIVE = {"TCP_KEEPIDLE": 5, "TCP_KEEPINTVL": 2, "TCP_KEEPCNT": 5}
 _PASSING = ("CLUSTERDOWN", "TRYAGAIN", "NOTRUN", "INDOUBT")
 _OTHERS_ID = "ONCE id belongs to another user"
+_REPLY_ERRORS = (redis.ResponseError, redis.AuthenticationError)
 _USED = ("already used for another command", "STALESEQ")
 _EMPTY = "EMPTY_RESPONSE"  # redis-py's option for a command that is not to be sent, with its value
 _CONNECTION_STATE = {
@@ -43,14 +45,26 @@ _CONNECTION_STATE = {
     "watch",
 }
 
-# Ids with no write under way, each with its last number. A cluster remembers an id for good, so all clients of this
-# process with the same nodes and user share theirs. They are kept by pid too, for a fork that passes Python by.
-_idle_ids: dict[tuple[int, object], list[tuple[str, int]]] = {}
+
+class _Id:
+    """A ONCE id. Forks share its last number, so a process that gets a dead ancestor's pid goes on where that ended."""
+
+    def __init__(self) -> None:
+        self.name = uuid.uuid4().hex
+        self._last = memoryview(mmap.mmap(-1, 8)).cast("Q")
+
+    def take_number(self) -> int:
+        self._last[0] += 1
+        return self._last[0]
+
+
+# Ids with no write under way. A cluster remembers an id for good, so all clients of this process with the same nodes
+# and user share theirs. They are kept by pid too, for a fork that passes Python by.
+_idle_ids: dict[tuple[int, object], list[_Id]] = {}
 _lock = threading.RLock()  # a signal handler may write too
 
 
 def _start_child() -> None:
-    """It must use no ancestor's numbers, though it may have a dead one's pid."""
     global _lock
     _idle_ids.clear()
     _lock = threading.RLock()
@@ -77,9 +91,25 @@ def _may_pass(error: Exception) -> bool:
     return isinstance(error, kinds) or str(error).startswith(_PASSING)
 
 
+def _turns_user_away(error: Exception) -> bool:
+    kinds = (redis.AuthenticationError, redis.exceptions.NoPermissionError)
+    return isinstance(error, kinds) or str(error).startswith("WRONGPASS")
+
+
 def _uses_no_number(error: Exception) -> bool:
     kinds = (redis.exceptions.NoScriptError, getattr(redis.exceptions, "OutOfMemoryError", ()))
-    return isinstance(error, kinds) or str(error).startswith("OOM")
+    return isinstance(error, kinds) or str(error).startswith("OOM") or _turns_user_away(error)
+
+
+@contextmanager
+def _in_doubt() -> Iterator[None]:
+    """Around the retry of a write that has run, where an error about its user would pass for proof that it has not."""
+    try:
+        yield
+    except _REPLY_ERRORS as error:
+        if _turns_user_away(error):
+            raise GaveUp("this user was turned away while a write was retried") from error
+        raise
 
 
 def _text(word: Any) -> str:
@@ -175,6 +205,8 @@ class Lockstep(redis.Redis):  # type: ignore[misc]
     def _run(self, args: Sequence[Any], options: dict[str, Any], strict: bool) -> Any:
         words = _words(args)
         _refuse_connection_state(words)
+        if _EMPTY in options:
+            return options[_EMPTY]
         flags = self._flags_of(words)
         blocks = "blocking" in flags
         sent = {**options, "blocks": blocks}
@@ -230,18 +262,19 @@ class Lockstep(redis.Redis):  # type: ignore[misc]
             with self._number() as once:
                 try:
                     return self._retry(partial(attempt, once), blocks)
-                except redis.ResponseError as error:
+                except _REPLY_ERRORS as error:
                     was_retried = sent.count(once) > 1
                     if not isinstance(error, redis.exceptions.NoPermissionError) or _OTHERS_ID not in str(error):
                         if not (was_retried and _uses_no_number(error)) or self._withdraw(once):
                             raise
-                        return self._retry(partial(attempt, once), blocks)
+                        with _in_doubt():
+                            return self._retry(partial(attempt, once), blocks)
                     self._others_ids.add(once[1])
                     if was_retried:  # the first may have run, under the user of that time
                         raise GaveUp("the user was changed while a write was retried") from error
 
     def _withdraw(self, once: tuple[str, str, int]) -> bool:
-        """OOM and NOSCRIPT leave a number free for an earlier attempt that is still on its way.
+        """Some refusals leave a number free for an earlier attempt that is still on its way.
 
         This uses it up, and returns False if it had been.
         """
@@ -249,7 +282,7 @@ class Lockstep(redis.Redis):  # type: ignore[misc]
             try:
                 self._retry(partial(_send, commands=nothing))
                 return True
-            except redis.ResponseError as error:
+            except _REPLY_ERRORS as error:
                 if any(text in str(error) for text in _USED):
                     return False
                 cause = error
@@ -261,16 +294,15 @@ class Lockstep(redis.Redis):  # type: ignore[misc]
         idle = _idle_ids.setdefault((os.getpid(), self._cluster), [])
         others = []
         try:
-            while (taken := idle.pop())[0] in self._others_ids:
+            while (taken := idle.pop()).name in self._others_ids:
                 others.append(taken)
         except IndexError:
-            taken = uuid.uuid4().hex, 0
+            taken = _Id()
         idle[:0] = others
-        name, last = taken
         try:
-            yield "ONCE", name, last + 1
+            yield "ONCE", taken.name, taken.take_number()
         finally:
-            idle.append((name, last + 1))
+            idle.append(taken)
 
     def _retry(self, attempt: Callable[[Any], Any], blocks: bool = False) -> Any:
         deadline = None
