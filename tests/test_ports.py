@@ -10,7 +10,7 @@ from redis.sentinel import Sentinel
 
 from harness import PROGRAM, Client, Cluster, Node, lockstep, wait_until
 from harness.faults import read_beside_a_write
-from harness.releases import PREVIOUS, release, set_program
+from harness.releases import OLDEST_PEER, release, set_program
 
 ADDRESSES = [f"127.0.1.{number}" for number in range(1, 80)]
 
@@ -143,7 +143,7 @@ def test_the_game_runs_through_each_kind_of_port(cluster: Cluster, tmp_path: Any
 def test_cluster_mode_moves_to_its_own_port_in_a_rolling_upgrade(make_cluster: Any) -> None:
     """Each node's old address becomes its cluster port, so that the programs need not change."""
     cluster = make_cluster(form=False)
-    set_program(release(PREVIOUS), *cluster.nodes)
+    set_program(release(OLDEST_PEER), *cluster.nodes)
     cluster.form()
     addresses = [node.port for node in cluster.nodes]
     for upgraded, node in enumerate(cluster.nodes, 1):

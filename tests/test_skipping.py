@@ -10,7 +10,7 @@ import pytest
 from harness import PROGRAM, lockstep, wait_until
 from harness.counting import Counting
 from harness.poison import POISON, with_bug
-from harness.releases import OUTDATED, PREVIOUS, form_with_outdated_nodes, release, set_program
+from harness.releases import OUTDATED, OLDEST_PEER, form_with_outdated_nodes, release, set_program
 
 COUNT = "return #redis.call('ZRANGE', KEYS[1], 0, -1)"
 
@@ -301,7 +301,7 @@ def test_a_restore_does_not_run_what_the_nodes_skipped(incident, tmp_path):
 
 
 def test_old_and_new_nodes_skip_together(make_cluster, tmp_path):
-    incident = incident_on(PREVIOUS, make_cluster, tmp_path)
+    incident = incident_on(OLDEST_PEER, make_cluster, tmp_path)
     old, new = incident.cluster.nodes
     set_program(PROGRAM, new)
     with Counting(lambda thread: incident.cluster.nodes[thread % 2].client()) as counting:
@@ -313,7 +313,7 @@ def test_old_and_new_nodes_skip_together(make_cluster, tmp_path):
     wait_for_audit(new)
 
 
-@pytest.mark.parametrize("version", [PREVIOUS, OUTDATED])
+@pytest.mark.parametrize("version", [OLDEST_PEER, OUTDATED])
 def test_the_flag_may_stay_through_an_upgrade(make_cluster, tmp_path, version):
     incident = incident_on(version, make_cluster, tmp_path)
     cluster = incident.cluster

@@ -7,7 +7,7 @@ import os
 import pytest
 
 from harness import PROGRAM, Error, lockstep, wait_until
-from harness.releases import OUTDATED, PREVIOUS, set_program
+from harness.releases import OUTDATED, OLDEST_PEER, set_program
 from test_skipping import Afresh, incident_on, leave_proof, skip
 
 EARN = "return redis.call('INCR', 'gold')"
@@ -185,7 +185,7 @@ def start_restored(cluster):
 @pytest.mark.parametrize("story", STORIES)
 def test_what_nodes_of_0_4_0_have_skipped_replays_and_restores_alike(make_cluster, tmp_path, story):
     """They skipped any operation, and gave the writes behind it the fates that their notices showed."""
-    incident = incident_on(PREVIOUS, make_cluster, tmp_path, **SMALL_DISKS)
+    incident = incident_on(OLDEST_PEER, make_cluster, tmp_path, **SMALL_DISKS)
     cluster = incident.cluster
     spots, gold = play(story, incident)
     incident.roll_back(*cluster.nodes)

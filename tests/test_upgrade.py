@@ -1,4 +1,4 @@
-"""A cluster of the previous release is upgraded member by member and under load. An older one must stop first."""
+"""A cluster of a recent release is upgraded member by member and under load. An older one must stop first."""
 
 import itertools
 import os
@@ -12,8 +12,9 @@ from differential import TEMPLATES, Generator, has_one_reply
 from harness import PROGRAM, Process, lockstep, wait_until
 from harness.counting import FORMS, Counting
 from harness.releases import (
+    OLDEST_PEER,
     OUTDATED,
-    PREVIOUS,
+    PEERS,
     form_with_old_node_first,
     form_with_outdated_nodes,
     release,
@@ -22,9 +23,9 @@ from harness.releases import (
 from samples.make import await_newest_behaviour
 
 
-@pytest.fixture
-def old():
-    return release(PREVIOUS)
+@pytest.fixture(params=PEERS)
+def old(request):
+    return release(request.param)
 
 
 def figures(node):
@@ -98,7 +99,7 @@ def test_a_rolling_upgrade_loses_nothing(make_cluster, tmp_path, old, first):
                     restart_as(old, member, cluster)
                     write_until_all_agree(cluster, generator)
                     if member is cluster.nodes[1]:
-                        assert {figures(node)["behaviour_version"] for node in cluster.nodes} == {"3"}
+                        assert {int(figures(node)["behaviour_version"]) for node in cluster.nodes} == {PEERS[old.name]}
                     restart_as(PROGRAM, member, cluster)
                 write_until_all_agree(cluster, generator)
                 counting.wait_for_progress()
@@ -157,6 +158,34 @@ def test_a_script_gets_the_same_reply_to_any_command_from_both_releases(make_clu
         assert replies[0]
         differing += [replies] if replies[0] != replies[1] else []
     assert differing == []
+
+
+def command_table(client):
+    """Each command's arity, flags, keys and categories, by which every node judges a script's calls."""
+    return {row[0].decode(): row[1:7] for command in client("COMMAND") for row in [command, *command[9]]}
+
+
+def test_both_releases_take_a_users_rules_alike_whatever_commands_they_name(make_cluster, tmp_path, old):
+    def write_users(words):
+        (tmp_path / "users").write_text(f"default admin root\nuser game on >pw ~* +@all {' '.join(words)}\n")
+
+    write_users([])
+    flags = ["--password-file", tmp_path / "users"]
+    cluster = make_cluster(form=False, logs=1, nodes=2, node_flags=flags, client_options={"password": "root"})
+    old_node, new_node = cluster.nodes
+    set_program(old, old_node)
+    form_with_old_node_first(cluster, old_node)
+    old_table, new_table = command_table(old_node.client()), command_table(new_node.client())
+    assert [name for name in old_table if old_table[name] != new_table.get(name)] == []
+
+    write_users(f"-{name}" for name in ["del", *new_table.keys() - old_table.keys()])
+    switch(PROGRAM, new_node)
+    new_node.wait_for("serving")
+    client = new_node.client()
+    client("AUTH", "game", "pw")
+    assert client("EVAL", "return redis.call('INCRBY', 'gold', 5)", 0) == 5
+    assert "no permissions" in str(client.ask("EVAL", "return redis.call('DEL', 'gold')", 0))
+    assert old_node.client(strict=True)("GET", "gold") == b"5"
 
 
 def test_a_node_of_the_previous_release_stops_once_the_behaviour_has_switched(make_cluster, old):
@@ -255,9 +284,9 @@ def test_a_node_serves_only_once_no_outdated_one_is_a_member(make_cluster):
     cluster.agreed_digest()
 
 
-def test_a_new_command_does_not_reach_the_log_while_an_old_node_is_a_member(make_cluster, old):
+def test_a_new_command_does_not_reach_the_log_while_an_old_node_is_a_member(make_cluster):
     cluster = make_cluster(form=False, logs=1, nodes=2)
-    set_program(old, cluster.nodes[0])
+    set_program(release(OLDEST_PEER), cluster.nodes[0])
     form_with_old_node_first(cluster, cluster.nodes[0])
     client = cluster.client(1)
     assert "until every node has been upgraded" in str(client.ask("DELEX", "gold"))

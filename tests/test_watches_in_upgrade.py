@@ -6,7 +6,7 @@ import pytest
 
 from harness import PROGRAM, Client, Cluster, wait_until
 from harness.cluster import Node
-from harness.releases import PREVIOUS, release, set_program
+from harness.releases import OLDEST_PEER, release, set_program
 from harness.resp import Error
 from samples.make import await_newest_behaviour
 
@@ -14,7 +14,7 @@ from samples.make import await_newest_behaviour
 @pytest.fixture
 def old_cluster(make_cluster: Callable[..., Cluster]) -> Cluster:
     cluster = make_cluster(form=False, logs=1)
-    set_program(release(PREVIOUS), *cluster.nodes)
+    set_program(release(OLDEST_PEER), *cluster.nodes)
     cluster.form()
     wait_until(lambda: cluster.client().info("lockstep")["behaviour_version"] == "3")
     connect(cluster.nodes[0])("CLUSTER", "SLOTS")

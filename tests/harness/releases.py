@@ -7,7 +7,8 @@ import pytest
 from .cluster import Cluster, Member, Node
 from .process import ROOT, wait_until
 
-PREVIOUS = "0.4.0"  # the only one that may run beside this build
+PEERS = {"0.4.0": 3, "0.5.0": 4}  # those that may run beside this build, with their behaviour versions
+OLDEST_PEER = "0.4.0"
 OUTDATED = "0.3.0"
 
 
@@ -26,7 +27,7 @@ def set_program(program: Path, *members: Member) -> None:
 
 def form_with_outdated_nodes(cluster: Cluster) -> None:
     """The replicas run the previous release, so they can stay up when all nodes are stopped and upgraded."""
-    set_program(release(PREVIOUS), *cluster.logs)
+    set_program(release(OLDEST_PEER), *cluster.logs)
     set_program(release(OUTDATED), *cluster.nodes)
     cluster.form()
     wait_until(lambda: cluster.client().info("lockstep")["behaviour_version"] == "2")

@@ -11,6 +11,7 @@ namespace lockstep::commands {
 namespace {
 
 constexpr size_t kTextBytesMax = 4 * kKiB;  // it travels with each of the user's scripts
+constexpr char kAbridged = ' ';
 
 // Matching is not charged as work, so it gets a few steps for each byte, and enough for any pattern on an ordinary
 // name. Past that, the name is not allowed.
@@ -37,6 +38,11 @@ bool names_shard_channels(const Command& command) {
   return command.name == "ssubscribe" || command.name == "sunsubscribe";
 }
 
+bool names_command_since_4(View word) {
+  const Command* command = word.starts_with('+') || word.starts_with('-') ? find_command(word.substr(1)) : nullptr;
+  return command != nullptr && command->has(kSince4);
+}
+
 }  // namespace
 
 Result<Rules> Rules::parse(View text) {
@@ -44,6 +50,12 @@ Result<Rules> Rules::parse(View text) {
   for (const absl::string_view word : absl::StrSplit(to_absl(text), ' ', absl::SkipEmpty())) {
     RETURN_IF_ERROR(rules.add(from_absl(word)));
   }
+  return rules;
+}
+
+Rules Rules::of(const Scope& scope) {
+  Rules rules = parse(scope.rules).value_or(Rules());
+  rules.text_ = scope.rules;
   return rules;
 }
 
@@ -70,6 +82,11 @@ Status Rules::add(View word) {
     return failure("that is no rule");
   }
   allows_once_.reset();
+  if (names_command_since_4(lower)) {
+    if (!text_before_4_) text_before_4_ = kAbridged + text_;
+  } else if (text_before_4_) {
+    text_before_4_->append(" ").append(word);
+  }
   text_.append(text_.empty() ? "" : " ").append(word);
   return {};
 }
@@ -142,6 +159,8 @@ std::optional<Bytes> Rules::forbidden(const Command& command, Args args, uint32_
   } else if (!is_always_allowed(command)) {
     allowed = allows(command, behaviour >= 3 ? redis_form_of(command) : command);
   }
+  // The script was sent just before those commands came into force, without the words about them.
+  if (behaviour >= 5 && command.has(kSince4) && text_.starts_with(kAbridged)) allowed = false;
   if (!allowed) return fmt::format("NOPERM this user has no permissions to run the '{}' command", command.name);
   bool keys_allowed = true;
   if (behaviour < 3 || !names_shard_channels(command)) {

@@ -37,7 +37,8 @@ Reach reach_of(const commands::Command& command, const Handler& handler) {
 
 View Call::rules_for(std::span<const machine::Step> steps) const {
   const auto needs_them = [](const machine::Step& step) { return reaches_beyond_arguments(*step.command); };
-  return session.rules != nullptr && std::ranges::any_of(steps, needs_them) ? session.rules->text() : View();
+  if (session.rules == nullptr || std::ranges::none_of(steps, needs_them)) return {};
+  return session.rules->logged_text(connection.home().behaviour());
 }
 
 void Call::run(void (*handler)(Call&), size_t held_bytes) {
