@@ -19,3 +19,4 @@ Resetting the counter when a connection comes back to the loop also mends the ca
 
 **Tests.** `Threads.ReadsKeepTheirPlacesAmongWritesThatWereVoidAndAreSentAgain`, `Threads.AReadThatHasMissedItsSnapshotIsInDoubtAndNeverSeesALaterWrite` and
 `Threads.AConnectionStaysOnTheLoopWhileARequestThatNeededItIsUnanswered`. The simulator's multiplexing clients now also send transactions, commands that the connection answers itself, and scripts that bounce.
+The new check hid the planted bug `announced-a-round-early` from the simulator, so that bug now turns the check off too.

@@ -219,11 +219,11 @@ TEST_F(Threads, AReadThatHasMissedItsSnapshotIsInDoubtAndNeverSeesALaterWrite) {
 
 TEST_F(Threads, AConnectionStaysOnTheLoopWhileARequestThatNeededItIsUnanswered) {
   front_.stall_log();
-  client_.send("CLIENT TRACKING ON; INCR n; CLIENT TRACKING OFF; PING; PING; PING; PING; PING; PING");
+  client_.send("PUBLISH news hello; PING; PING; PING; PING; PING; PING");
   front_.world.run_for(5ms);
   EXPECT_EQ(node_.figure("connections_on_threads"), 0);
   front_.stall_log(false);
-  client_.receive(9);
+  client_.receive(7);
   client_("PING");
   EXPECT_EQ(node_.figure("connections_on_threads"), 1);
 }

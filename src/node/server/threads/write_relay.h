@@ -30,6 +30,7 @@ class WriteRelay {
   // Returns false if the connection has to take it on the loop.
   bool pass_reply(Connection& connection, const Tickets::Holder& request, View reply, const machine::Outcome& outcome);
   void send_replies();  // those that have gathered, which would otherwise leave at the end of this turn of the loop
+  bool has_planted_bug() const { return announces_early_; }  // which also turns off the check that would hide it
 
  private:
   struct Batch {  // one connection's part of a group
