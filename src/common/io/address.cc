@@ -7,11 +7,13 @@
 #include <charconv>
 
 #include "common/base/logging.h"
+#include "common/base/passwords.h"
 
 namespace lockstep::io {
 
 Result<Address> Address::parse(View text) {
   constexpr size_t kHostBytesMax = 253;
+  if (may_hold_password(text)) return failure("an address is HOST:PORT, with no scheme, user or password");
   const size_t colon = text.rfind(':');
   if (colon == View::npos) return failure("{} is not an address: write HOST:PORT", quoted(text));
 

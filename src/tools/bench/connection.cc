@@ -3,6 +3,7 @@
 #include <absl/strings/strip.h>
 
 #include "common/base/logging.h"
+#include "common/base/passwords.h"
 
 namespace lockstep::bench {
 namespace {
@@ -95,7 +96,8 @@ void Connection::on_data(View bytes) {
     Replies replies;
     const resp::Parse parse = take_replies(input, flights_.front().commands, replies);
     if (parse == resp::Parse::kIncomplete) break;
-    if (parse == resp::Parse::kMalformed) return fail("it sent what is not the Redis protocol: " + quoted(input), true);
+    if (parse == resp::Parse::kMalformed)
+      return fail("it sent what is not the Redis protocol: " + quoted(without_password(input, target_.password)), true);
     Op op = flights_.front().op;
     flights_.pop_front();
     if (state_ != State::kLoggingIn) {
@@ -105,7 +107,7 @@ void Connection::on_data(View bytes) {
       if (replies.error != nullptr && std::ranges::any_of(replies.tokens, bars_writes)) retire(0us);
       owner_.on_replies(*this, op, replies);
     } else if (replies.error != nullptr) {
-      return fail(replies.error->text, !says_transient(replies.error->text));
+      return fail(without_password(replies.error->text, target_.password), !says_transient(replies.error->text));
     } else {
       state_ = State::kOpen;
     }
@@ -122,7 +124,7 @@ void Connection::on_data(View bytes) {
 void Connection::on_closed(const Status& cause) {
   if (state_ == State::kLoggingIn && partial_.starts_with('-')) {  // turned away with one reply for the whole login
     const View error = View(partial_).substr(1, partial_.find('\r') - 1);
-    return fail(error, !says_transient(error));
+    return fail(without_password(error, target_.password), !says_transient(error));
   }
   // The owner names the server itself.
   const absl::string_view text = absl::StripPrefix(cause.message(), target_.endpoints[node_] + ": ");

@@ -7,6 +7,7 @@
 #include <csignal>
 
 #include "common/base/logging.h"
+#include "common/base/passwords.h"
 #include "tools/cli/settings.h"
 #include "tools/cli/verb.h"
 
@@ -116,11 +117,14 @@ class Program {
   }
 
   // A mistyped flag also leaves a required one missing, and it is the former that the user needs to hear of.
+  // Its value may be a secret.
   int misused(View cause) const {
     const std::vector<Bytes> unknown = app_.remaining(true);
     const Bytes line = unknown.empty() ? Bytes(cause)
-                                       : fmt::format("unknown {} {}", unknown[0].starts_with('-') ? "flag" : "argument",
-                                                     quoted(View(unknown[0])));
+                       : may_hold_password(unknown[0]) && !unknown[0].starts_with("--")
+                           ? "an argument cannot be a URL"
+                           : fmt::format("unknown {} {}", unknown[0].starts_with('-') ? "flag" : "argument",
+                                         quoted(View(unknown[0]).substr(0, unknown[0].find('='))));
     fmt::print(stderr, "{0}: {1}; see {2}`{0} --help`\n", command(), line, config_.empty() ? "" : config_ + " and ");
     return kMisused;
   }

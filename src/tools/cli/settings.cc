@@ -33,17 +33,23 @@ class Reader {
     const size_t equals = line.find('=');
     if (equals == View::npos) return failure("write a setting as `name = value`");
     const Result<View> value = value_of(trimmed(line.substr(equals + 1)));
-    return value.ok() ? set(Bytes(trimmed(line.substr(0, equals))), *value) : value.status();
+    RETURN_IF_ERROR(value.status());
+    // A file of secrets may have been given by mistake, and base64 ends with `=`.
+    const View name = trimmed(line.substr(0, equals));
+    const bool is_plain_word = name.find_first_not_of("abcdefghijklmnopqrstuvwxyz-_") == View::npos;
+    const bool is_no_secret = !section_.empty() || !seen_.empty() || (is_plain_word && name.size() < equals);
+    return set(Bytes(name), *value, is_no_secret);
   }
 
   std::vector<Bytes> arguments;
 
  private:
-  Status set(const Bytes& name, View value) {
+  Status set(const Bytes& name, View value, bool is_no_secret) {
     const auto takes_it = [&](const auto& verb) {
       return (section_.empty() || section_ == verb.first) && verb.second.contains(name);
     };
     if (std::ranges::none_of(known_, takes_it)) {
+      if (!is_no_secret) return failure("unknown setting; is this a file of settings?");
       return failure("unknown setting {}{}", quoted(View(name)),
                      section_.empty() ? "" : fmt::format(" in [{}]", section_));
     }

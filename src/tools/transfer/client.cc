@@ -1,12 +1,14 @@
 #include "tools/transfer/client.h"
 
 #include "common/base/logging.h"
+#include "common/base/passwords.h"
 
 namespace lockstep::transfer {
 
 Client::Client(Errand& errand, Bytes address, const Login& login, Duration silence_max)
     : errand_(errand),
       address_(std::move(address)),
+      password_(login.password),
       password_flag_(login.password_flag),
       silence_max_(silence_max),
       logging_in_(!login.password.empty()),
@@ -40,7 +42,8 @@ Result<Bytes> Client::receive() {
     if (reply.starts_with("-NOAUTH"))
       fail("{} wants a password: put it in a file, and name that with {}", address_, password_flag_);
     if (!of_login) return reply;
-    if (reply.starts_with('-')) fail("{} refused the login: {}", address_, quoted(parse(reply).text));
+    if (reply.starts_with('-'))
+      fail("{} refused the login: {}", address_, quoted(without_password(parse(reply).text, password_)));
   }
 }
 

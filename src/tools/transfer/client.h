@@ -37,6 +37,7 @@ class Client final : private io::Socket::Handler {
 
   Errand& errand_;
   Bytes address_;
+  Bytes password_;
   Bytes password_flag_;
   Duration silence_max_;
   bool logging_in_;

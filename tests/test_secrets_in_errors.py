@@ -1,0 +1,37 @@
+"""No error of a tool repeats a password or a secret, wherever it was given."""
+
+import pytest
+
+from harness import RedisServer, lockstep
+
+SECRET = "c2VjcmV0IG9mIHRoZSBtZW1iZXJz"
+
+
+def test_a_server_that_quotes_the_login(make_cluster, tmp_path):
+    cluster, file = make_cluster(logs=1, nodes=1), tmp_path / "password"
+    file.write_text(SECRET * 6)  # of which the server quotes only the start
+    with RedisServer(tmp_path / "redis", ["--rename-command", "AUTH", "HIDDEN"]) as server:
+        export = ["export", *cluster.admin_flags, "--follow", "--dir", tmp_path]
+        for command in (
+            ["import", "--check", "--from", server.address, "--from-password-file", file],
+            [*export, "--to", server.address, "--to-password-file", file],
+            ["bench", "load", "--nodes", server.address, "--password-file", file],
+        ):
+            result = lockstep(*command)
+            assert "unknown command" in result.stderr and SECRET not in result.stdout + result.stderr
+
+
+@pytest.mark.parametrize(
+    "words",
+    [
+        "status --config {file}",
+        "status --secret={secret}",
+        "status --log redis://ann:{secret}@127.0.0.1:1",
+        "status redis://ann:{secret}@127.0.0.1:1",
+        "import --check --from ann:{secret}@127.0.0.1:1",
+    ],
+)
+def test_a_secret_in_the_wrong_place(tmp_path, words):
+    (tmp_path / "secret").write_text(SECRET + "==\n")
+    result = lockstep(*words.format(file=tmp_path / "secret", secret=SECRET).split())
+    assert result.returncode != 0 and result.stderr and SECRET not in result.stdout + result.stderr
