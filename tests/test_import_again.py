@@ -120,7 +120,7 @@ def test_nor_has_one_of_an_import_with_another_default_name(cluster, tmp_path, f
 def test_nor_has_one_of_an_older_release_or_a_later_time(redis_server, cluster, tmp_path, first):
     if first == "fast clock":
         clocks = WrongClocks(tmp_path)
-        program = [*clocks.wrapper(tmp_path / "first"), PROGRAM]
+        program = [*clocks.wrapper(tmp_path / "first"), release("0.5.0")]  # which goes by its own clock
         clocks.set_error(tmp_path / "first", 3600)
     else:
         program = [release("0.4.0")]

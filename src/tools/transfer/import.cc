@@ -6,6 +6,7 @@
 
 #include "common/base/logging.h"
 #include "common/base/numbers.h"
+#include "common/base/passwords.h"
 #include "common/base/size.h"
 #include "common/io/address.h"
 #include "node/rdb/reader.h"
@@ -131,7 +132,11 @@ void judge(const Inspector& inspector, const ImportOptions& options) {
 // What is a source's to fill: the whole cluster, or for a shard only its slots, since other shards fill the others.
 using Share = std::optional<Source::Slots>;
 
-void flush(Uploader& uploader, const Share& share) {
+Source::Slots slots_of(const Share& share) { return share.value_or(~Source::Slots()); }
+
+// The imports that it harms are told before, as it may not live to the end; and after, as more may have begun.
+void flush(Uploader& uploader, ImportList& list, const Share& share) {
+  list.add_flush(slots_of(share));
   if (share) {
     for (int database = 0; database < uploader.limits().databases; ++database) {
       uploader.delete_keys(database, [&](View key) { return share->test(server::slot_of(key)); });
@@ -141,24 +146,35 @@ void flush(Uploader& uploader, const Share& share) {
     uploader.add(0, {"FUNCTION", "FLUSH"});
   }
   uploader.finish();
+  list.add_flush(slots_of(share));
 }
 
-uint64_t count_keys_in(Uploader& uploader, const Source::Slots& slots) {
+uint64_t count_keys_if(Uploader& uploader, Visitor<bool(View key)> counts) {
   uint64_t keys = 0;
-  for (int database = 0; database < uploader.limits().databases && slots.any(); ++database) {
-    uploader.scan(database, [&](View key) { keys += slots.test(server::slot_of(key)) ? 1 : 0; });
+  for (int database = 0; database < uploader.limits().databases; ++database) {
+    uploader.scan(database, [&](View key) { keys += counts(key) ? 1 : 0; });
   }
   return keys;
 }
 
-// A file does not say which of the slots that it leaves empty are its shard's.
-void expect_no_other_shards(Uploader& uploader, const ShardFile& file, View name) {
-  const uint64_t keys = count_keys_in(uploader, file.foreign_slots());
-  if (keys == 0) return;
+uint64_t count_keys_in(Uploader& uploader, const Source::Slots& slots) {
+  return count_keys_if(uploader, [&](View key) { return slots.test(server::slot_of(key)); });
+}
+
+// A file does not say which of the slots that it leaves empty are its shard's, and an older one not even whether it is
+// a shard's. But two sources that have a slot in common are not two shards of one cluster.
+void expect_no_other_shards(Uploader& uploader, ImportList& list, const ShardFile& file, View name) {
+  if (file.is_of_whole_server()) return;
+  if (file.is_of_shard()) {
+    if (count_keys_in(uploader, ~file.used_slots()) == 0) return;
+  } else {
+    const std::set<uint64_t> others = list.samples_outside(file.used_slots());
+    if (others.empty() || count_keys_if(uploader, [&](View key) { return others.contains(hash64(key)); }) == 0) return;
+  }
   fail(
-      "nothing was imported: {} seems to be from one shard of a Redis Cluster, and --flush would delete {} keys that "
-      "may be other shards'. Give --replace instead; to start afresh, send FLUSHALL to the cluster first",
-      name, keys);
+      "nothing was imported: {} {} from one shard of a Redis Cluster, and --flush would delete keys that may be other "
+      "shards'. Give --replace instead; to start afresh, send FLUSHALL to the cluster first",
+      name, file.is_of_shard() ? "is" : "has no slot in common with an earlier import, so it may be");
 }
 
 void expect_no_keys(Uploader& uploader, Source* source) {
@@ -202,40 +218,10 @@ Bytes mark_of(io::File& file) {
   return fmt::format("{} {}", file.size(), hash64(start));
 }
 
-// Such as "slots 0-5460,6000-6000". A whole server has them all, and a file is taken for one.
-Bytes name_of(const Share& share) {
-  const Source::Slots slots = share.value_or(~Source::Slots());
-  std::vector<Bytes> ranges;
-  for (size_t first = 0, end = 0; first < slots.size(); first = end + 1) {
-    for (end = first; end < slots.size() && slots[end];) ++end;
-    if (end > first) ranges.push_back(fmt::format("{}-{}", first, end - 1));
-  }
-  return "slots " + absl::StrJoin(ranges, ",");
-}
-
-// Whether such a name has any of these slots.
-bool overlaps(View name, const Source::Slots& slots) {
-  for (const auto part : name.substr(name.find(' ') + 1) | std::views::split(',')) {
-    const View range(part.begin(), part.end());
-    const size_t dash = range.find('-');
-    const auto last = static_cast<size_t>(parse_integer(range.substr(dash + 1)).value_or(0));
-    auto slot = static_cast<size_t>(parse_integer(range.substr(0, dash)).value_or(-1));
-    for (; slot <= last && slot < slots.size(); ++slot) {
-      if (slots[slot]) return true;
-    }
-  }
-  return false;
-}
-
-// Ends the earlier imports of that name, with the writes that they have left on their way.
-void take_over(View name, Uploader& uploader, Loader& loader) {
-  uploader.take_over(name);
-  loader.take_over(name);
-}
-
 // `mark` tells the source from others at that path or address. Release 0.4.0 named an import by both.
-std::optional<Handover> copy(Errand& errand, io::File& file, View name, View mark, Uploader* uploader, Source* live,
-                             const ImportOptions& options) {
+// A mere check has no uploader and no claim.
+std::optional<Handover> copy(Errand& errand, io::File& file, View name, View mark, Uploader* uploader, Claim* claim,
+                             Source* live, const ImportOptions& options) {
   Pass check(errand, file, name);
   const Limits limits = uploader != nullptr ? uploader->limits() : Limits();
   Inspector inspector(limits, [&] { check.show("checking", inspector.keys()); });
@@ -249,23 +235,24 @@ std::optional<Handover> copy(Errand& errand, io::File& file, View name, View mar
 
   const Instant start = errand.now();
   const Share share = live != nullptr ? live->slots() : std::nullopt;
-  if (options.flush && live == nullptr) expect_no_other_shards(*uploader, inspector.shard_file(), name);
+  const ShardFile& contents = inspector.shard_file();
+  const Source::Slots filled = live != nullptr ? slots_of(share) : contents.used_slots();
+  if (options.flush && live == nullptr) expect_no_other_shards(*uploader, claim->list(), contents, name);
   expect_room(limits, size, options, share.has_value());
   Pass load(errand, file, name);
   Loader loader(errand, options, load, inspector, options.replace || share);
-  const Bytes import_name = options.name.empty() ? name_of(share) : options.name;
-  log_info("this import's name is {}", quoted(View(import_name)));
-  if (options.name.empty()) {
-    take_over(fmt::format("{} {}", name, mark), *uploader, loader);
-    const Source::Slots written =
-        share.value_or(options.flush || live != nullptr ? ~Source::Slots() : inspector.shard_file().used_slots());
-    for (const Bytes& earlier : uploader->enlist(import_name)) {
-      if (overlaps(earlier, written)) take_over(earlier + " named", *uploader, loader);
-    }
-  }
-  take_over(import_name + " named", *uploader, loader);
+  const auto take_ids = [&](View of) {
+    uploader->take_over(of);
+    loader.take_over(of);
+  };
+  claim->take_over(options.flush ? slots_of(share) : filled, [&](View import) {
+    if (options.name.empty() && import == claim->name()) take_ids(fmt::format("{} {}", name, mark));
+    take_ids(fmt::format("{} named", import));
+  });
   if (!options.flush && !options.replace) expect_no_keys(*uploader, live);  // a late write may have come meanwhile
-  if (options.flush) flush(*uploader, share);
+  if (options.flush) flush(*uploader, claim->list(), share);
+  if (!filled.all() && !contents.is_of_whole_server()) claim->list().add_filled(filled, contents.sample());
+  claim->begin_loading(filled);
   try {
     load.run(loader);
     loader.finish();
@@ -276,6 +263,7 @@ std::optional<Handover> copy(Errand& errand, io::File& file, View name, View mar
         "it again with --replace or --flush",
         message_of(failed.cause));
   }
+  claim->expect_unharmed(*uploader);
   fmt::print("imported {} keys and {} libraries in {:.1f} s\n", loader.keys, loader.libraries,
              std::chrono::duration<double>(errand.now() - start).count());
   std::fflush(stdout);
@@ -289,29 +277,37 @@ void run_import(Errand& errand, const ImportOptions& options) {
   if (options.check_only && options.follow) fail("give --check or --follow, not both");
   Result<std::unique_ptr<io::File>> file = errand.env().disk.open(options.source, io::Access::kBuffered);
   const bool live = absl::IsNotFound(file.status()) && io::Address::parse(options.source).ok();
-  // A URL may hold a password, so it is not repeated.
-  if (!file.ok() && options.source.find("://") != Bytes::npos)
+  if (!file.ok() && may_hold_password(options.source))
     fail("--from takes a file or HOST:PORT, not a URL. Give a password with --from-password-file");
   if (!live) must(file.status());
   if (!live && options.follow) fail("--follow needs a server's HOST:PORT in --from, and {} is a file", options.source);
 
-  std::optional<Uploader> uploader;
-  if (!options.check_only) uploader.emplace(errand, options.destination);
   Source source(errand, options.source, options.source_login);
-  if (uploader && !options.flush && !options.replace) expect_no_keys(*uploader, live ? &source : nullptr);
+  const auto ask_slots = [&] {
+    if (live && (options.flush || options.follow || source.allows_questions())) source.ask_slots();
+    return slots_of(source.slots());
+  };
+  std::unique_ptr<Uploader> uploader;
+  std::unique_ptr<Claim> claim;
+  if (!options.check_only) {
+    uploader = std::make_unique<Uploader>(errand, options.destination);
+    if (!options.flush && !options.replace) expect_no_keys(*uploader, live ? &source : nullptr);
+    claim = std::make_unique<Claim>(errand, options.destination, options.name, options.source, ask_slots);
+    log_info("this import's name is {}", quoted(View(claim->name())));
+    if (!options.name.empty()) ask_slots();
+  }
   if (!live) {
-    copy(errand, **file, options.source, mark_of(**file), uploader ? &*uploader : nullptr, nullptr, options);
+    copy(errand, **file, options.source, mark_of(**file), uploader.get(), claim.get(), nullptr, options);
     return;
   }
 
-  if (options.flush || options.follow || (uploader && source.allows_questions())) source.ask_slots();
   ReplicaLink link(errand, options.source, options.source_login, options.scratch_directory);
   if (source.slots()) source.ask_slots();
   if (!options.follow) link.hang_up();
   std::optional<Handover> handover = copy(errand, link.snapshot(), "the snapshot of " + options.source,
-                                          link.stream_id(), uploader ? &*uploader : nullptr, &source, options);
+                                          link.stream_id(), uploader.get(), claim.get(), &source, options);
   link.drop_snapshot();
-  if (options.follow) mirror(errand, link, source, *uploader, options, *std::move(handover));
+  if (options.follow) mirror(errand, link, source, *uploader, *claim, options, *std::move(handover));
 }
 
 }  // namespace lockstep::transfer

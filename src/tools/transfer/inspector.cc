@@ -31,7 +31,7 @@ rdb::ValueSink& Inspector::key(const rdb::Key& key) {
   count_step();
   key_ = key;
   ++keys_;
-  shard_file_.note_key(key.database, key.name);
+  shard_file_.note_key(key);
   rejected_.push_back(false);
   if (std::cmp_greater_equal(key.database, limits_.databases)) unsupported(limits_.lack_of_databases(), true);
   if (key.name.size() > keyspace::kKeyBytesMax) unsupported("a name of over 64 KB", true);
@@ -68,7 +68,7 @@ void Inspector::library(View source) {
 }
 
 void Inspector::property(View name, View value) {
-  shard_file_.note_property(name);
+  shard_file_.note_property(name, value);
   if (name == "aof-base" && value == "1")
     note("the later writes of an append-only file, of which this is only the base");
 }

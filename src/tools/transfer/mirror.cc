@@ -20,6 +20,7 @@ namespace {
 using commands::Command;
 using commands::is_word;
 
+constexpr Duration kBetweenClaimChecks = 5s;
 constexpr size_t kKeysPerFetch = 128;
 constexpr size_t kFetchedBytesMax = 64 * kMiB;  // past it, the other doubts wait for the next round
 constexpr size_t kWholeFetchBytesMax = kMiB;    // more than this is replaced in pieces
@@ -42,11 +43,12 @@ bool moves_slots(View name) {
 
 class Mirror {
  public:
-  Mirror(Errand& errand, ReplicaLink& link, Source& source, Uploader& uploader, const ImportOptions& options,
-         Handover handover)
+  Mirror(Errand& errand, ReplicaLink& link, Source& source, Uploader& uploader, Claim& claim,
+         const ImportOptions& options, Handover handover)
       : errand_(errand),
         link_(link),
         uploader_(uploader),
+        claim_(claim),
         options_(options),
         source_(source),
         keys_(std::move(handover.keys)),
@@ -67,6 +69,7 @@ class Mirror {
       fail("the cluster has all that {} has, but that replica has lost its primary, whose later writes are missing",
            options_.source);
     }
+    claim_.expect_unharmed(uploader_);
     fmt::print("the cluster has every write of the source's: {} since the snapshot, up to offset {}\n", writes_,
                *whole_);
     for (int database = 0; database < uploader_.limits().databases; ++database) {
@@ -86,6 +89,10 @@ class Mirror {
       return fmt::format("{}: {} writes since the snapshot",
                          level ? "in step" : rough_size(link_.backlog_bytes()) + " behind", writes_);
     });
+    if (!in_transaction_ && errand_.now() - claim_checked_ > kBetweenClaimChecks) {
+      claim_.expect_unharmed(uploader_);
+      claim_checked_ = errand_.now();
+    }
     const Bytes bytes = link_.take();
     const bool level = link_.backlog_bytes() == 0;
     if (!parser_.feed(bytes, [&](View command) { on_command(command); })) fail("the source sent something garbled");
@@ -408,6 +415,8 @@ class Mirror {
   Errand& errand_;
   ReplicaLink& link_;
   Uploader& uploader_;
+  Claim& claim_;
+  Instant claim_checked_ = errand_.now();
   const ImportOptions& options_;
   Source& source_;
   SourceKeys keys_;
@@ -431,9 +440,9 @@ class Mirror {
 
 }  // namespace
 
-void mirror(Errand& errand, ReplicaLink& link, Source& source, Uploader& uploader, const ImportOptions& options,
-            Handover handover) {
-  Mirror(errand, link, source, uploader, options, std::move(handover)).run();
+void mirror(Errand& errand, ReplicaLink& link, Source& source, Uploader& uploader, Claim& claim,
+            const ImportOptions& options, Handover handover) {
+  Mirror(errand, link, source, uploader, claim, options, std::move(handover)).run();
 }
 
 }  // namespace lockstep::transfer

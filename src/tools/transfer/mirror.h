@@ -4,6 +4,7 @@
 #include <set>
 
 #include "node/data/keyspace/catalog.h"
+#include "tools/transfer/claim.h"
 #include "tools/transfer/import.h"
 #include "tools/transfer/replica_link.h"
 #include "tools/transfer/source.h"
@@ -19,7 +20,7 @@ struct Handover {
 };
 
 // Until a signal, after which it goes on until the cluster has all that the source had by then.
-void mirror(Errand& errand, ReplicaLink& link, Source& source, Uploader& uploader, const ImportOptions& options,
-            Handover handover);
+void mirror(Errand& errand, ReplicaLink& link, Source& source, Uploader& uploader, Claim& claim,
+            const ImportOptions& options, Handover handover);
 
 }  // namespace lockstep::transfer

@@ -1,37 +1,40 @@
 #include "tools/transfer/shard_file.h"
 
-#include <cmath>
+#include <absl/strings/str_split.h>
+
+#include "common/base/numbers.h"
 
 namespace lockstep::transfer {
 namespace {
 
-constexpr double kChanceMax = 1e-9;
+constexpr size_t kSampleSize = 32;
+
+bool is_at_least(View version, int64_t major, int64_t minor) {
+  const std::pair<Bytes, Bytes> parts = absl::StrSplit(to_absl(version), '.');
+  return std::pair(parse_integer(parts.first).value_or(0), parse_integer(parts.second).value_or(0)) >=
+         std::pair(major, minor);
+}
 
 }  // namespace
 
-void ShardFile::note_key(uint64_t database, View name) {
-  used_.set(server::slot_of(name));
-  has_other_databases_ = has_other_databases_ || database != 0;
+void ShardFile::note_key(const rdb::Key& key) {
+  used_.set(server::slot_of(key.name));
+  has_other_databases_ = has_other_databases_ || key.database != 0;
+  sample_.emplace(key.deadline.value_or(INT64_MAX), hash64(key.name));
+  if (sample_.size() > kSampleSize) sample_.erase(sample_.begin());
 }
 
-void ShardFile::note_property(View name) { says_so_ = says_so_ || name == "slot-info"; }
+void ShardFile::note_property(View name, View value) {
+  if (name == "slot-info") lists_slots_ = true;
+  if ((name == "redis-ver" && is_at_least(value, 7, 4)) || (name == "valkey-ver" && is_at_least(value, 8, 0)))
+    would_list_slots_ = true;
+}
 
-// Up to Redis 7.2 a file does not say so. But a whole keyspace is spread over all slots, and leaves no long run empty.
-Source::Slots ShardFile::foreign_slots() const {
-  if (says_so_) return ~used_;
-  Source::Slots foreign;
-  if (has_other_databases_ || used_.none()) return foreign;
-  const auto used = static_cast<double>(used_.count());
-  size_t first = 0;
-  while (!used_[first]) ++first;
-  for (size_t last_used = first, slot = first + 1; slot <= first + used_.size(); ++slot) {
-    if (!used_[slot % used_.size()]) continue;
-    const double share = static_cast<double>(slot - last_used - 1) / static_cast<double>(used_.size());
-    const bool is_by_chance = used * std::pow(1 - share, used - 1) > kChanceMax;
-    for (size_t empty = last_used + 1; empty < slot && !is_by_chance; ++empty) foreign.set(empty % used_.size());
-    last_used = slot;
-  }
-  return foreign;
+std::vector<uint64_t> ShardFile::sample() const {
+  std::vector<uint64_t> hashes;
+  hashes.reserve(sample_.size());
+  for (const auto& [deadline, hash] : sample_) hashes.push_back(hash);
+  return hashes;
 }
 
 }  // namespace lockstep::transfer

@@ -1,22 +1,33 @@
-// Finds out whether an RDB file was saved by one shard of a Redis Cluster.
+// What an RDB file tells of whether one shard of a Redis Cluster saved it.
 #pragma once
 
+#include <set>
+
+#include "node/rdb/reader.h"
 #include "tools/transfer/source.h"
 
 namespace lockstep::transfer {
 
 class ShardFile {
  public:
-  void note_key(uint64_t database, View name);
-  void note_property(View name);
+  void note_key(const rdb::Key& key);
+  void note_property(View name, View value);
+
+  // Up to Redis 7.2 a file does not say, so neither may hold.
+  bool is_of_shard() const { return lists_slots_; }
+  bool is_of_whole_server() const {
+    return !lists_slots_ && (has_other_databases_ || (would_list_slots_ && used_.any()));
+  }
 
   const Source::Slots& used_slots() const { return used_; }
-  // Slots that may be other shards'. None if nothing shows that it is a shard's file.
-  Source::Slots foreign_slots() const;
+  // The hashes of a few of the names, of the keys that last longest. They show whether a cluster still has its data.
+  std::vector<uint64_t> sample() const;
 
  private:
   Source::Slots used_;
-  bool says_so_ = false;
+  std::set<std::pair<UnixMs, uint64_t>> sample_;  // with their deadlines
+  bool lists_slots_ = false;
+  bool would_list_slots_ = false;
   bool has_other_databases_ = false;
 };
 

@@ -20,9 +20,6 @@ constexpr Duration kPatience = 60s;
 constexpr Duration kSilenceMax = 10s;  // a node answers a write within 2
 constexpr Duration kRetryAfter = 200ms;
 constexpr uint64_t kNumbersPerMs = 1024 * machine::kOnceWindow;
-constexpr View kOvertaken =
-    "another import of the same name or slots has begun, so this one ends. To run side by side, each needs its own "
-    "--name";
 
 bool is_passing(View reply) {
   constexpr std::array<View, 5> kPrefixes = {"-LOADING", "-CLUSTERDOWN", "-TRYAGAIN", "-NOTRUN", "-INDOUBT"};
@@ -50,12 +47,14 @@ Uploader::Uploader(Errand& errand, Destination destination)
       id_(fmt::format("import-{:016x}{:016x}", errand.env().loop.entropy(), errand.env().loop.entropy())) {
   // An address that is wrong from the start is told at once, not retried.
   for (;; client_.reset()) {
-    client().send({"INFO", "lockstep"});
+    client().send({"INFO", "server", "lockstep"});
     const Result<Bytes> info = client().receive();
     if (info.ok() && info->starts_with('-')) fail("{} answered {}", client().address(), quoted(parse(*info).text));
     if (info.ok() && info_field(*info, "state").empty()) fail("{} is not a Lockstep node", client().address());
     if (info.ok()) {
       limits_ = Limits::in(*info);
+      if (const std::optional<int64_t> time = parse_integer(info_field(*info, "server_time_usec")))
+        clock_error_ = errand.env().loop.wall_ms() - *time / 1000;
       return;
     }
     if (++node_ == destination_.nodes.size()) must(info.status());
@@ -68,17 +67,19 @@ Client& Uploader::client() {
   return *client_;
 }
 
-// Uploaders of one name share an id, and ONCE refuses any number that is far below the highest. The clock gives a first
-// guess at a number that is high enough.
+// Uploaders of one name share an id, and ONCE refuses any number that is far below the highest. The cluster's clock
+// gives a first guess at a number that is high enough. A search from there can double the lead that the numbers have
+// over the clock, so a first guess that was right must leave no lead for the next uploader to double.
 void Uploader::take_over(View name) {
+  constexpr uint64_t kJumpMin = kNumbersPerMs / 2;
   id_ = fmt::format("import-{:016x}", hash64(name));
-  last_number_ = static_cast<uint64_t>(errand_.env().loop.wall_ms()) * kNumbersPerMs;
+  last_number_ = static_cast<uint64_t>(errand_.env().loop.wall_ms() - clock_error_) * kNumbersPerMs;
   Bytes reply = run_nothing(last_number_);
   for (uint64_t step = kNumbersPerMs; is_used(reply) && last_number_ + step < INT64_MAX / 2; step *= 2)
     reply = run_nothing(last_number_ += step);
   // That number may be only just above the last uploader's, or the same as that of one which starts at this moment.
   if (!reply.starts_with('-'))
-    reply = run_nothing(last_number_ += kNumbersPerMs * (1 + errand_.env().loop.entropy() % 1000));
+    reply = run_nothing(last_number_ += kJumpMin + errand_.env().loop.entropy() % kNumbersPerMs);
   if (is_used(reply)) fail("nothing was imported: {}", kOvertaken);
   if (reply.starts_with("-NOPERM")) {
     fail(
@@ -88,6 +89,11 @@ void Uploader::take_over(View name) {
         parse(reply).text);
   }
   if (reply.starts_with('-')) fail("nothing was imported: {} answered {}", client().address(), parse(reply).text);
+}
+
+void Uploader::expect_not_overtaken() {
+  finish_closed();
+  if (!withdraw(++last_number_)) fail("{}", kOvertaken);
 }
 
 std::vector<Bytes> Uploader::enlist(View name) {
@@ -100,7 +106,7 @@ std::vector<Bytes> Uploader::enlist(View name) {
     }
     const resp::Value listed = parse(*reply);
     if (listed.type == resp::Type::kError && !listed.text.starts_with("ERR unknown"))
-      fail("nothing was imported: {} answered {}", client().address(), listed.text);
+      fail("{} answered {}", client().address(), listed.text);
     std::vector<Bytes> names;
     names.reserve(listed.items.size());
     for (const resp::Value& item : listed.items) names.emplace_back(item.text);

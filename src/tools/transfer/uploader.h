@@ -20,12 +20,18 @@ class Uploader {
   // Told of each command that fails, and of the reply to each that is watched. It must not call the uploader.
   using Report = Callback<void(int database, resp::Args args, const resp::Value& reply)>;
 
+  static constexpr View kOvertaken =
+      "another import of the same name or slots has begun, so this one ends. To run side by side, each needs its own "
+      "--name";
+
   Uploader(Errand& errand, Destination destination);
   void report_to(Report report) { report_ = std::move(report); }  // until then a failure throws
 
   // Before any write. Once it returns, nothing that an earlier uploader of that name has sent can still take effect.
   void take_over(View name);
-  // Adds a name to the cluster's list of imports, and returns the others. A cluster with nodes of 0.4.0 keeps none.
+  void expect_not_overtaken();  // fails if a later one has taken over
+  // Adds an entry to the cluster's list of imports, and returns the others, the latest first. A cluster with nodes of
+  // 0.4.0 keeps none.
   std::vector<Bytes> enlist(View name);
 
   void add(int database, resp::Args args, size_t elements = 1, bool watched = false);
@@ -83,6 +89,7 @@ class Uploader {
   Report report_;
   Bytes id_;
   Limits limits_;
+  UnixMs clock_error_ = 0;  // of this machine, by the cluster's
   uint64_t last_number_ = 0;
   size_t node_ = 0;
   std::optional<Client> client_;

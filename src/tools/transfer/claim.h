@@ -1,0 +1,39 @@
+// Which of several imports goes on: of those with one name, or with default names that share a slot, the last to start.
+//
+// An import *claims* its name when it starts, which ends those that are still checking their sources. Only once its own
+// source has proved sound does it *take over* the name, which ends those that are writing. Both go by ONCE ids.
+#pragma once
+
+#include "tools/transfer/import_list.h"
+
+namespace lockstep::transfer {
+
+class Claim {
+ public:
+  using Slots = Source::Slots;
+
+  // Without a name, `ask_slots` gives the default one.
+  Claim(Errand& errand, const Destination& destination, View name, View source, Visitor<Slots()> ask_slots);
+
+  const Bytes& name() const { return name_; }
+  ImportList& list() { return list_; }
+
+  // Fails if a later import has begun. `take_ids` ends the writes of the imports of one name.
+  void take_over(const Slots& written, Visitor<void(View name)> take_ids);
+  void begin_loading(const Slots& filled);
+  // Fails if another import has taken over from that uploader, or has flushed what was loaded.
+  void expect_unharmed(Uploader& writer);
+
+ private:
+  Bytes loading_mark() const { return fmt::format("loading:{:016x}", hash64(name_)); }
+
+  Errand& errand_;
+  const Destination& destination_;
+  bool has_default_name_;
+  Bytes name_;
+  Slots filled_;
+  Uploader holder_{errand_, destination_};
+  ImportList list_{holder_};
+};
+
+}  // namespace lockstep::transfer

@@ -1,0 +1,108 @@
+#include "tools/transfer/import_list.h"
+
+#include <absl/strings/str_join.h>
+
+#include <ranges>
+
+#include "common/base/numbers.h"
+
+namespace lockstep::transfer {
+namespace {
+
+using Slots = Source::Slots;
+
+constexpr View kName = "slots ";
+constexpr View kFlushed = "flushed:";
+constexpr View kFilled = "filled:";
+
+Bytes ranges_of(const Slots& slots) {
+  std::vector<Bytes> ranges;
+  for (size_t first = 0, end = 0; first < slots.size(); first = end + 1) {
+    for (end = first; end < slots.size() && slots[end];) ++end;
+    if (end > first) ranges.push_back(fmt::format("{}-{}", first, end - 1));
+  }
+  return absl::StrJoin(ranges, ",");
+}
+
+bool overlaps(View ranges, const Slots& slots) {
+  for (const auto part : ranges | std::views::split(',')) {
+    const View range(part.begin(), part.end());
+    const size_t dash = range.find('-');
+    const auto last = static_cast<size_t>(parse_integer(range.substr(dash + 1)).value_or(0));
+    auto slot = static_cast<size_t>(parse_integer(range.substr(0, dash)).value_or(-1));
+    for (; slot <= last && slot < slots.size(); ++slot) {
+      if (slots[slot]) return true;
+    }
+  }
+  return false;
+}
+
+// A file's slots are scattered, so ranges would be long. This is a bitmap, without the zeros at its ends.
+void encode_bitmap(const Slots& slots, Encoder& out) {
+  Bytes bitmap(slots.size() / 8, '\0');
+  for (size_t slot = 0; slot < slots.size(); ++slot) {
+    if (slots[slot]) bitmap[slot / 8] = static_cast<char>(bitmap[slot / 8] | 1 << slot % 8);
+  }
+  bitmap.resize(bitmap.find_last_not_of('\0') + 1);
+  const size_t skipped = std::min(bitmap.size(), bitmap.find_first_not_of('\0'));
+  out.varint(skipped).raw(View(bitmap).substr(skipped));
+}
+
+Slots decode_bitmap(Decoder& in) {
+  Slots slots;
+  size_t slot = 8 * in.varint();
+  for (const char byte : in.rest()) {
+    for (int bit = 0; bit < 8 && slot < slots.size(); ++bit) slots[slot++] = (byte >> bit & 1) != 0;
+  }
+  return slots;
+}
+
+}  // namespace
+
+Bytes default_name(const Slots& slots) { return Bytes(kName) + ranges_of(slots); }
+
+std::vector<ImportList::Name> ImportList::default_names(const Slots& slots, View mark) {
+  std::vector<Name> names;
+  bool is_later = true;
+  for (const Bytes& entry : read()) {
+    if (entry == mark) {
+      is_later = false;
+    } else if (entry.starts_with(kName) && overlaps(View(entry).substr(kName.size()), slots)) {
+      names.push_back({entry, is_later});
+    }
+  }
+  return names;
+}
+
+void ImportList::add_flush(const Slots& slots) { add(Bytes(kFlushed) + ranges_of(slots)); }
+
+bool ImportList::has_flush_since(View mark, const Slots& slots) {
+  for (const View entry : read()) {
+    if (entry == mark) break;
+    if (entry.starts_with(kFlushed) && overlaps(entry.substr(kFlushed.size()), slots)) return true;
+  }
+  return false;
+}
+
+void ImportList::add_filled(const Slots& slots, const std::vector<uint64_t>& sample) {
+  Bytes entry(kFilled);
+  Encoder out(entry);
+  out.varint(sample.size());
+  for (const uint64_t hash : sample) out.fixed(hash);
+  encode_bitmap(slots, out);
+  add(entry);
+}
+
+std::set<uint64_t> ImportList::samples_outside(const Slots& slots) {
+  std::set<uint64_t> found;
+  for (const View entry : read()) {
+    if (!entry.starts_with(kFilled)) continue;
+    Decoder in(entry.substr(kFilled.size()));
+    std::set<uint64_t> sample;
+    for (size_t left = in.count(); left > 0; --left) sample.insert(in.fixed<uint64_t>());
+    if ((decode_bitmap(in) & slots).none()) found.merge(sample);
+  }
+  return found;
+}
+
+}  // namespace lockstep::transfer

@@ -1,0 +1,71 @@
+"""Which of two imports goes on, and what each may delete."""
+
+import random
+from binascii import crc_hqx
+
+import pytest
+
+from harness import PROGRAM, Process, lockstep, wait_until
+from importing import addresses, start_following
+
+
+@pytest.fixture
+def cluster(make_cluster):
+    return make_cluster(logs=1, nodes=1)
+
+
+@pytest.fixture
+def imported(cluster, tmp_path):
+    """Imports a file with these keys, which says no more of its source than the `properties`."""
+
+    def run(keys, *flags, properties=b""):
+        records = b"".join(b"\0%c%s\1x" % (len(key), key.encode()) for key in keys)
+        (tmp_path / "keys.rdb").write_bytes(b"REDIS0011" + properties + b"\xfe\0" + records + b"\xff" + bytes(8))
+        return lockstep("import", "--from", tmp_path / "keys.rdb", "--to", addresses(cluster), *flags)
+
+    return run
+
+
+@pytest.mark.parametrize("name", [[], ["--name", "game"]])
+def test_an_import_ends_one_that_still_waits_for_its_source(redis_server, cluster, imported, tmp_path, name):
+    source = redis_server.client()
+    source.pipeline([("CONFIG", "SET", "repl-diskless-sync-delay", 600), ("SET", "old", 1)])
+    command = [PROGRAM, "import", "--from", redis_server.address, "--to", addresses(cluster), "--flush", *name]
+    with Process([*command, "--scratch-dir", tmp_path], tmp_path / "first.log") as first:
+        wait_until(lambda: b"wait_bgsave" in source("INFO", "replication"))
+        assert imported(["new"], "--flush", *name).returncode == 0
+        source("CONFIG", "SET", "repl-diskless-sync-delay", 0)
+        assert first.wait() == 1 and "another import of the same name" in first.output()
+    assert cluster.client()("KEYS", "*") == [b"new"]
+
+
+@pytest.mark.parametrize("name", [[], ["--name", "other"]])
+def test_an_idle_follower_whose_keys_were_flushed_claims_nothing(redis_server, cluster, imported, tmp_path, name):
+    redis_server.client()("SET", "gold", 500)
+    with start_following(redis_server, cluster, tmp_path) as follower:
+        wait_until(lambda: "following" in follower.output())
+        assert imported(["other"], "--flush", *name).returncode == 0
+        assert follower.stop() == 1 and "another import" in follower.output()
+
+
+def test_a_small_file_does_not_flush_what_may_be_another_shard(cluster, imported):
+    keys = [f"session:{random.Random(number).getrandbits(64):x}" for number in range(400)]
+    low, high = ([key for key in keys if crc_hqx(key.encode(), 0) % 16384 // 8192 == half] for half in range(2))
+    assert imported(low, "--flush").returncode == 0
+    for some in (high[:5], []):
+        refused = imported(some, "--flush")
+        assert refused.returncode == 1 and "other shards'" in refused.stderr
+    assert imported(high[:5], "--replace").returncode == 0
+    assert imported(high[:5], "--flush").returncode == 1
+    assert cluster.client()("EXISTS", *low) == len(low)
+    assert imported(high[:5], "--flush", properties=b"\xfa\x09redis-ver\x057.4.0").returncode == 0
+
+
+def test_numbered_keys_do_not_pass_for_a_shard(cluster, imported):
+    cluster.client().pipeline([("SET", f"old:{number}", 1) for number in range(200)])
+    assert imported([f"user:{number}:preferences" for number in range(100, 150)], "--flush").returncode == 0
+    assert cluster.client()("DBSIZE") == 50
+
+
+def test_quick_imports_do_not_use_up_their_numbers(cluster, imported):
+    assert [number for number in range(50) if imported([f"key:{number}"], "--replace").returncode != 0] == []
