@@ -1,49 +1,17 @@
 """`lockstep export --follow` and `lockstep changes`, with a real Redis at the other end."""
 
-import base64
-import json
 import random
-import signal
+import shutil
 import time
+from contextlib import suppress
 
 import pytest
 
 from datasets import LIBRARY, contents, fill
 from differential import TEMPLATES, Generator
-from harness import PROGRAM, Process, lockstep, wait_until
+from exporting import await_output, exporter, feed, finish, lines_of, replay, trim_past, without_bookmark
+from harness import lockstep, wait_until
 from importing import addresses, field_deadlines, held
-
-
-def exporter(cluster, target, tmp_path, name="export", *flags):
-    command = [PROGRAM, "export", "--log", cluster.log_list, "--to", target, "--follow", "--dir", tmp_path / "follower"]
-    return Process([*command, *flags], tmp_path / f"{name}.log")
-
-
-def feed(cluster, tmp_path, name, *flags):
-    return Process(
-        [PROGRAM, "changes", "--log", cluster.log_list, "--dir", tmp_path / "follower", *flags], tmp_path / name
-    )
-
-
-def await_output(process, text, times=1):
-    wait_until(lambda: process.output().count(text) >= times or not process.running, repr(text))
-    assert process.running, process.output()
-
-
-def finish(process):
-    process.signal(signal.SIGINT)
-    assert process.wait() == 0, process.output()
-
-
-def lines_of(process):
-    return [json.loads(line) for line in process.output().split("\n") if line.startswith("{")]
-
-
-def replay(lines, client):
-    for line in lines:
-        for database, *words in line["commands"]:
-            client("SELECT", database)
-            client(*(base64.b64decode(word["base64"]) if isinstance(word, dict) else word for word in words))
 
 
 def write_at_random(client, generator, count):
@@ -62,17 +30,6 @@ def comparable(client):
             client("SELECT", place[0])
             found[place] = client.ask("PFCOUNT", place[1]), value[1]
     return found
-
-
-def trim_past(cluster, position):
-    client = cluster.client()
-
-    def trimmed():
-        for _ in range(10):
-            client.ask("SET", "filler", random.randbytes(50_000))
-        return cluster.status()["first"] > position + 1
-
-    wait_until(trimmed, "the log to be trimmed")
 
 
 @pytest.mark.parametrize("seed", range(4))
@@ -97,11 +54,6 @@ def test_random_commands_have_the_same_effect_in_redis(cluster, redis_server, tm
     assert comparable(target) == comparable(cluster.client(strict=True))
 
 
-def without_bookmark(client):
-    client("DEL", *client("KEYS", "lockstep:export:*"))
-    return contents(client)
-
-
 def test_the_first_copy_has_every_kind_of_value(cluster, redis_server, tmp_path):
     client = cluster.client()
     fill(client)
@@ -111,6 +63,9 @@ def test_the_first_copy_has_every_kind_of_value(cluster, redis_server, tmp_path)
     client("XREADGROUP", "GROUP", "workers", "ann", "STREAMS", "jobs", ">")
     client("XTRIM", "jobs", "MAXLEN", 4)
     client("XDEL", "jobs", 4, 6)
+    for command in "XGROUP CREATE back g 0 MKSTREAM; XADD back 5 f v; XREADGROUP GROUP g c STREAMS back >".split(";"):
+        client(*command.split())
+    client.pipeline([("XTRIM", "back", "MAXLEN", 0), ("XSETID", "back", 1), ("XADD", "back", 2, "f", "v")])
     with exporter(cluster, redis_server.address, tmp_path) as export:
         await_output(export, "following")
         client("RESTORE", "restored", 0, client("DUMP", "jobs"))
@@ -300,3 +255,110 @@ def test_changes_resume_before_the_last_line_printed_until_the_log_is_trimmed(ma
     trim_past(cluster, middle)
     late = lockstep("changes", "--log", cluster.log_list, "--dir", tmp_path / "follower", "--from", middle)
     assert late.returncode == 1 and "has been trimmed" in late.stderr and not late.stdout
+
+
+def test_changes_give_a_restored_stream_its_pending_entries_that_are_gone(cluster, redis_server, tmp_path):
+    client = cluster.client()
+    client("XGROUP", "CREATE", "jobs", "workers", 0, "MKSTREAM")
+    client.pipeline([("XADD", "jobs", number, "n", number) for number in range(1, 7)])
+    client("XREADGROUP", "GROUP", "workers", "ann", "STREAMS", "jobs", ">")
+    client.pipeline([("XTRIM", "jobs", "MAXLEN", 4), ("XDEL", "jobs", 4)])
+    client.pipeline([("RESTORE", "restored", 0, client("DUMP", "jobs")), ("COPY", "restored", "twin")])
+    client("XADD", "restored", 7, "n", "the last")
+    with feed(cluster, tmp_path, "all", "--from", 0) as changes:
+        await_output(changes, "the last")
+        finish(changes)
+    replay(lines_of(changes), redis_server.client())
+    assert contents(redis_server.client()) == held(cluster)
+
+
+def test_changes_refuse_a_position_that_a_rebuild_has_given_up(make_cluster, tmp_path):
+    cluster = make_cluster(logs=1, nodes=1)
+    (log,), (node,) = cluster.logs, cluster.nodes
+
+    def write(name, count):
+        for number in range(count):
+            wait_until(lambda: node.client().ask("SET", f"{name}:{number}", 1) == "OK")
+
+    write("kept", 1)
+    assert node.stop() == 0
+    earlier = node.copy_disk()
+    node.start()
+    with feed(cluster, tmp_path, "before") as before:
+        await_output(before, "printing the writes")
+        write("old", 20)
+        await_output(before, "old:19")
+    for copy in tmp_path.glob("follower/*/copy-*"):  # as if it had been killed before it saved any
+        shutil.rmtree(copy)
+    for member in cluster.members:
+        member.kill()
+    log.wipe()
+    node.roll_back(earlier)
+    for member in cluster.members:
+        member.start()
+    wait_until(lambda: lockstep("rebuild", "--yes", *cluster.admin_flags).returncode == 0)
+    cluster.wait_until_serving()
+    with feed(cluster, tmp_path, "other") as other:  # another consumer, which leaves a copy of the new history
+        await_output(other, "printing the writes")
+        while not lines_of(other) or last(other) <= last(before):
+            write("new", 100)
+        finish(other)
+
+    with feed(cluster, tmp_path, "late", "--from", last(before)) as late:
+        assert late.wait(20) == 1 and "the log was rebuilt" in late.output() and not lines_of(late)
+    write("newest", 1)
+    with feed(cluster, tmp_path, "again", "--from", last(other)) as again:
+        await_output(again, "newest")
+
+
+def last(changes):
+    return lines_of(changes)[-1]["position"]
+
+
+def test_changes_resume_after_messages_have_filled_the_log(make_cluster, tmp_path):
+    cluster = make_cluster(logs=1, nodes=1, log_flags=["--retain", "16mb"])
+    client = cluster.client()
+
+    def reached():
+        return max((int(mark.name.split("-")[2]) for mark in tmp_path.glob("follower/*/printed-*")), default=None)
+
+    with feed(cluster, tmp_path, "first") as first:
+        await_output(first, "printing the writes")
+        client("SET", "before", 1)
+        await_output(first, "before")
+        while cluster.status()["first"] <= last(first) + 1:
+            client.pipeline([("PUBLISH", "news", random.randbytes(100_000)) for _ in range(15)])
+            end = client("LOCKSTEP", "POSITION")
+            wait_until(lambda: (reached() or end) >= end, "the feed")
+        finish(first)
+    client("SET", "after", 1)
+    with feed(cluster, tmp_path, "second", "--from", last(first)) as second:
+        await_output(second, '"after"')
+
+
+def test_a_killed_feed_resumes_whatever_the_sizes_of_the_writes(make_cluster, tmp_path):
+    cluster = make_cluster(logs=1, nodes=1, log_flags=["--retain", "16mb"])
+    client, flags = cluster.client(), []
+    for _ in range(1500):
+        client.ask("INCR", "visits")
+    for number in range(8):
+        with feed(cluster, tmp_path, f"run{number}", *flags) as changes:
+            await_output(changes, "printing the writes")
+            client.ask("SET", "picture", random.randbytes(1_200_000).hex())
+            wait_until(lambda: client.ask("SET", f"end:{number}", 1) == "OK")
+            await_output(changes, f'"end:{number}","1"]]}}\n')
+            changes.kill()
+        flags = ["--from", last(changes)]
+
+
+def test_a_followers_store_keeps_up_with_overwrites(make_cluster, redis_server, tmp_path):
+    cluster = make_cluster(logs=1, nodes=1, log_flags=["--retain", "32mb"])
+    client, target, sizes = cluster.client(), redis_server.client(), []
+    with exporter(cluster, redis_server.address, tmp_path) as export:
+        await_output(export, "following")
+        for number in range(50):  # 200 MB, over 20 MB of data
+            client.pipeline([("SET", random.randrange(1000), random.randbytes(20_000)) for _ in range(200)])
+            wait_until(lambda: client.ask("SET", "round", number) and target("GET", "round") == b"%d" % number)
+            with suppress(FileNotFoundError):
+                sizes.append(sum(file.stat().st_size for file in tmp_path.glob("follower/*/work-*/store/*")))
+    assert min(sizes[-15:]) < 100 << 20, sizes

@@ -45,6 +45,7 @@ struct Entry {
   View control;                     // a change of membership, for `Roster::observe`; mostly empty
   SharedBytes storage;              // what the views point into
   size_t bytes = 0;                 // this entry's share of it
+  size_t logged_bytes = 0;          // of its record, if it comes straight from the log
 };
 
 }  // namespace lockstep::feed

@@ -126,7 +126,8 @@ Entry to_entry(const raft::LogRecord& record) {
               .seed = record.seed,
               .control = record.control,
               .storage = record.whole.owner,
-              .bytes = record.size()};
+              .bytes = record.size(),
+              .logged_bytes = record.size()};
   size_t count = 0;
   visit_proposals(record.body, [&](const Proposal&) { ++count; });
   entry.proposals.reserve(count);

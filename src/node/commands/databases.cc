@@ -96,6 +96,13 @@ void list_imports(Call& call) {
   record.assign(list);
 }
 
+// A standby is full about when the first cluster is. It has to take what that has admitted, or the deletions behind
+// those writes would never arrive. The ceiling of its capacity still holds.
+void admitted(Call& call) {
+  call.context().full = false;
+  call.reply.ok();
+}
+
 void select(Call& call) {
   call.scope.database = to_database(call, call.args[1]);
   call.reply.ok();
@@ -125,6 +132,8 @@ constexpr auto kServerCommands = std::to_array<Command>({
      "Deletes all keys of all databases, in constant time."},
     {"flushdb", flushdb, -1, kWrite | kRemoves | kHidden, kNoKeys, "[ASYNC | SYNC]",
      "Deletes the selected database's keys, in constant time."},
+    {"lockstep|admitted", admitted, 2, kWrite | kAdmin | kNoScript | kSince5, kNoKeys, "",
+     "Lets the rest of an export's transaction pass a full standby's capacity, by a sixteenth at most."},
     {"lockstep|imports", list_imports, -2, kWrite | kNoScript | kSince4, kNoKeys, "name",
      "Notes an import's name, and lists those of earlier imports."},
     {"lockstep|set", set_settings, -4, kWrite | kAdmin | kNoScript, kNoKeys, "name value [name value ...]",

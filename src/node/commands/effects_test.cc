@@ -65,7 +65,14 @@ TEST_F(EffectsTest, NameTheDeadlineOfWhatTheyBuildOn) {
   redis("hsetex h px 10 fields 1 a 1");
   EXPECT_THAT(of("hsetex h px 70 fields 1 b 1"),
               ElementsAre("HSETEX h KEEPTTL FIELDS 1 b 1", "HPEXPIREAT h 1070 FIELDS 1 b"));
+  EXPECT_THAT(of("hsetex h px 70 fields 1 b 2"),
+              ElementsAre("HSETEX h KEEPTTL FIELDS 1 b 2", "HPEXPIREAT h 1070 FIELDS 1 b"));
   EXPECT_THAT(of("hpersist h fields 1 b"), ElementsAre("HPERSIST h FIELDS 1 b (until 1070)"));
+}
+
+TEST_F(EffectsTest, ALargeElementIsNotJoinedToOthers) {
+  redis({"rpush", "l", "small", Bytes(40'000, 'x')});
+  EXPECT_EQ(take().size(), 2);
 }
 
 TEST_F(EffectsTest, ExpiryIsADeletion) {

@@ -109,7 +109,14 @@ class Adder final : public ValueSink {
     const size_t mark = effects != nullptr ? effects->mark() : 0;
     for (const streams::Pending& pending : group.pending) stored.set_pending(pending);
     // No command makes a deleted entry pending, so these may build on what is gone already.
-    if (effects != nullptr && stream().totals().length < stream().totals().entries_added) effects->hold_until(mark, 0);
+    if (effects == nullptr || group.pending.empty()) return;
+    const streams::Totals totals = stream().totals();
+    const auto may_be_gone = [&](streams::Id id) {
+      return totals.length == 0 || totals.length < totals.entries_added || id < totals.first ||
+             id <= totals.greatest_deleted || id > totals.last;
+    };
+    if (std::ranges::any_of(group.pending, may_be_gone, &streams::Pending::id))
+      effects->hold_until(mark, keyspace::Effects::kIncomplete);
   }
 
   void end() override {

@@ -2,13 +2,14 @@
 
 #include "common/tls/tls.h"
 #include "tools/cli/password.h"
+#include "tools/cli/verb.h"
 
 namespace lockstep::cli {
 
 void Access::declare(Flags& flags, View prefix, View server) {
   flags.text(fmt::format("--{}user", prefix), user, fmt::format("Who to log in to {} as.", server));
-  password_flag = fmt::format("--{}password-file", prefix);
-  flags.path(password_flag, password_file,
+  flag_prefix = fmt::format("--{}", prefix);
+  flags.path(flag_prefix + "password-file", password_file,
              fmt::format("Holds the password for {}; a file like a node's will do.", server));
   // Gains a verified, private connection; not measured. Off, as a server without TLS would refuse it. Turn it on when
   // that server speaks TLS (journal/operating.md).
@@ -16,8 +17,15 @@ void Access::declare(Flags& flags, View prefix, View server) {
              fmt::format("Speak TLS to {}, whose certificate an authority in this PEM file has signed.", server));
 }
 
+void Access::declare_certificate(Flags& flags, View server) {
+  flags.path(flag_prefix + "tls-cert-file", certificate_file, fmt::format("The certificate to show {} (PEM).", server));
+  flags.path(flag_prefix + "tls-key-file", key_file, "That certificate's private key (PEM).");
+}
+
 Result<transfer::Login> Access::open(io::Env& env) const {
-  transfer::Login login{.user = user, .password_flag = password_flag};
+  if (certificate_file.empty() != key_file.empty() || (!key_file.empty() && authority_file.empty()))
+    return misuse("{0}tls-cert-file and {0}tls-key-file go together, and with {0}tls-ca-file", flag_prefix);
+  transfer::Login login{.user = user, .password_flag = flag_prefix + "password-file"};
   RETURN_IF_ERROR(assign(login.password, read_password(password_file, user)));
   if (authority_file.empty()) return login;
   Result<std::unique_ptr<io::Network>> network =

@@ -8,13 +8,14 @@ namespace lockstep::cli {
 
 struct Access {
   Bytes user = "default";
-  Bytes password_flag;
+  Bytes flag_prefix;
   Bytes password_file;
   Bytes authority_file;
   Bytes certificate_file;
   Bytes key_file;
 
   void declare(Flags& flags, View prefix, View server);
+  void declare_certificate(Flags& flags, View server);  // for a server that asks its clients for one
   Result<transfer::Login> open(io::Env& env) const;
 };
 

@@ -28,11 +28,14 @@ class Export final : public Verb {
                  "Copy into a server, and repeat each write there until Ctrl-C. Run it again to resume.");
     declare_following(flags, options_);
     access_.declare(flags, "to-", "the target");
+    access_.declare_certificate(flags, "the target");
     process_.declare(flags, Process::Role::kAdmin);
   }
 
   Result<int> run() override {
     RETURN_IF_ERROR(process_.open());
+    if (to_.find("://") != Bytes::npos)
+      return misuse("--to takes a file or HOST:PORT, not a URL. Give a password with --to-password-file");
     transfer::Destination server;
     if (follow_) {
       server.nodes = absl::StrSplit(to_, ',');

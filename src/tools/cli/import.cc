@@ -38,17 +38,12 @@ class Import final : public Verb {
         .shown_as("NAME");
     to_.declare(flags, "", "the cluster");
     from_.declare(flags, "from-", "the source");
-    flags.path("--from-tls-cert-file", from_.certificate_file, "The certificate to show the source (PEM).");
-    flags.path("--from-tls-key-file", from_.key_file, "That certificate's private key (PEM).");
+    from_.declare_certificate(flags, "the source");
     flags.path("--scratch-dir", options_.scratch_directory, "Holds a server's snapshot meanwhile; $TMPDIR by default.")
         .shown_as("DIR");
   }
 
   Result<int> run() override {
-    if (from_.certificate_file.empty() != from_.key_file.empty() ||
-        (!from_.key_file.empty() && from_.authority_file.empty())) {
-      return misuse("--from-tls-cert-file and --from-tls-key-file go together, and with --from-tls-ca-file");
-    }
     const std::unique_ptr<io::System> system = io::make_system();
     transfer::ImportOptions options = options_;
     RETURN_IF_ERROR(assign(options.destination.login, to_.open(system->env())));

@@ -6,6 +6,9 @@
 #include <nlohmann/json.hpp>
 
 #include "common/base/logging.h"
+#include "tools/follow/key_commands.h"
+#include "tools/follow/printed.h"
+#include "tools/follow/stale_keys.h"
 
 namespace lockstep::follow {
 namespace {
@@ -49,15 +52,59 @@ void write_lines(const Follower::Applied& applied, Bytes& out) {
   }
 }
 
+// The keys that the commands do not give exactly follow whole, at the end of the entry's last write.
+void complete(Follower::Applied& applied, const Copy& copy) {
+  StaleKeys stale;
+  for (const Effects::Write& write : applied.writes) {
+    write.visit(0, write.size(), [&](std::span<const Effects::Command> commands) {
+      for (const Effects::Command& command : commands) stale.note(command, Effects::kIncomplete);
+      return true;
+    });
+  }
+  for (const auto& [database, key] : stale.take()) {
+    spell_key(copy, database, key, [&](std::vector<Effects::Command> part, bool /*goes_on*/) {
+      std::ranges::move(part, std::back_inserter(applied.writes.back().commands));
+    });
+  }
+}
+
+void check_history(const Follower& follower, const Printed& printed, Position from, View directory) {
+  if (const auto rebuild = printed.unknown_rebuild(from, follower.opened(), follower.head().rebuilds)) {
+    transfer::fail(
+        "the log was rebuilt at position {}, so position {} may be of writes that were given up. Give --from {} for "
+        "all the writes since; or remove {}, and start from the present",
+        *rebuild, from, *rebuild - 1, directory);
+  }
+}
+
+// With a term that is no earlier than the last rebuild before it.
+raft::Stamp start_of(const Follower& follower) {
+  raft::Stamp start{.position = follower.position()};
+  for (const raft::Stamp& rebuild : follower.head().rebuilds) {
+    if (rebuild.position <= start.position) start.term = std::max(start.term, rebuild.term);
+  }
+  return start;
+}
+
 }  // namespace
 
 void run_changes(transfer::Origin origin, const Options& options, std::optional<Position> from) {
   Follower follower(origin, options, from);
+  follower.pause_at_incomplete();
+  Printed printed(origin.errand.env().disk, follower.directory());
+  if (from) check_history(follower, printed, *from, options.directory);
+  printed.reach(start_of(follower));
   log_info("printing the writes past position {}", follower.position());
   origin.errand.stop_gently();
   for (Bytes lines; !origin.errand.asked_to_stop();) {
     follower.wait();
-    while (const std::optional<Follower::Applied> applied = follower.next()) write_lines(*applied, lines);
+    std::vector<Follower::Applied> entries;
+    while (std::optional<Follower::Applied> applied = follower.next()) {
+      if (applied->is_incomplete) complete(*applied, follower.copy());
+      entries.push_back(*std::move(applied));
+    }
+    if (!entries.empty()) printed.reach(entries.back().stamp);
+    for (const Follower::Applied& applied : entries) write_lines(applied, lines);
     print(lines);
     follower.save_if_due();
   }

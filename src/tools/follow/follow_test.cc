@@ -1,7 +1,9 @@
 #include <gmock/gmock.h>
 
 #include "sim/world.h"
+#include "tools/follow/batch.h"
 #include "tools/follow/entry_queue.h"
+#include "tools/follow/printed.h"
 #include "tools/follow/saved_copies.h"
 #include "tools/follow/stale_keys.h"
 
@@ -32,9 +34,43 @@ TEST(EntryQueue, KeepsItsOrderThroughMemoryAndFiles) {
   EXPECT_THAT(*disk.list("queue"), IsEmpty());
 }
 
-TEST(SavedCopies, AFewThatSpanTheRetainedLogAreKept) {
-  EXPECT_THAT(needless_copies(std::to_array<Position>({50, 110, 120, 130, 160, 190}), 100), ElementsAre(50, 120));
-  EXPECT_THAT(needless_copies(std::to_array<Position>({50}), 100), IsEmpty());
+TEST(SavedCopies, TheLastingOnesThatTheLogContinuesAreKeptAndTheNewest) {
+  const auto saved = std::to_array<SavedCopy>({{50}, {110}, {111}, {130, 130, 7}, {160}, {190, 190, 7}});
+  EXPECT_THAT(needless_copies(saved, 100), ElementsAre(50, 130));
+  EXPECT_THAT(needless_copies(std::span(saved).first(1), 100), IsEmpty());
+}
+
+TEST(Printed, TellsAPositionFromBeforeARebuildFromOneAfterIt) {
+  sim::World world(1);
+  io::Disk& disk = world.add_machine("follower").env().disk;
+  ASSERT_TRUE(disk.make_directory("feed").ok());
+  const auto rebuilds = std::to_array<raft::Stamp>({{{200, 1}, 50}});
+  Printed printed(disk, "feed");
+  EXPECT_EQ(printed.unknown_rebuild(49, 10, rebuilds), std::nullopt);
+  EXPECT_EQ(printed.unknown_rebuild(60, 10, rebuilds), 50);
+  EXPECT_EQ(printed.unknown_rebuild(60, 55, rebuilds), std::nullopt);
+  printed.reach({{1, 3}, 70});
+  printed.reach({{200, 1}, 90});
+  EXPECT_EQ(printed.unknown_rebuild(70, 55, rebuilds), 50);
+  EXPECT_EQ(printed.unknown_rebuild(71, 10, rebuilds), std::nullopt);
+}
+
+TEST(Staging, CoversOnlyANewValueThatSpansTransactions) {
+  const keyspace::Effects::Write write{.commands = {{0, {"DEL", "small"}},
+                                                    {0, {"SADD", "small", "a"}},
+                                                    {2, {"DEL", "large"}},
+                                                    {2, {"SADD", "large", "a"}},
+                                                    {2, {"SADD", "large", "b"}},
+                                                    {0, {"SADD", "large", "c"}},
+                                                    {0, {"SADD", "large", "d"}}}};
+  const Staging::Key large(2, "large");
+  const Staging first = Staging::of({&write, 0, 3}, {}, true);
+  EXPECT_TRUE(first.open == large && !first.finished && !first.covers(1) && first.covers(2));
+  const Staging second = Staging::of({&write, 3, 4}, first.open, true);
+  EXPECT_TRUE(second.open == large && !second.finished && second.covers(0));
+  const Staging third = Staging::of({&write, 4, 6}, second.open, true);
+  EXPECT_TRUE(!third.open && third.finished == large && third.covers(0) && !third.covers(1));
+  EXPECT_EQ(Staging::of({}, large, false).open, large);
 }
 
 TEST(StaleKeys, FollowTheirValuesUntilOneIsWrittenAnew) {

@@ -1,5 +1,7 @@
 #include "tools/follow/follower.h"
 
+#include <ranges>
+
 #include "common/io/memory.h"
 #include "node/machine/skip_agreement.h"
 #include "tools/follow/shelf.h"
@@ -13,7 +15,9 @@ using transfer::must;
 constexpr size_t kBacklogBytesMax = 4 * kMiB;
 constexpr size_t kAppliedBytesMax = 8 * kMiB;
 constexpr uint64_t kQuickLogBytes = 64 * kMiB;  // applying so much takes a few seconds
-constexpr Position kSavesPerLog = 8;
+constexpr uint64_t kStretchBytes = 256 * kKiB;
+constexpr uint64_t kSavesPerLog = 8;
+constexpr uint64_t kLastingCopiesPerLog = 4;
 constexpr Duration kBetweenSavesMin = 1s;
 
 size_t weight_of(const Follower::Applied& applied) {
@@ -21,6 +25,10 @@ size_t weight_of(const Follower::Applied& applied) {
   for (const Effects::Write& write : applied.writes)
     bytes += keyspace::memory_bytes(write.commands) + (write.shelved.empty() ? 0 : kAppliedBytesMax);
   return bytes;
+}
+
+bool is_rebuilt_between(const transfer::Origin::Head& head, Position after, Position last) {
+  return std::ranges::any_of(head.rebuilds, [&](raft::Stamp at) { return after < at.position && at.position <= last; });
 }
 
 }  // namespace
@@ -38,13 +46,15 @@ Follower::Follower(transfer::Origin& origin, Options options, std::optional<Posi
     return shelve(errand_.env().disk, copies_.work_directory(), ++number, commands);
   });
   if (given_ > head_.commit) fail("position {} is past the end of the log, which is at {}", given_, head_.commit);
-  if (given_ + 1 < head_.first) must(trimmed(head_.first));
-  const std::optional<Position> loaded = load_saved_copy(given_, after.has_value());
+  const std::optional<Position> loaded = load_saved_copy(after.has_value());
+  if (!loaded && given_ + 1 < head_.first) must(trimmed(head_.first));
+  has_lasting_copy_ = loaded.has_value();
   // The copy's last entry is read too, to see that the log is still of its history.
   tail_.emplace(origin, std::max<Position>(loaded.value_or(head_.commit), 1) - 1, static_cast<Owner&>(*this));
   if (!loaded && given_ == head_.commit) origin.fetch(copies_.store_directory(), head_.commit);
   open_machine();
-  opened_ = fed_ = saved_ = machine_->state().position;
+  opened_ = fed_ = machine_->state().position;
+  if (!loaded) quiet_since_ = opened_;
   if (!loaded && after && opened_ != *after) {
     fail(
         "what the writes past position {} did cannot be told: that takes a copy of the data from before them, {} has "
@@ -58,11 +68,15 @@ Follower::Follower(transfer::Origin& origin, Options options, std::optional<Posi
 }
 
 // A log that has never been trimmed starts from no data at all.
-std::optional<Position> Follower::load_saved_copy(Position at_most, bool at_any_cost) const {
-  const std::vector<Position> saved = copies_.positions();
-  if (const auto later = std::ranges::upper_bound(saved, at_most); later != saved.begin() && later[-1] >= head_.first) {
-    copies_.load(later[-1]);
-    return later[-1];
+std::optional<Position> Follower::load_saved_copy(bool at_any_cost) {
+  const std::vector<SavedCopy> saved = copies_.list();
+  for (const SavedCopy& copy : saved | std::views::reverse) {
+    if (copy.quiet_since > given_ || copy.position < head_.first || copy.position > head_.commit) continue;
+    if (copy.position > given_ && is_rebuilt_between(head_, given_, copy.position)) continue;
+    if (!copies_.load(copy.position)) continue;
+    quiet_since_ = copy.quiet_since;
+    bytes_past_lasting_ = copy.bytes_past_lasting;
+    return copy.position;
   }
   if (head_.first <= 1 && (at_any_cost || head_.log_bytes <= kQuickLogBytes)) return 0;
   return std::nullopt;
@@ -71,6 +85,7 @@ std::optional<Position> Follower::load_saved_copy(Position at_most, bool at_any_
 void Follower::open_machine() {
   store::Options store = transfer::store_in(copies_.store_directory(), options_.memory_bytes);
   store.shares_files = true;
+  store.paces_merges = false;
   machine_ = must(machine::Machine::open(errand_.env(), must(store::open(errand_.env(), store)), *this));
   machine_->ground().cache.set_work_bytes(keyspace::work_bytes_in(options_.memory_bytes));
   machine_->watch_allocations(io::allocated_much);
@@ -85,6 +100,9 @@ void Follower::expect(raft::Stamp stamp) {
 }
 
 Status Follower::take(feed::Entry entry) {
+  if (queued_log_bytes_.empty() || queued_log_bytes_.back().second > kStretchBytes) queued_log_bytes_.emplace_back();
+  queued_log_bytes_.back().first = entry.position;
+  queued_log_bytes_.back().second += entry.logged_bytes + io::kBlockBytes;  // a replica may pad each to whole blocks
   RETURN_IF_ERROR(queue_.push(std::move(entry)));
   feed();
   return {};
@@ -102,6 +120,11 @@ void Follower::feed() {
     status_ = entry.ok() ? check_skips(*entry) : entry.status();
     if (!status_.ok()) return;
     fed_ = entry->position;
+    for (; !queued_log_bytes_.empty() && queued_log_bytes_.front().first <= fed_; queued_log_bytes_.pop_front()) {
+      bytes_past_lasting_ += queued_log_bytes_.front().second;
+      bytes_past_save_ += queued_log_bytes_.front().second;
+    }
+    saving_ = is_lasting_copy_due();
     memory_.on_entry(entry->bytes);
     machine_->receive(*std::move(entry), nullptr);
   }
@@ -119,13 +142,16 @@ Status Follower::check_skips(const feed::Entry& entry) const {
 }
 
 bool Follower::takes_entry() {
-  return applied_bytes_ < std::min<uint64_t>(kAppliedBytesMax, options_.memory_bytes / 32);
+  return !is_paused_ && applied_bytes_ < std::min<uint64_t>(kAppliedBytesMax, options_.memory_bytes / 32);
 }
 
 void Follower::on_entry_applied() {
   const machine::Checkpoint& state = machine_->state();
-  Applied applied{state.roster.bookmark().stamp, state.time, effects_.take_committed()};
-  if (state.position > given_) applied_bytes_ += weight_of(applied_.emplace_back(std::move(applied)));
+  Applied applied{state.roster.bookmark().stamp, state.time, effects_.take_committed(), effects_.take_incomplete()};
+  if (!applied.writes.empty()) quiet_since_ = state.position;
+  if (state.position <= given_) return;
+  is_paused_ = pauses_ && applied.is_incomplete;
+  applied_bytes_ += weight_of(applied_.emplace_back(std::move(applied)));
 }
 
 void Follower::on_rest() {
@@ -144,6 +170,7 @@ std::optional<Follower::Applied> Follower::next(Position at_most) {
 }
 
 void Follower::wait() {
+  if (applied_.empty() && std::exchange(is_paused_, false)) machine_->applier().resume();
   feed();
   bool has_waited = false;
   await([&] { return !applied_.empty() || std::exchange(has_waited, true); });
@@ -166,10 +193,16 @@ Copy Follower::copy() {
   return {*records, must(machine::Checkpoint::decode((*records)->checkpoint()))};
 }
 
-// A copy from before the log's start would be of no use to a later follower.
+// A copy from before the log's start would be of no use to a later follower. A log that has not been trimmed yet will
+// grow to at least half of its --retain.
+bool Follower::is_lasting_copy_due() const {
+  const uint64_t retained = log_first() > 1 ? log_bytes() : std::max(log_bytes(), head_.retain_bytes / 2);
+  return fed_ >= log_first() && bytes_past_lasting_ * kLastingCopiesPerLog > retained;
+}
+
+// The other saves only spare a later run some of the log.
 void Follower::save_if_due() {
-  const Position first = std::max(head_.first, tail_->first());
-  saving_ = saving_ || (fed_ >= first && (fed_ - saved_) * kSavesPerLog > tail_->read() - first &&
+  saving_ = saving_ || (fed_ >= log_first() && bytes_past_save_ * kSavesPerLog > log_bytes() &&
                         errand_.now() - saved_at_ > kBetweenSavesMin);
   if (saving_ && machine_->state().position == fed_) save();
 }
@@ -179,6 +212,7 @@ void Follower::save() {
   if (machine_->state().position < fed_) {
     applied_.clear();
     applied_bytes_ = 0;
+    is_paused_ = false;
     given_ = std::max(given_, fed_);
     machine_->applier().resume();
     await([&] { return machine_->state().position == fed_; });
@@ -186,7 +220,9 @@ void Follower::save() {
   if (fed_ == 0) return;
   if (machine_->checkpointed() < fed_) copy();
   machine_.reset();
-  copies_.save(saved_ = fed_, std::max(head_.first, tail_->first()));
+  if (!std::exchange(has_lasting_copy_, true) || is_lasting_copy_due()) bytes_past_lasting_ = 0;
+  bytes_past_save_ = 0;
+  copies_.save({fed_, quiet_since_, bytes_past_lasting_}, log_first());
   open_machine();
   saving_ = false;
 }

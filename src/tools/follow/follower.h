@@ -29,21 +29,28 @@ class Follower final : private transfer::LogTail::Owner, private machine::Machin
     raft::Stamp stamp;
     UnixMs time = 0;
     std::vector<Effects::Write> writes;
+    bool is_incomplete = false;  // see Effects::kIncomplete
   };
 
   // It gives the entries past `after`, or by default past the present.
   Follower(transfer::Origin& origin, Options options, std::optional<Position> after);
   void expect(raft::Stamp stamp);  // fails, now or then, unless the log has that entry
+  // After an incomplete entry it then applies no more until the next `wait`, so that `copy` is as of that entry.
+  void pause_at_incomplete() { pauses_ = true; }
+
+  const transfer::Origin::Head& head() const { return head_; }  // as it was at the start
+  Position opened() const { return opened_; }
+  const Bytes& directory() const { return copies_.directory(); }
 
   std::optional<Applied> next(Position at_most = UINT64_MAX);
   Position position() const { return given_; }
   Position applied() const { return machine_->state().position; }
-  bool is_near_end() const { return queue_.empty(); }
+  bool is_near_end() const { return queue_.empty() && given_ >= head_.commit; }
   void wait();  // a moment at most, until `next` has more. Fails if it never will
 
-  Copy copy();  // as of `applied` or later
-  void save_if_due();
-  void save();  // at its end. It applies, without giving them, the few entries that are under way
+  Copy copy();         // as of `applied` or later
+  void save_if_due();  // often, since it applies no more once a save is due
+  void save();         // at its end. It applies, without giving them, the few entries that are under way
 
  private:
   Status take(feed::Entry entry) override;
@@ -56,7 +63,10 @@ class Follower final : private transfer::LogTail::Owner, private machine::Machin
   void on_growth(size_t coming_bytes) override { memory_.fit(machine_.get(), coming_bytes); }
   void on_damage(const Status& cause) override;
 
-  std::optional<Position> load_saved_copy(Position at_most, bool at_any_cost) const;
+  std::optional<Position> load_saved_copy(bool at_any_cost);
+  Position log_first() const { return std::max(head_.first, tail_->first()); }
+  uint64_t log_bytes() const { return tail_->log_bytes().value_or(head_.log_bytes); }
+  bool is_lasting_copy_due() const;
   void open_machine();
   void feed();
   Status check_skips(const feed::Entry& entry) const;
@@ -76,7 +86,13 @@ class Follower final : private transfer::LogTail::Owner, private machine::Machin
   Position opened_ = 0;  // of the copy that it began with
   Position fed_ = 0;
   Position given_ = 0;
-  Position saved_ = 0;
+  std::deque<std::pair<Position, uint64_t>> queued_log_bytes_;  // of stretches of `queue_`, by their last entries
+  Position quiet_since_ = 0;
+  bool has_lasting_copy_ = false;  // or needs none, as the log is whole
+  uint64_t bytes_past_lasting_ = 0;
+  uint64_t bytes_past_save_ = 0;
+  bool pauses_ = false;
+  bool is_paused_ = false;
   Instant saved_at_;
   bool saving_ = false;  // so nothing is fed
   Status status_;

@@ -1,6 +1,7 @@
 #include "tools/follow/key_commands.h"
 
 #include "node/data/keyspace/field_deadlines.h"
+#include "node/data/keyspace/string.h"
 #include "node/data/streams/spelling.h"
 #include "node/data/types/any.h"
 #include "node/data/values/values.h"
@@ -14,7 +15,7 @@ using keyspace::kNoDeadline;
 using keyspace::Type;
 using transfer::must;
 
-// A stream's tree has its groups before its entries, and an entry must be there before it can be made pending.
+// A stream's tree has its groups before its entries.
 class StreamSpeller {
  public:
   StreamSpeller(View key, const streams::Totals& totals, streams::Spelled take)
@@ -38,31 +39,32 @@ class StreamSpeller {
   }
 
   void end() {
-    while (!pending_.empty()) deleted_entry(pending_.begin()->first);
+    make_pending();
     streams::spell_totals(key_, totals_, take_);
     for (const auto& [group, progress] : groups_) streams::spell_progress(key_, group, progress, take_);
   }
 
  private:
   void entry(const streams::Entry& entry) {
-    while (!pending_.empty() && pending_.begin()->first < entry.id) deleted_entry(pending_.begin()->first);
+    make_pending();
     std::vector<View> strings;
     entry.each_string([&](View string) { strings.push_back(string); });
-    add(entry.id, strings);
-    has_entries_ = true;
+    streams::spell_entry(key_, entry.id, strings, take_);
   }
 
-  // It is still pending, so it is there for a moment. Only a trim leaves the greatest deleted id alone.
-  void deleted_entry(streams::Id id) {
-    add(id, std::to_array<View>({"", ""}));
-    has_entries_ ? take_(std::to_array<View>({"XDEL", key_, streams::id_text(id)}))
-                 : take_(std::to_array<View>({"XTRIM", key_, "MAXLEN", "0"}));
-  }
-
-  void add(streams::Id id, std::span<const View> strings) {
-    streams::spell_entry(key_, id, strings, take_);
-    while (const auto found = pending_.extract(id))
-      streams::spell_pending(key_, found.mapped().first, found.mapped().second, take_);
+  // Only an entry that is there can be made pending, but it stays so once it is gone. So each pending id has a stand-in
+  // for a moment, before the true entries come. Only a trim leaves the greatest deleted id alone.
+  void make_pending() {
+    constexpr size_t kStandInsPerTrim = 1000;
+    if (pending_.empty()) return;
+    for (size_t count = 1; !pending_.empty(); ++count) {
+      const streams::Id id = pending_.begin()->first;
+      streams::spell_entry(key_, id, std::to_array<View>({"", ""}), take_);
+      while (const auto found = pending_.extract(id))
+        streams::spell_pending(key_, found.mapped().first, found.mapped().second, take_);
+      if (pending_.empty() || count % kStandInsPerTrim == 0) take_(std::to_array<View>({"XTRIM", key_, "MAXLEN", "0"}));
+    }
+    take_(std::to_array<View>({"XSETID", key_, "0-0"}));
   }
 
   View key_;
@@ -70,7 +72,6 @@ class StreamSpeller {
   streams::Spelled take_;
   std::map<Bytes, streams::Progress> groups_;
   std::multimap<streams::Id, std::pair<Bytes, streams::Pending>> pending_;  // with their groups
-  bool has_entries_ = false;
 };
 
 class KeySpeller {
@@ -93,6 +94,8 @@ class KeySpeller {
       spell_stream(key, body);
     } else if (has_field_deadlines(header.type, body)) {
       spell_timed_hash(key, body);
+    } else if (header.type == Type::kString && (header.paged || body.size() > kPartBytes)) {
+      spell_long_string(key, header.paged ? keyspace::length_in_pieces(body) : body.size(), record);
     } else {
       spell_elements(key, header.type, record);
     }
@@ -100,29 +103,42 @@ class KeySpeller {
     return true;
   }
 
-  void end_part() {
+  void end_part(bool goes_on = false) {
     part_.commit(0);
     bytes_ = 0;
-    for (Effects::Write& write : part_.take_committed()) take_(std::move(write.commands));
+    for (Effects::Write& write : part_.take_committed()) take_(std::move(write.commands), goes_on);
   }
 
  private:
   static constexpr size_t kPartBytes = 256 * kKiB;
 
   void add_words(Effects::Words words) {
-    if (bytes_ >= kPartBytes) end_part();
+    if (bytes_ >= kPartBytes) end_part(true);
     part_.add(database_, words, keyspace::kNever);
     for (const View word : words) bytes_ += sizeof(Bytes) + word.size();
   }
 
   void spell_elements(View key, Type type, View record) {
-    bool is_first = true;
     must(values::walk(records_, pages_, record, [&](View element, View detail) {
       if (type == Type::kList) return add({"RPUSH", key, element});
       if (type == Type::kSet) return add({"SADD", key, element});
       if (type == Type::kHash) return add({"HSET", key, element, detail});
       if (type == Type::kSortedSet) return add({"ZADD", key, fmt::to_string(load<double>(detail.data())), element});
-      add({std::exchange(is_first, false) ? "SET" : "APPEND", key, element});
+      add({"SET", key, element});
+    }));
+  }
+
+  // Its last byte gives it its length, so the stretches of zeros, which take no room in a cluster, need not be sent.
+  void spell_long_string(View key, uint64_t length, View record) {
+    constexpr size_t kSliceBytes = keyspace::String::kPieceBytes;
+    add({"SETRANGE", key, fmt::to_string(length - 1), View("\0", 1)});
+    uint64_t offset = 0;
+    must(values::walk(records_, pages_, record, [&](View part, View /*detail*/) {
+      for (size_t at = 0; at < part.size(); at += kSliceBytes) {
+        const View slice = part.substr(at, kSliceBytes);
+        if (slice.find_first_not_of('\0') != View::npos) add({"SETRANGE", key, fmt::to_string(offset + at), slice});
+      }
+      offset += part.size();
     }));
   }
 
@@ -159,12 +175,16 @@ void scan(const Copy& copy, store::Space space, Visitor<void(View name, View rec
 
 }  // namespace
 
+void spell_libraries(const Copy& copy, TakePart take) {
+  scan(copy, copy.state.catalog.functions, [&](View name, View record) {
+    if (const auto library = script::Libraries::in_record(name, record))
+      take({{.words = {"FUNCTION", "LOAD", "REPLACE", Bytes(library->source)}}}, false);
+  });
+}
+
 uint64_t spell_all(const Copy& copy, TakePart take) {
   const keyspace::Catalog& catalog = copy.state.catalog;
-  scan(copy, catalog.functions, [&](View name, View record) {
-    if (const auto library = script::Libraries::in_record(name, record))
-      take({{.words = {"FUNCTION", "LOAD", "REPLACE", Bytes(library->source)}}});
-  });
+  spell_libraries(copy, take);
   uint64_t keys = 0;
   for (int database = 0; database < std::ssize(catalog.databases); ++database) {
     KeySpeller speller(copy, database, take);

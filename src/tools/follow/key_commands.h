@@ -6,9 +6,10 @@
 namespace lockstep::follow {
 
 // A small key comes in one part. A large one gets its deadline in the last, so that it cannot expire half way.
-using TakePart = Visitor<void(std::vector<Effects::Command> part)>;
+using TakePart = Visitor<void(std::vector<Effects::Command> part, bool goes_on)>;
 
 uint64_t spell_all(const Copy& copy, TakePart take);  // for an empty server; with libraries. Returns the number of keys
+void spell_libraries(const Copy& copy, TakePart take);
 void spell_key(const Copy& copy, int database, View key, TakePart take);  // replaces or deletes what is there
 
 }  // namespace lockstep::follow

@@ -14,42 +14,59 @@ using transfer::fail;
 using transfer::must;
 
 constexpr size_t kTransactionBytesMax = 2 * kMiB;
+constexpr size_t kQuickTransactionBytes = 64 * kKiB;
 constexpr Duration kBetweenBookmarks = 1s;  // while nothing is written
 constexpr Duration kBetweenRepairsMin = 500ms;
 constexpr Duration kBetweenRepairsMax = 60s;  // while it is far behind, when most would have to be repeated
 constexpr int kRestPerRepair = 4;
+// So many attempts in a row have not got through, each followed by an empty transaction that did.
+constexpr int kAbortsBeforeHalving = 2;
+constexpr int kAbortsBeforeCutting = 4;
 
 // The notes of a bookmark that are no Progress.
 constexpr View kCopying = "copying";
 constexpr View kDiffers = "differs";
 
 struct Progress {
-  Position exact = 0;  // no key was stale here, so a later run finds all stale keys by going over the writes since
-  raft::Stamp entry;   // the last that was passed on. It is never before `exact`, so a later run reads and checks it
+  // Up to here every reply was seen, and no key was stale. A later run sends the keys of the writes since again.
+  Position exact = 0;
+  raft::Stamp entry;  // the last that was passed on. It is never before `exact`, so a later run reads and checks it
   keyspace::Version version = 0;  // of the last write that was sent whole
   size_t commands_of_next = 0;    // that were sent, if the next write goes in parts
+  int staged_in = -1;             // the database that has the staging key, if any has
 
   Bytes note() const {
-    return fmt::format("{} {} {} {} {} {}", exact, entry.position, entry.term.epoch, entry.term.round, version,
-                       commands_of_next);
+    return fmt::format("{} {} {} {} {} {} {}", exact, entry.position, entry.term.epoch, entry.term.round, version,
+                       commands_of_next, staged_in);
   }
   static std::optional<Progress> parse(const Bytes& note) {
     Progress read;
     std::istringstream in(note);
     in >> read.exact >> read.entry.position >> read.entry.term.epoch >> read.entry.term.round >> read.version >>
         read.commands_of_next;
+    const bool is_of_first_format = in.eof();
+    if (!is_of_first_format) in >> read.staged_in;
+    if (is_of_first_format && read.commands_of_next > 0)  // it counted a write's commands another way
+      fail("an export of release 0.5.0 stopped in the middle of a write. Let that release send the rest of it first");
     return in ? std::optional(read) : std::nullopt;
   }
 };
+
+// Whether a command has met a limit of the target's. Any other failure shows that its data was not the cluster's.
+bool has_met_limit(const Effects::Command& command, View error) {
+  constexpr auto kErrors = std::to_array<View>({"OOM ", "ERR string exceeds", "ERR bit offset"});
+  return (command.words[0] == "FUNCTION" && command.words[1] == "LOAD") ||
+         std::ranges::any_of(kErrors, [&](View start) { return error.starts_with(start); });
+}
 
 class LiveExport {
  public:
   LiveExport(transfer::Origin& origin, const Options& options, const transfer::Destination& destination)
       : errand_(origin.errand),
         target_(errand_, destination, origin.head().cluster),
-        sent_(take_over()),
+        sent_(find_progress()),
         follower_(origin, options, sent_ ? std::optional(sent_->exact) : std::nullopt) {
-    sent_ ? follower_.expect(sent_->entry) : copy_all();
+    sent_ ? resume() : copy_all();
   }
 
   Position position() const { return follower_.position(); }
@@ -63,7 +80,7 @@ class LiveExport {
 
   void finish(Position end) {
     while (position() < std::max(end, sent_->entry.position)) step();
-    if (!stale_.empty()) repair();
+    while (!stale_.empty()) repair();
     send_gathered();
     fmt::print("{} has every write up to position {}\n", target_.address(), position());
     follower_.save();
@@ -76,8 +93,24 @@ class LiveExport {
     size_t bytes = 0;
     raft::Stamp entry;
     keyspace::Version version = 0;
-    bool goes_on = false;  // it was cut, and the next has more of the same write
+    bool goes_on = false;  // the next has more of the same write, or of the same key
   };
+
+  // An export that is following is not ended before this one knows that it can go on from there.
+  std::optional<Progress> find_progress() {
+    const std::optional<Progress> progress = Progress::parse(target_.last_note());
+    return progress ? progress : take_over();
+  }
+
+  void resume() {
+    const Position start = sent_->exact;
+    sent_ = take_over();
+    if (!sent_ || sent_->exact < start) fail("{} has just lost writes. Run this again", target_.address());
+    follower_.expect(sent_->entry);
+    if (sent_->staged_in < 0 || sent_->commands_of_next > 0) return;
+    gather({{sent_->staged_in, {"DEL", target_.staging_key()}}});  // of a repair, which begins anew
+    send_gathered();
+  }
 
   std::optional<Progress> take_over() {
     const Bytes note = target_.take_over(kCopying);
@@ -90,17 +123,18 @@ class LiveExport {
 
   void copy_all() {
     const Position present = position();
-    while (follower_.applied() < present) follower_.wait();
+    for (; follower_.applied() < present; follower_.save_if_due()) follower_.wait();
     const Copy copy = follower_.copy();
     gather({{.words = {"FLUSHALL"}}});  // of what an interrupted copy has left
     if (target_.has_libraries()) gather({{.words = {"FUNCTION", "FLUSH"}}});
     uint64_t parts = 0;
-    const uint64_t keys = spell_all(copy, [&](std::vector<Effects::Command> part) {
+    const uint64_t keys = spell_all(copy, [&](std::vector<Effects::Command> part, bool /*goes_on*/) {
       gather(std::move(part));
       ++parts;
       errand_.progress([&] { return fmt::format("copying to {}: about {} keys", target_.address(), parts); });
     });
     send_gathered();
+    while (!stale_.empty()) send_stale(copy);
     while (follower_.next(copy.state.position)) continue;
     sent_ = {copy.state.position, copy.state.roster.bookmark().stamp, copy.state.version};
     send_gathered();
@@ -134,10 +168,12 @@ class LiveExport {
   size_t pass_over_sent(const Effects::Write& write) {
     size_t count = write.size();
     if (write.version > sent_->version) count = wholes_.empty() ? std::min(count, sent_->commands_of_next) : 0;
-    Target::Commands{&write, 0, count}.each([&](const Effects::Command& command, size_t /*place*/) {
-      stale_.note(command, target_.time());
+    if (count == 0) return 0;
+    Batch{&write, 0, count}.each([&](const Effects::Command& command, size_t /*place*/) {
+      stale_.note_unanswered(command);
       return true;
     });
+    if (count < write.size() && sent_->staged_in >= 0) staged_ = Staging::of({&write, 0, count}, {}, true).open;
     return count;
   }
 
@@ -153,15 +189,22 @@ class LiveExport {
     const Instant start = errand_.now();
     const Copy copy = follower_.copy();
     while (position() < copy.state.position) forward(copy.state.position);
-    for (const auto& [database, key] : stale_.take())
-      spell_key(copy, database, key, [&](std::vector<Effects::Command> part) { gather(std::move(part)); });
-    send_gathered();
-    sent_->exact = position();
+    send_stale(copy);
+    if (stale_.empty()) sent_->exact = position();
     repair_allowed_ = errand_.now() + std::max(kBetweenRepairsMin, kRestPerRepair * (errand_.now() - start));
   }
 
-  void gather(std::vector<Effects::Command> part) {
+  void send_stale(const Copy& copy) {
+    const auto take = [&](std::vector<Effects::Command> part, bool goes_on) { gather(std::move(part), goes_on); };
+    const StaleKeys::Keys keys = stale_.take();
+    if (stale_.take_libraries()) spell_libraries(copy, take);
+    for (const auto& [database, key] : keys) spell_key(copy, database, key, take);
+    send_gathered();
+  }
+
+  void gather(std::vector<Effects::Command> part, bool goes_on = false) {
     add(std::move(part), {}, 0);
+    wholes_.back().goes_on = goes_on;
     if (gathered_bytes_ >= transaction_bytes_) send_gathered();
   }
 
@@ -172,16 +215,22 @@ class LiveExport {
     wholes_.push_back({gathered_.size(), bytes, entry, version});
   }
 
-  // A target that refuses a transaction may take a smaller one, as a Lockstep cluster with small nodes does.
+  // A target that refuses a transaction may take a smaller one, as a Lockstep cluster with small nodes does. The
+  // refusal may not be seen: a cluster answers INDOUBT before it has reached its work limit, and Redis hangs up.
   void send_gathered(size_t first_command = 0) {
-    if (wholes_.empty()) must(send({}, {}));
+    if (wholes_.empty()) must(send({}, {}, Target::Retry::kYes));
+    int aborts = 0;
     for (size_t first = 0; first < wholes_.size();) {
       size_t last = first;
       size_t bytes = wholes_[first].bytes;
       while (last + 1 < wholes_.size() && bytes < transaction_bytes_) bytes += wholes_[++last].bytes;
-      const Status status = send({&gathered_, first_command, wholes_[last].end}, wholes_[last]);
-      const size_t count = wholes_[last].end - first_command;
-      if (last == first) absl::IsOutOfRange(status) && count > 1 ? cut(first, count / 2) : must(status);
+      const Batch batch{&gathered_, first_command, wholes_[last].end};
+      const bool may_shrink = last > first || (batch.size() > 1 && target_.is_standby());
+      const Status status = send(batch, wholes_[last], may_shrink ? Target::Retry::kNo : Target::Retry::kYes);
+      aborts = absl::IsAborted(status) ? aborts + 1 : 0;
+      if (aborts > 0 && aborts < (last > first ? kAbortsBeforeHalving : kAbortsBeforeCutting)) continue;
+      const bool is_too_much = aborts > 0 || absl::IsOutOfRange(status);
+      if (last == first) is_too_much&& batch.size() > 1 ? cut(first, batch.size() / 2) : must(status);
       transaction_bytes_ = status.ok() ? std::min(kTransactionBytesMax, transaction_bytes_ / 64 * 65 + 64)
                                        : std::min(bytes, transaction_bytes_) / 2;
       if (!status.ok()) continue;
@@ -204,28 +253,53 @@ class LiveExport {
     wholes_.insert(wholes_.begin() + static_cast<ptrdiff_t>(index), front);
   }
 
-  Status send(Target::Commands commands, const Whole& last) {
+  Status send(Batch batch, const Whole& last, Target::Retry retry) {
+    const Staging staging = Staging::of(batch, staged_, last.goes_on);
     std::optional<Progress> after = sent_;
+    if (after && batch.size() > 0) after->staged_in = staging.open ? staging.open->first : -1;
     if (after && last.version != 0) {
       after->entry = last.entry;
-      after->commands_of_next = last.goes_on ? after->commands_of_next + commands.size() : 0;
+      after->commands_of_next = last.goes_on ? after->commands_of_next + batch.size() : 0;
       if (!last.goes_on) after->version = last.version;
     }
-    Result<Target::Errors> errors = target_.run(commands, after ? after->note() : Bytes(kCopying));
-    RETURN_IF_ERROR(errors.status());
+    const Result<Target::Outcome> outcome = target_.run(batch, staging, after ? after->note() : Bytes(kCopying), retry);
+    RETURN_IF_ERROR(outcome.status());
     sent_ = after;
-    Bytes failed = "a command";
-    commands.each([&](const Effects::Command& command, size_t place) {
-      if (stale_.note(command, target_.time())) errors->erase(place);
-      if (!errors->empty() && errors->begin()->first == place && command.words.size() > 1)
-        failed = fmt::format("{} {}", command.words[0], quoted(command.words[1]));
+    staged_ = staging.open;
+    outcome->is_known ? judge(batch, outcome->errors) : doubt(batch);
+    return {};
+  }
+
+  // The transaction may have taken too long for its reply, and so would the one that repairs it.
+  void doubt(Batch batch) {
+    batch.each([&](const Effects::Command& command, size_t /*place*/) {
+      stale_.note_unanswered(command);
       return true;
     });
-    if (errors->empty()) return {};
+    if (transaction_bytes_ > kQuickTransactionBytes) transaction_bytes_ /= 2;
+  }
 
-    if (sent_) target_.run({}, kDiffers).IgnoreError();
-    fail("{} failed {}: {}. It now differs from the cluster. Mend the cause, empty it, and run this again",
-         target_.address(), failed, quoted(errors->begin()->second));
+  void judge(Batch batch, const std::map<size_t, Bytes>& errors) {
+    Bytes past_limit;
+    Bytes unexplained;
+    if (const auto own = errors.lower_bound(batch.size()); own != errors.end())
+      unexplained = fmt::format("a command: {}", quoted(View(own->second)));
+    batch.each([&](const Effects::Command& command, size_t place) {
+      const auto error = errors.find(place);
+      if (stale_.note(command, target_.time()) || error == errors.end()) return true;
+      stale_.note_unanswered(command);
+      Bytes& first = has_met_limit(command, error->second) ? past_limit : unexplained;
+      const View subject = command.words.size() > 1 ? command.words[1] : View();
+      if (first.empty())
+        first = fmt::format("{} {}: {}", command.words[0], quoted(subject), quoted(View(error->second)));
+      return true;
+    });
+    if (!unexplained.empty()) {
+      if (sent_) target_.run({}, {}, kDiffers).IgnoreError();
+      fail("{} failed {}. It now differs from the cluster. Mend the cause, empty it, and run this again",
+           target_.address(), unexplained);
+    }
+    if (!past_limit.empty()) fail("{} failed {}. Mend the cause, and run this again", target_.address(), past_limit);
   }
 
   transfer::Errand& errand_;
@@ -233,6 +307,7 @@ class LiveExport {
   std::optional<Progress> sent_;  // none until the first copy is whole
   Follower follower_;
   StaleKeys stale_;
+  std::optional<Staging::Key> staged_;
   Instant repair_allowed_ = errand_.now();
   Instant bookmark_due_;
 

@@ -3,6 +3,7 @@
 #include <filesystem>
 
 #include "common/base/numbers.h"
+#include "common/io/files.h"
 
 namespace lockstep::follow {
 namespace {
@@ -13,11 +14,12 @@ using transfer::must;
 
 constexpr View kCopyPrefix = "copy-";
 constexpr View kWorkPrefix = "work-";
+constexpr View kAboutFile = "about";
 
-void link_files(const Bytes& from, const Bytes& to) {
+Status link_files(const Bytes& from, const Bytes& to) {
   std::error_code error;
   fs::copy(from, to, fs::copy_options::recursive | fs::copy_options::create_hard_links, error);
-  if (error) fail("cannot link the files of {} into {}: {}", from, to, error.message());
+  return error ? failure("cannot link the files of {} into {}: {}", from, to, error.message()) : Status();
 }
 
 void remove_tree(const Bytes& path) {
@@ -49,44 +51,57 @@ Bytes SavedCopies::path_of(Position position) const {
   return fmt::format("{}/{}{}", directory_, kCopyPrefix, position);
 }
 
-std::vector<Position> SavedCopies::positions() const {
-  std::vector<Position> found;
+// Release 0.5.0 writes nothing about a copy, and passes on what it found about an earlier one.
+std::vector<SavedCopy> SavedCopies::list() const {
+  std::vector<SavedCopy> found;
   for (const View name : must(disk_.list(directory_))) {
     if (!name.starts_with(kCopyPrefix)) continue;
-    if (const std::optional<int64_t> position = parse_integer(name.substr(kCopyPrefix.size())))
-      found.push_back(*position);
+    const std::optional<Position> position = parse_integer(name.substr(kCopyPrefix.size()));
+    if (!position) continue;
+    const auto about = deserialize<SavedCopy>(io::read_sealed(disk_, path_of(*position), kAboutFile).value_or(""));
+    found.push_back(about && about->position == position ? *about : SavedCopy{*position, *position});
   }
-  std::ranges::sort(found);
+  std::ranges::sort(found, {}, &SavedCopy::position);
   return found;
 }
 
-void SavedCopies::load(Position position) const { link_files(path_of(position), store_directory()); }
+bool SavedCopies::load(Position position) const {
+  const Status linked = link_files(path_of(position), store_directory());
+  if (absl::IsNotFound(disk_.list(path_of(position)).status())) {
+    remove_tree(store_directory());
+    must(disk_.make_directory(store_directory()));
+    return false;
+  }
+  must(linked);
+  remove_tree(fmt::format("{}/{}", store_directory(), kAboutFile));
+  return true;
+}
 
 // Copies appear and go by renames, so no other follower sees part of one. A rename fails if that one was first.
-void SavedCopies::save(Position position, Position log_first) const {
+void SavedCopies::save(const SavedCopy& copy, Position log_first) const {
+  const Position position = copy.position;
   const Bytes passing = work_ + "/passing";
-  link_files(store_directory(), passing);
+  must(link_files(store_directory(), passing));
+  must(io::write_sealed(disk_, passing, kAboutFile, serialize(copy)));
   must(disk_.sync_directory(passing));
   std::error_code error;
   fs::rename(passing, path_of(position), error);
   if (error && !disk_.list(path_of(position)).ok()) fail("cannot make {}: {}", path_of(position), error.message());
+  if (error && copy.bytes_past_lasting == 0)  // that one has to last now
+    fs::rename(fs::path(passing) / kAboutFile, fs::path(path_of(position)) / kAboutFile, error);
   must(disk_.sync_directory(directory_));
   remove_tree(passing);
-  for (const Position needless : needless_copies(positions(), log_first)) {
+  for (const Position needless : needless_copies(list(), log_first)) {
     fs::rename(path_of(needless), passing, error);
     remove_tree(passing);
   }
 }
 
-std::vector<Position> needless_copies(std::span<const Position> saved, Position log_first) {
+std::vector<Position> needless_copies(std::span<const SavedCopy> saved, Position log_first) {
   std::vector<Position> needless;
-  std::optional<Position> kept;
-  for (size_t index = 0; index + 1 < saved.size(); ++index) {
-    if (saved[index] < log_first || (kept && saved[index + 1] - *kept <= (saved.back() - log_first) / 3)) {
-      needless.push_back(saved[index]);
-    } else {
-      kept = saved[index];
-    }
+  for (const SavedCopy& copy : saved) {
+    if (&copy != &saved.back() && (copy.position < log_first || copy.bytes_past_lasting > 0))
+      needless.push_back(copy.position);
   }
   return needless;
 }

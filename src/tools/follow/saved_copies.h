@@ -4,9 +4,19 @@
 // Copies share their files by hard links. Each follower works in a directory of its own, so several can run at once.
 #pragma once
 
+#include "common/base/serial.h"
 #include "tools/transfer/errand.h"
 
 namespace lockstep::follow {
+
+struct SavedCopy {
+  Position position = 0;
+  Position quiet_since = 0;  // no entry past this one, up to `position`, has had an effect
+  // How much log has been applied since the last *lasting* copy, or 0 if this is one. Those are kept for as long as the
+  // log continues them, and others only until the next save.
+  uint64_t bytes_past_lasting = 0;
+  FIELDS(position, quiet_since, bytes_past_lasting)
+};
 
 class SavedCopies {
  public:
@@ -15,13 +25,14 @@ class SavedCopies {
   SavedCopies& operator=(const SavedCopies&) = delete;
   ~SavedCopies();
 
+  const Bytes& directory() const { return directory_; }
   const Bytes& work_directory() const { return work_; }
   Bytes store_directory() const { return work_ + "/store"; }
 
-  std::vector<Position> positions() const;  // in order
+  std::vector<SavedCopy> list() const;  // in order
   // The working store is closed during both.
-  void load(Position position) const;
-  void save(Position position, Position log_first) const;  // and removes those that are no longer worth their disk
+  bool load(Position position) const;                          // false if another follower has just removed it
+  void save(const SavedCopy& copy, Position log_first) const;  // and removes those that are no longer worth their disk
 
  private:
   Bytes path_of(Position position) const;
@@ -31,7 +42,6 @@ class SavedCopies {
   Bytes work_;
 };
 
-// Those that the log no longer continues, and as many others as leave no gap of over a third of the log.
-std::vector<Position> needless_copies(std::span<const Position> saved, Position log_first);
+std::vector<Position> needless_copies(std::span<const SavedCopy> saved, Position log_first);
 
 }  // namespace lockstep::follow

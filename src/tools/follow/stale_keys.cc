@@ -5,6 +5,7 @@
 namespace lockstep::follow {
 
 bool StaleKeys::note(const keyspace::Effects::Command& command, UnixMs ran_by) {
+  if (command.words[0] == "FUNCTION") return libraries_;
   bool is_doubtful = command.holds_until <= ran_by;
   if (!is_doubtful && keys_.empty()) return false;
   const std::vector<View> args(command.words.begin(), command.words.end());
@@ -19,6 +20,16 @@ bool StaleKeys::note(const keyspace::Effects::Command& command, UnixMs ran_by) {
     }
   }
   return is_doubtful && !effect.blind;
+}
+
+void StaleKeys::note_unanswered(const keyspace::Effects::Command& command) {
+  const std::vector<View> args(command.words.begin(), command.words.end());
+  if (args[0] == "FUNCTION") libraries_ = true;
+  if (args[0] == "SWAPDB") swap_databases(transfer::to_database(args[1]), transfer::to_database(args[2]));
+  const transfer::Effect effect(*commands::lookup(args), command.database, args);
+  for (const auto& key : effect.keys) {
+    if (key.written) keys_.emplace(key.database, key.name);
+  }
 }
 
 void StaleKeys::swap_databases(int first, int second) {

@@ -1,5 +1,6 @@
-// The keys that may be wrong in a target. It expires keys by its own clock, so a command that comes late can build on a
-// key that is gone there, such as one whose deadline the command was to extend.
+// The keys and libraries that may be wrong in a target. A command may have failed there while its reply was lost. And
+// the target expires keys by its own clock, so a command that comes late can build on a key that is gone there, such as
+// one whose deadline the command was to extend.
 #pragma once
 
 #include <set>
@@ -14,13 +15,17 @@ class StaleKeys {
 
   // For each command in order, with the target's time after it. Returns whether it may have gone wrong.
   bool note(const keyspace::Effects::Command& command, UnixMs ran_by);
-  bool empty() const { return keys_.empty(); }
+  void note_unanswered(const keyspace::Effects::Command& command);  // instead, if its reply was not seen
+
+  bool empty() const { return keys_.empty() && !libraries_; }
   Keys take() { return std::exchange(keys_, {}); }
+  bool take_libraries() { return std::exchange(libraries_, false); }
 
  private:
   void swap_databases(int first, int second);
 
   Keys keys_;
+  bool libraries_ = false;
 };
 
 }  // namespace lockstep::follow

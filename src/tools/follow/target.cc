@@ -16,22 +16,33 @@ constexpr Duration kPatience = 60s;
 constexpr Duration kStalenessMax = 2s;  // of what a Lockstep node shows
 constexpr auto kPassingErrors =
     std::to_array<View>({"-BUSY ", "-CLUSTERDOWN ", "-INDOUBT ", "-LOADING ", "-NOTRUN ", "-TRYAGAIN "});
-constexpr auto kErrorsOfSize =
-    std::to_array<View>({"-ERR request too large", "-ERR too much work", "-ERR transaction too large"});
+constexpr auto kErrorsOfSize = std::to_array<View>(
+    {"-ERR request too large", "-ERR too much work", "-ERR transaction too large", "-OOM one command"});
 constexpr size_t kUnsentBytesMax = 4 * kMiB;
 constexpr size_t kOwn = SIZE_MAX;
+constexpr size_t kOwnRename = SIZE_MAX - 1;
+constexpr View kKeyPrefix = "lockstep:export:";
 
 class Transaction {
  public:
-  explicit Transaction(View key) : key_(key) { encode_request({"MULTI"}, requests); }
+  Transaction(View key, Bytes staging_key, const Staging& staging, bool for_redis, bool is_admitted)
+      : key_(key), staging_key_(std::move(staging_key)), staging_(staging), for_redis_(for_redis) {
+    encode_request({"MULTI"}, requests);
+    if (is_admitted) add_own({"LOCKSTEP", "ADMITTED"});
+    rename_if_finished(0);
+  }
 
   void add(const keyspace::Effects::Command& command, size_t place) {
     const std::vector<Bytes>& words = command.words;
     if (words[0] == "SWAPDB") add_own({"DEL", key_});  // or it would move too
     args_.assign(words.begin(), words.end());
     Bytes library;
-    if (words[0] == "FUNCTION" && words[1] == "LOAD") args_.back() = library = script::source_for_redis(words.back());
+    if (for_redis_ && words[0] == "FUNCTION" && words[1] == "LOAD")
+      args_.back() = library = script::source_for_redis(words.back());
+    if (staging_.covers(place))
+      commands::for_each_key(*commands::lookup(args_), args_, [&](size_t index) { args_[index] = staging_key_; });
     add(command.database, args_, place);
+    rename_if_finished(place + 1);
   }
   void finish(View bookmark) {
     add_own({"SET", key_, bookmark});
@@ -43,6 +54,13 @@ class Transaction {
   std::vector<size_t> places;  // of each step among the commands, or kOwn
 
  private:
+  // The staged value may have expired, or have been emptied. Then the old one goes all the same.
+  void rename_if_finished(size_t end) {
+    if (!staging_.finished || end != staging_.finished_end) return;
+    const auto& [database, key] = *staging_.finished;
+    add(database, std::to_array<View>({"DEL", key}), kOwn);
+    add(database, std::to_array<View>({"RENAME", staging_key_, key}), kOwnRename);
+  }
   void add_own(std::initializer_list<View> args) { add(0, args, kOwn); }
   void add(int database, resp::Args args, size_t place) {
     if (std::exchange(selected_, database) != database) {
@@ -54,6 +72,9 @@ class Transaction {
   }
 
   View key_;
+  Bytes staging_key_;
+  const Staging& staging_;
+  bool for_redis_;
   int selected_ = 0;
   std::vector<View> args_;
 };
@@ -69,9 +90,11 @@ bool is_among(View reply, std::span<const View> errors) {
   return std::ranges::any_of(errors, [&](View start) { return reply.starts_with(start); });
 }
 
-int highest_database(Target::Commands commands) {
+Bytes note_in(const Bytes& bookmark) { return bookmark.substr(bookmark.find(' ') + 1); }
+
+int highest_database(Batch batch) {
   int highest = 0;
-  commands.each([&](const keyspace::Effects::Command& command, size_t /*place*/) {
+  batch.each([&](const keyspace::Effects::Command& command, size_t /*place*/) {
     const auto& [database, words, holds_until] = command;
     highest = std::max(highest, database);
     const View name = words[0];
@@ -88,29 +111,27 @@ int highest_database(Target::Commands commands) {
 
 }  // namespace
 
-void Target::Commands::each(Visitor<bool(const keyspace::Effects::Command&, size_t place)> visit) const {
-  if (write == nullptr) return;
-  size_t place = 0;
-  write->visit(first, end, [&](std::span<const keyspace::Effects::Command> some) {
-    return std::ranges::all_of(some, [&](const auto& command) { return visit(command, place++); });
-  });
-}
-
 Target::Target(transfer::Errand& errand, transfer::Destination destination, ClusterId source)
     : errand_(errand),
       destination_(std::move(destination)),
-      key_(fmt::format("lockstep:export:{:016x}", source)),
+      key_(fmt::format("{}{:016x}", kKeyPrefix, source)),
       run_id_(errand.env().loop.entropy()) {}
 
 Bytes Target::next_bookmark(View note) { return fmt::format("{:016x}.{} {}", run_id_, ++transactions_, note); }
+
+Bytes Target::last_note() {
+  while (true) {
+    if (watch()) return note_in(*std::exchange(watched_, std::nullopt));
+  }
+}
 
 Bytes Target::take_over(View first_note) {
   while (true) {
     const std::optional<Bytes> found = watch();
     if (!found || (found->empty() && !is_known_empty())) continue;
-    Bytes note = found->empty() ? Bytes(first_note) : found->substr(found->find(' ') + 1);
+    Bytes note = found->empty() ? Bytes(first_note) : note_in(*found);
     bookmark_ = next_bookmark(note);
-    if (const std::optional<Result<Errors>> ran = transact({}, bookmark_)) {
+    if (const std::optional<Result<Outcome>> ran = transact({}, {}, bookmark_)) {
       transfer::must(ran->status());
       return note;
     }
@@ -137,8 +158,9 @@ bool Target::has_libraries() {
   }
 }
 
-Result<Target::Errors> Target::run(Commands commands, View note) {
+Result<Target::Outcome> Target::run(Batch batch, const Staging& staging, View note, Retry retry) {
   const Bytes next = next_bookmark(note);
+  bool was_sent = false;
   for (bool has_looked_twice = false;;) {
     const std::optional<Bytes> found = watch();
     if (!found) continue;
@@ -150,14 +172,21 @@ Result<Target::Errors> Target::run(Commands commands, View note) {
       errand_.sleep(kStalenessMax);
       continue;
     }
-    if (*found != next) {
-      const std::optional<Status> checked = check_database(highest_database(commands));
-      if (!checked) continue;
-      RETURN_IF_ERROR(*checked);
+    if (*found == next || (was_sent && retry == Retry::kNo)) {
+      // Writing what was found proves that it is current, and cancels an attempt that is still on its way.
+      const std::optional<Result<Outcome>> settled = transact({}, {}, *found);
+      if (!settled) continue;
+      transfer::must(settled->status());
+      if (*found != next) return absl::AbortedError("a transaction did not get through");
+      bookmark_ = next;
+      return Outcome{.is_known = false};
     }
-    std::optional<Result<Errors>> ran = transact(*found == next ? Commands() : commands, next);
+    const std::optional<Status> checked = check_database(highest_database(batch));
+    if (!checked) continue;
+    RETURN_IF_ERROR(*checked);
+    was_sent = true;
+    std::optional<Result<Outcome>> ran = transact(batch, staging, next);
     if (!ran) continue;
-    if (*found == next) transfer::must(ran->status());  // the commands themselves have run
     if (ran->ok()) bookmark_ = next;
     return *std::move(ran);
   }
@@ -190,13 +219,17 @@ std::optional<Status> Target::check_database(int database) {
   return Status();
 }
 
-Status Target::refusal_of(const Bytes& error) const {
-  const Status refusal = failure("{} refused a write: {}", address(), quoted(parse(error).text));
-  return is_among(error, kErrorsOfSize) ? absl::OutOfRangeError(refusal.message()) : refusal;
+// Only an administrator may use a standby's reserve, so that is not asked for until it is needed.
+std::optional<Result<Target::Outcome>> Target::refusal_of(const Bytes& error) {
+  Status refusal = failure("{} refused a write: {}", address(), quoted(parse(error).text));
+  if (is_among(error, kErrorsOfSize)) return absl::OutOfRangeError(refusal.message());
+  if (error.starts_with("-OOM ") && may_admit_ && !std::exchange(has_been_full_, true)) return std::nullopt;
+  return refusal;
 }
 
-std::optional<Result<Target::Errors>> Target::transact(Commands commands, const Bytes& bookmark) {
-  Transaction transaction(key_);
+std::optional<Result<Target::Outcome>> Target::transact(Batch batch, const Staging& staging, const Bytes& bookmark) {
+  Transaction transaction(key_, staging_key(), staging, is_redis_, may_admit_ && has_been_full_);
+  const Bytes key_of_reverse = Bytes(kKeyPrefix) + standby_id_;
   watched_.reset();
   std::optional<std::vector<Bytes>> replies;
   size_t answered = 0;
@@ -205,7 +238,9 @@ std::optional<Result<Target::Errors>> Target::transact(Commands commands, const 
     return replies && std::ranges::none_of(*replies, is_error);
   };
   bool goes_well = true;
-  commands.each([&](const keyspace::Effects::Command& command, size_t place) {
+  batch.each([&](const keyspace::Effects::Command& command, size_t place) {
+    if (is_standby() && command.words[0] == "SET" && command.words[1] == key_of_reverse)
+      fail("{} is itself exported to this cluster, so writes would go round for ever. Stop that export", address());
     transaction.add(command, place);
     return goes_well = transaction.requests.size() < kUnsentBytesMax || send_up_to(1 + transaction.places.size());
   });
@@ -228,18 +263,36 @@ std::optional<Result<Target::Errors>> Target::transact(Commands commands, const 
   failing_since_.reset();
   const std::vector<resp::Value>& time = results.back().items;
   time_ = parse_integer(time[0].text).value_or(0) * 1000 + parse_integer(time[1].text).value_or(0) / 1000 + 1;
-  Errors errors;
+  Outcome outcome;
   for (size_t step = 0; step < steps; ++step) {
-    if (results[step].type == resp::Type::kError) errors.emplace(transaction.places[step], results[step].text);
+    const size_t place = transaction.places[step];
+    if (results[step].type == resp::Type::kError && (place != kOwnRename || results[step].text != "ERR no such key"))
+      outcome.errors.emplace(place, results[step].text);
   }
-  return errors;
+  return outcome;
+}
+
+// Each connection asks anew, since an address can come to lead elsewhere.
+bool Target::connect() {
+  client_.emplace(errand_, address(), destination_.login);
+  checked_database_ = 0;
+  Bytes request;
+  encode_request({"INFO", "server", "lockstep"}, request);
+  const auto replies = exchange(request, 1);
+  if (!replies) return false;
+  const Bytes& info = replies->front();
+  if (is_error(info)) fail("{} refused INFO: {}", address(), quoted(parse(info).text));
+  const View server = transfer::info_field(info, "server_name");
+  is_redis_ = server != "lockstep" && server != "valkey";
+  standby_id_ = server == "lockstep" ? transfer::info_field(info, "cluster_id") : View();
+  may_admit_ = is_standby() && parse_integer(transfer::info_field(info, "behaviour_version")).value_or(0) >= 5;
+  if (Bytes(kKeyPrefix) + standby_id_ == key_)
+    fail("{} is a node of the cluster that is being exported. Give --to another server", address());
+  return true;
 }
 
 std::optional<std::vector<Bytes>> Target::exchange(View requests, size_t count) {
-  if (!client_) {
-    client_.emplace(errand_, address(), destination_.login);
-    checked_database_ = 0;
-  }
+  if (!client_ && !connect()) return std::nullopt;
   client_->send(requests);
   std::vector<Bytes> replies;
   while (replies.size() < count) {

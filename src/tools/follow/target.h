@@ -4,35 +4,33 @@
 // reply was lost, and writing the key cancels one that may still be on its way, also from an export that was killed.
 #pragma once
 
-#include "node/data/keyspace/effects.h"
+#include "tools/follow/batch.h"
 #include "tools/transfer/uploader.h"
 
 namespace lockstep::follow {
 
 class Target {
  public:
-  // Those of a write from `first` up to `end`.
-  struct Commands {
-    const keyspace::Effects::Write* write = nullptr;
-    size_t first = 0;
-    size_t end = 0;
-
-    size_t size() const { return end - first; }
-    // Places count from `first`. It goes on until `visit` returns false.
-    void each(Visitor<bool(const keyspace::Effects::Command&, size_t place)> visit) const;
+  // What became of a transaction that has run.
+  struct Outcome {
+    bool is_known = true;            // or else its reply was lost, and any of its commands may have failed
+    std::map<size_t, Bytes> errors;  // by the places of the commands that failed; past them for its own
   };
-  using Errors = std::map<size_t, Bytes>;  // by the places of the commands that failed; past them for its own
+  enum class Retry : bool { kNo, kYes };
 
   // The other addresses stand in for the first, if the target is a Lockstep cluster.
   Target(transfer::Errand& errand, transfer::Destination destination, ClusterId source);
 
+  Bytes last_note();  // empty if there is none
   // Ends any other export from this source, and returns the last note. If there is none, the target must be empty, and
   // gets `first_note`.
   Bytes take_over(View first_note);
-  // Runs the commands and leaves the note, all at once. A failure means that the target refused them all, and
-  // OutOfRange that they are too much for one of its transactions.
-  Result<Errors> run(Commands commands, View note);
+  // Runs the commands and leaves the note, all at once. After a failure none has run. OutOfRange means that they are
+  // too much for one transaction, and Aborted that a passing fault came between, and they were not sent again.
+  Result<Outcome> run(Batch batch, const Staging& staging, View note, Retry retry = Retry::kYes);
 
+  Bytes staging_key() const { return key_ + ":staged"; }
+  bool is_standby() const { return !standby_id_.empty(); }
   bool has_libraries();                  // a user that may not list them has none
   UnixMs time() const { return time_; }  // by its own clock, no earlier than the last transaction
   const Bytes& address() const { return destination_.nodes[current_]; }
@@ -42,10 +40,11 @@ class Target {
   std::optional<std::vector<Bytes>> exchange(View requests, size_t count);
   std::optional<Bytes> watch();  // the bookmark, which is empty if there is none
   std::optional<Status> check_database(int database);
-  std::optional<Result<Errors>> transact(Commands commands, const Bytes& bookmark);
-  Status refusal_of(const Bytes& error) const;
+  std::optional<Result<Outcome>> transact(Batch batch, const Staging& staging, const Bytes& bookmark);
+  std::optional<Result<Outcome>> refusal_of(const Bytes& error);
   std::nullopt_t reconnect(const Status& cause);
 
+  bool connect();
   bool is_known_empty();
   Bytes next_bookmark(View note);
 
@@ -56,6 +55,10 @@ class Target {
   uint64_t run_id_;
   uint64_t transactions_ = 0;
   std::optional<transfer::Client> client_;
+  Bytes standby_id_;        // the target's own, if it is a Lockstep cluster
+  bool is_redis_ = false;   // whose scripts lack the name `server`
+  bool may_admit_ = false;  // it knows LOCKSTEP ADMITTED
+  bool has_been_full_ = false;
   Bytes bookmark_;
   std::optional<Bytes> watched_;  // what the key held when this connection began to watch it
   int checked_database_ = 0;      // the highest that this connection has found

@@ -54,6 +54,7 @@ void LogTail::survey() {
   admin_->survey([this](const log::Survey& survey) {
     if (const log::Standing* leader = origin_.learn_from(survey)) {
       first_ = leader->first;
+      log_bytes_ = leader->log_bytes;
       if (read_ >= leader->commit) hear();
     }
     reader_.learn(origin_.replicas);

@@ -33,6 +33,7 @@ class LogTail final : private feed::Reader::Listener {
   const Status& status() const { return status_; }
   Position read() const { return read_; }
   Position first() const { return first_; }  // that the log retained a moment ago
+  std::optional<uint64_t> log_bytes() const { return log_bytes_; }
 
  private:
   void on_entry(feed::Entry entry) override;
@@ -52,6 +53,7 @@ class LogTail final : private feed::Reader::Listener {
   Duration silence_{0};
   Position read_;
   Position first_ = 0;
+  std::optional<uint64_t> log_bytes_;
   std::map<Position, raft::Term> expected_;
   std::map<Position, raft::Term> terms_;  // by the first entry that was read of each
   Status status_;

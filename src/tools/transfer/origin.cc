@@ -65,7 +65,8 @@ Origin::Head Origin::head() {
     // A new leader may not know yet how much is committed, but all of that is in its log.
     if (const log::Standing* leader = learn_from(survey)) {
       endpoint.set_cluster(cluster = leader->cluster);
-      return {cluster, leader->last.position, leader->wall_time, leader->first, leader->log_bytes};
+      return {cluster,           leader->last.position, leader->wall_time, leader->first,
+              leader->log_bytes, leader->retain_bytes,  leader->rebuilds};
     }
     for (const auto& [address, standing] : survey) {
       if (absl::IsPermissionDenied(standing.status())) must(standing.status());

@@ -20,6 +20,8 @@ struct Origin {
     UnixMs time = 0;      // by the leader's clock
     Position first = 0;   // the oldest that is retained
     uint64_t log_bytes = 0;
+    uint64_t retain_bytes = 0;
+    std::vector<raft::Stamp> rebuilds;  // see raft::Membership
   };
   Head head();
   void tell_of_backup(UnixMs backed_up_to) const;              // see log::Inquire

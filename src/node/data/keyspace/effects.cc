@@ -29,6 +29,7 @@ void Effects::add(int database, Words words, UnixMs holds_until) {
 
 bool Effects::continues_last(int database, Words words) const {
   if (open_.size() == sealed_ || last_bytes_ >= kJoinedBytesMax) return false;
+  if (std::ranges::any_of(words, [](View word) { return word.size() >= kJoinedBytesMax; })) return false;
   const Command& last = open_.back();
   return last.database == database && last.words[0] == words[0] && std::ranges::binary_search(kJoinable, words[0]) &&
          last.words[1] == words[1];
@@ -52,6 +53,7 @@ void Effects::undo_to(size_t mark) {
 }
 
 void Effects::hold_until(size_t mark, UnixMs time) {
+  has_incomplete_ = has_incomplete_ || time == kIncomplete;
   for (Shelved& some : shelved_) {
     if (mark < some.count) some.corrections.emplace_back(mark, time);
     mark -= std::min(mark, some.count);

@@ -21,6 +21,8 @@ class Effects {
     // The earliest deadline of what it builds on. A server that runs it later has dropped that by itself.
     UnixMs holds_until = kNever;
   };
+  // The `holds_until` of commands that may not give the change exactly at any time. Their keys have to be copied whole.
+  static constexpr UnixMs kIncomplete = 0;
   using Load = std::function<std::vector<Command>()>;
   using Shelve = Callback<Load(std::span<const Command>)>;  // keeps them on disk for as long as its result lasts
   // Some successive commands of a large write, which are not in memory.
@@ -66,6 +68,7 @@ class Effects {
   void commit(Version version);               // a sweep does so for each of its passes
 
   std::vector<Write> take_committed() { return std::exchange(committed_, {}); }
+  bool take_incomplete() { return std::exchange(has_incomplete_, false); }  // whether those may have such a command
 
  private:
   bool continues_last(int database, Words words) const;
@@ -79,6 +82,7 @@ class Effects {
   size_t sealed_ = 0;          // so many take no more elements
   size_t last_bytes_ = 0;
   int muted_ = 0;
+  bool has_incomplete_ = false;
   std::vector<Write> committed_;
 };
 

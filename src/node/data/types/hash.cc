@@ -98,7 +98,8 @@ void Hash::set_deadline(View field, UnixMs deadline) {
   }
   const UnixMs old = exchange_deadline(field, deadline);
   object_.touch();
-  if (!object_.is_recorded() || old == deadline) return;
+  // An unchanged deadline is recorded too: a server that has dropped the field has just made it anew, without one.
+  if (!object_.is_recorded() || (old == kNoDeadline && deadline == kNoDeadline)) return;
   const UnixMs holds_until = old == kNoDeadline ? keyspace::kNever : old;
   deadline == kNoDeadline
       ? object_.record({"HPERSIST", key(), "FIELDS", "1", field}, holds_until)

@@ -367,7 +367,7 @@ void Merger::end_leg(Merge& merge) {
 }
 
 Duration Merger::time_for(uint64_t bytes) const {
-  if (any_overdue()) return Duration(0);
+  if (any_overdue() || !options_.paces_merges) return Duration(0);
   uint64_t bytes_per_second = kBytesPerSecondMin;
   uint64_t debt_bytes = 0;
   for (const auto& merge : merges_) {

@@ -202,6 +202,7 @@ struct Options {
   // Gains saved copies that cost only hard links, since no file is ever written over. Off, as freeing files stalls many
   // disks (spares.h). Turn it on for a store whose files are linked elsewhere (journal/change-feed.md).
   bool shares_files = false;
+  bool paces_merges = true;  // by the writes. A store that is often opened anew forgets their rate, and falls behind
   std::shared_ptr<Loans> loans;  // shared by the stores that follow each other in this directory. May be null
   // Where in the log the checkpoint with these bytes is. Without it, the store keeps no history.
   Mark (*mark_of)(View checkpoint) = nullptr;

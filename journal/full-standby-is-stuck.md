@@ -1,0 +1,22 @@
+# A standby was stuck for good once the cluster had been full
+
+Found by: a tester of the connectors (a model), on the real system.
+
+## How it showed
+
+Clients wrote until `OOM`, and then deleted all their keys. The standby was as full, refused the export's bookmark, and so never got the deletions.
+
+## The cause
+
+Each transaction has a `SET`. And two clusters with equal data are not full at quite the same write.
+
+## The fix
+
+After an `OOM`, the export begins its transactions with `LOCKSTEP ADMITTED`, which lets them use the sixteenth that a full cluster keeps for commands such as `EXPIRE`. It is for administrators, and needs behaviour 5.
+
+A bookmark that does not grow would let only pure deletions through, and not the last writes before them. Knowing the export by its key's name would give the reserve to any writer.
+A Valkey at its `maxmemory` refuses every transaction, and has to be given more.
+
+## Test
+
+`test_a_standby_that_is_full_gets_the_writes_before_the_deletions`.

@@ -1,0 +1,198 @@
+"""An export's target keeps its old data and gets all the new, through lost replies, kills and its own limits."""
+
+import random
+import select
+import socket
+import threading
+from contextlib import suppress
+
+import pytest
+
+from exporting import await_output, exporter, finish, without_bookmark
+from harness import Error, RedisServer, free_port, wait_until
+from harness.certificates import make_certificate
+from importing import addresses, held
+
+PASS, LOSE_REQUEST, LOSE_REPLY = range(3)
+
+
+class Gate:
+    """Stands before a target, and asks `judge` what to do with each transaction."""
+
+    def __init__(self, port):
+        self.port, self.judge = port, lambda transaction: PASS
+        self.listener = socket.create_server(("127.0.0.1", 0))
+        self.address = f"127.0.0.1:{self.listener.getsockname()[1]}"
+        threading.Thread(target=self.accept, daemon=True).start()
+
+    def accept(self):
+        with suppress(OSError):
+            while True:
+                threading.Thread(target=self.pass_on, args=(self.listener.accept()[0],), daemon=True).start()
+
+    def pass_on(self, client):
+        unsent = bytearray()
+        with suppress(OSError), client, socket.create_connection(("127.0.0.1", self.port)) as target:
+            while data := (ready := select.select([client, target], [], [])[0][0]).recv(1 << 20):
+                if ready is target:
+                    client.sendall(data)
+                    continue
+                unsent += data
+                is_transaction = b"\nMULTI\r\n" in unsent
+                if is_transaction and b"\nEXEC\r\n" not in unsent:
+                    continue
+                fate = self.judge(unsent) if is_transaction else PASS
+                if fate == LOSE_REQUEST:
+                    return
+                target.sendall(unsent)
+                if fate == LOSE_REPLY:
+                    return next(line for line in target.makefile("rb") if line.startswith(b"*"))
+                unsent.clear()
+
+
+@pytest.fixture
+def pair(make_cluster):
+    return lambda *flags: [make_cluster(logs=1, nodes=1, node_flags=flags) for _ in range(2)]
+
+
+def write(client, *command):
+    """Once, also on a busy machine."""
+    once = ("ONCE", random.random(), 1, *command)
+    wait_until(lambda: not isinstance(client.ask(*once), Error), command[0])
+
+
+def await_target(client, target):
+    write(client, "SET", "mark", mark := random.randbytes(8))
+    wait_until(lambda: target.ask("GET", "mark") == mark, "the export")
+
+
+@pytest.mark.parametrize("killed", [False, True])
+@pytest.mark.parametrize("cause", ["repair", "large effect"])
+def test_a_standby_keeps_a_key_until_its_new_value_is_whole(pair, tmp_path, cause, killed):
+    cluster, standby = pair()
+    client, target, gate = cluster.client(), standby.client(), Gate(standby.nodes[0].port)
+    members, sizes, stuck = range(20_000), [], threading.Event()
+    write(client, "HSET", "credit", *(word for member in members for word in (f"user:{member}", 1)))
+    write(client, "SADD", "crowd", *(f"user:{member}" for member in members))
+
+    def measure(transaction):
+        if b"user:" in transaction:
+            sizes.append(min(standby.client().pipeline([("HLEN", "credit"), ("SCARD", "crowd")])))
+        if killed and standby.client()("KEYS", "*:staged"):
+            stuck.set()
+        return LOSE_REQUEST if stuck.is_set() else PASS
+
+    with exporter(cluster, gate.address, tmp_path) as export:
+        await_output(export, "following")
+        target("CONFIG", "SET", "work-limit-units", 5000)
+        gate.judge = measure
+        if cause == "repair":
+            guest = ("HSETEX", "credit", "PX", 1, "FIELDS", 1, "guest", 1)
+            client.pipeline([("MULTI",), guest, ("HINCRBY", "credit", "user:0", 1), ("EXEC",)])
+        else:
+            write(client, "SUNIONSTORE", "crowd", "crowd")
+        if killed:
+            assert stuck.wait(30)
+            export.kill()
+            killed = False
+            stuck.clear()
+            export.start()
+            await_output(export, "following", 2)
+        finish(export)
+    assert len(sizes) > 2 and min(sizes) == len(members)
+    target("CONFIG", "SET", "work-limit-units", 1_000_000)
+    assert without_bookmark(target) == held(cluster)
+
+
+@pytest.mark.parametrize("reply", ["seen", "lost", "killed"])
+def test_a_command_that_failed_is_no_success_until_its_key_has_arrived(make_cluster, redis_server, tmp_path, reply):
+    cluster, target, gate = make_cluster(logs=1, nodes=1), redis_server.client(), Gate(redis_server.port)
+    target("CONFIG", "SET", "proto-max-bulk-len", "1mb")
+
+    def judge(transaction):
+        if b"SETBIT" not in transaction or reply == "seen":
+            return PASS
+        if reply == "killed":
+            export.pause()
+        return LOSE_REPLY
+
+    gate.judge = judge
+    with exporter(cluster, gate.address, tmp_path) as export:
+        await_output(export, "following")
+        cluster.client().pipeline([("MULTI",), ("SETBIT", "seen", 10_000_000, 1), ("RPUSH", "once", 1), ("EXEC",)])
+        if reply == "killed":
+            wait_until(lambda: target("EXISTS", "once"))
+            export.kill()
+            export.start()
+        assert export.wait(30) == 1 and "failed SET" in export.output()
+        target("CONFIG", "SET", "proto-max-bulk-len", "512mb")
+    with exporter(cluster, redis_server.address, tmp_path, "mended") as export:
+        await_output(export, "following")
+        finish(export)
+    assert without_bookmark(target) == held(cluster)
+
+
+def test_a_transaction_that_never_gets_through_is_halved(make_cluster, redis_server, tmp_path):
+    cluster, gate = make_cluster(logs=1, nodes=1), Gate(redis_server.port)
+    gate.judge = lambda transaction: LOSE_REQUEST if transaction.count(b"RPUSH") > 20 else PASS
+    with exporter(cluster, gate.address, tmp_path) as export:
+        await_output(export, "following")
+        cluster.client().pipeline([("RPUSH", "jobs", number) for number in range(100)])
+        finish(export)
+    assert without_bookmark(redis_server.client()) == held(cluster)
+
+
+def test_an_export_does_not_write_to_its_own_cluster(make_cluster, tmp_path):
+    cluster = make_cluster(logs=1, nodes=1)
+    with exporter(cluster, addresses(cluster), tmp_path) as export:
+        assert export.wait(30) == 1 and "a node of the cluster that is being exported" in export.output()
+    assert cluster.client()("DBSIZE") == 0
+
+
+def test_nor_by_way_of_another(pair, tmp_path):
+    one, other = pair()
+    with exporter(one, addresses(other), tmp_path) as out:
+        await_output(out, "following")
+        with exporter(other, addresses(one), tmp_path, "back") as back:
+            assert back.wait(30) == 1 and "writes would go round" in back.output()
+
+
+def test_a_standby_of_the_same_size_takes_every_value_as_it_is(pair, tmp_path):
+    cluster, standby = pair("--memory", "64mb", "--disk", "256mb")
+    client, target = cluster.client(), standby.client()
+    write(client, "FUNCTION", "LOAD", "#!lua name=game\nserver.register_function('one', function() return 1 end)")
+    write(client, "SETBIT", "sparse", 1_500_000_000, 1)
+    for _ in range(7):
+        write(client, "APPEND", "grown", random.randbytes(1 << 20))
+    with exporter(cluster, addresses(standby), tmp_path) as export:
+        await_output(export, "following")
+        finish(export)
+    for question in "FUNCTION LIST WITHCODE; STRLEN sparse; GETBIT sparse 1500000000; BITCOUNT grown".split(";"):
+        assert target(*question.split()) == client(*question.split())
+
+
+def test_a_standby_that_is_full_gets_the_writes_before_the_deletions(pair, tmp_path):
+    cluster, standby = pair("--disk", "256mb")
+    client, target = cluster.client(), standby.client()
+    with exporter(cluster, addresses(standby), tmp_path) as export:
+        await_output(export, "following")
+        write(client, "SET", "picture:0", random.randbytes(1 << 20))
+        pictures = 1
+        while "OOM" not in str(reply := client.ask("COPY", "picture:0", f"picture:{pictures}", "REPLACE")):
+            pictures += reply == 1
+        wait_until(lambda: target.ask("EXISTS", f"picture:{pictures - 1}") == 1 or not export.running, "the export")
+        write(client, "DEL", *(f"picture:{number}" for number in range(pictures)))
+        write(client, "SET", "order", "paid")
+        finish(export)
+    assert without_bookmark(target) == held(cluster)
+
+
+def test_an_export_shows_a_certificate(make_cluster, tmp_path):
+    cluster, port = make_cluster(logs=1, nodes=1), free_port()
+    (ours, our_key), (theirs, their_key) = make_certificate(tmp_path, "ours"), make_certificate(tmp_path, "theirs")
+    tls = ["--tls-port", port, "--tls-cert-file", theirs, "--tls-key-file", their_key, "--tls-ca-cert-file", ours]
+    flags = ["--to-tls-ca-file", theirs, "--to-tls-cert-file", ours, "--to-tls-key-file", our_key]
+    with RedisServer(tmp_path / "redis", tls) as target:
+        with exporter(cluster, f"127.0.0.1:{port}", tmp_path, "export", *flags) as export:
+            await_output(export, "following")
+            await_target(cluster.client(), target.client())
