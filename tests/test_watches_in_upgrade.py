@@ -79,3 +79,25 @@ def test_a_watch_outlasts_the_upgrade_of_its_own_node_and_of_the_last(old_cluste
     await_newest_behaviour(old_cluster.client())
     assert buy(connect(last), "hat") == buy(connect(first), "hat") == "EXECABORT"
     assert buy(connect(last), "hat", "hat") == "ran"
+
+
+def test_the_strict_port_guards_what_is_left_behind_and_nothing_else(old_cluster: Cluster) -> None:
+    holder, taker, last = old_cluster.nodes
+    upgrade(holder)
+    upgrade(taker)
+    watchers = {key: holder.client(strict=True) for key in ("closed", "unread", "kept")}
+    for key, watcher in watchers.items():
+        watcher("WATCH", key)
+    assert buy(taker.client(strict=True), "closed") == buy(holder.client(strict=True), "kept") == "ran"
+    watchers["closed"].close()
+    assert buy(taker.client(strict=True), "closed") == buy(holder.client(strict=True), "closed") == "EXECABORT"
+    assert buy(Client(taker.strict_port, source="127.0.1.1"), "closed") == "ran"
+    for command in ("MULTI",), ("INCR", "unread"), ("EXEC",):
+        watchers["unread"].send(*command)
+    wait_until(lambda: holder.client()("GET", "unread") == b"1")
+    watchers["unread"].close()
+    assert buy(taker.client(strict=True), "unread") == "INDOUBT"
+    upgrade(last)
+    await_newest_behaviour(holder.client())
+    watchers["kept"].close()
+    assert buy(last.client(strict=True), "kept") == "EXECABORT"

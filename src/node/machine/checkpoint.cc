@@ -14,7 +14,7 @@ Bytes Checkpoint::encode() const {
   for (const auto& [space, size] : sizes) out.varint(space).varint(size.records).varint(size.bytes);
   if (catalog.behaviour >= 2) Serial<Allowances>::put(out.varint(last_sweep), allowances);
   if (catalog.behaviour >= 3) Serial<Links>::put(out, links);
-  if (catalog.behaviour >= 4) watches.encode(out.fixed(draw_secret));
+  if (catalog.behaviour >= 4) watches.encode(out.fixed(draw_secret), catalog.behaviour);
   return bytes;
 }
 
@@ -46,7 +46,7 @@ Result<Checkpoint> Checkpoint::decode(View bytes) {
   if (format >= 3) Serial<Links>::get(in, state.links);
   if (format >= 4) {
     state.draw_secret = in.fixed<uint64_t>();
-    state.watches.decode(in);
+    state.watches.decode(in, format);
   }
   if (!in.finished() || !roster.ok() || !catalog.ok()) return absl::DataLossError("the checkpoint is malformed");
   state.roster = *std::move(roster);

@@ -105,6 +105,7 @@ struct Outcome {
   bool sweeps_on = false;                  // it was a pass of a sweep, and another follows
   bool failed = false;                     // one of its commands replied with an error
   bool outgrew_room = false;               // it bounced for its reply
+  bool committed = false;                  // it is a transaction whose commands have run, and were not undone
   bool discarded = false;                  // by a watch
   uint64_t discarded_by = 0;               // its id, if it was left behind
   std::span<const uint64_t> contested_by;  // the nodes whose watches made it bounce: see WatchTable

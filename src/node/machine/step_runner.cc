@@ -70,12 +70,51 @@ bool StepRunner::watches_hold(const Request& request, keyspace::Context& context
 }
 
 // A replay that knows what became of the request at first goes by that.
-WatchTable::Verdict StepRunner::judge(const Request& request, keyspace::Context& context) {
-  if (watches_.table == nullptr || (rerun_ != nullptr && rerun_->is_exact) || !request.guard)
-    return WatchTable::Verdict::kRuns;
-  const auto has_changed = [&](const keyspace::Watch& watch) { return changed_since(context, watch); };
-  const WatchTable::Verdict verdict = watches_.table->judge(request, watches_.origin, has_changed, grounds_);
-  return txn_.cold() ? WatchTable::Verdict::kRuns : verdict;
+bool StepRunner::heeds_guard(const Request& request) const {
+  return watches_.table != nullptr && request.guard && (rerun_ == nullptr || !rerun_->is_exact);
+}
+
+// No preflight sees the watch table, so no plan names these keys. The table's size bounds them instead.
+bool StepRunner::has_changed_under(const keyspace::Watch& others, keyspace::Context& context) {
+  cache::WorkLimit limit = txn_.limit();
+  if (context.catalog.behaviour < 5 || limit.records == UINT64_MAX) return changed_since(context, others);
+  const uint64_t records_left = std::exchange(limit.records, UINT64_MAX) - txn_.records_met();
+  txn_.set_limit(limit);
+  const absl::Cleanup limits_again = [&] {
+    limit.records = txn_.records_met() + records_left;
+    txn_.set_limit(limit);
+  };
+  return changed_since(context, others);
+}
+
+// For keys that no command names, such as a script's. A watch is judged just before the first use of any of its keys,
+// so the transaction's own writes do not count as changes. All is undone unless the verdict lets it run.
+void StepRunner::judge_as_it_runs(const Guard& guard, keyspace::Context& context, Visitor<void()> run) {
+  std::set<std::pair<int, std::optional<Bytes>>> judged;
+  const auto judge = [&](int database, std::optional<View> key) {
+    if (!judged.empty() && judged.contains({database, std::optional<Bytes>(key)})) return;
+    const std::vector<uint64_t> ids = watches_.table->watches_of(guard.address, database, key);
+    if (key && ids.empty()) return;
+    judged.emplace(database, key);
+    const absl::Cleanup listens_again = [&, listener = std::exchange(context.before_use, nullptr)] {
+      context.before_use = listener;
+    };
+    const auto has_changed = [&](const keyspace::Watch& watch) { return has_changed_under(watch, context); };
+    watches_.table->judge_further(ids, guard, watches_.origin, has_changed, judgement_);
+  };
+  const Visitor<void(int, std::optional<View>)> listener = judge;
+  context.before_use = &listener;
+  const absl::Cleanup ends = [&] { context.before_use = nullptr; };
+  const cache::Txn::Savepoint before = txn_.mark();
+  run();
+  if (verdict() != WatchTable::Verdict::kRuns) {
+    txn_.rollback(before);
+    if (context.events != nullptr) context.events->clear();
+    if (context.effects != nullptr) context.effects->undo_to(0);
+    no_effects_.clear();
+    refused_steps_.clear();
+  }
+  txn_.release(before);
 }
 
 void StepRunner::run(const Request& request, keyspace::Context& context, resp::Reply& reply, Outcome& outcome) {
@@ -116,33 +155,44 @@ void StepRunner::run(const Request& request, keyspace::Context& context, resp::R
     return;
   }
 
-  const auto note_verdict = [&](uint32_t verdict) {
+  const auto note_verdict = [&](uint32_t mark) {
     if (context.catalog.behaviour < 3 || !context.writable || !writes(request)) return;
-    refused_steps_.push_back(verdict);
+    refused_steps_.push_back(mark);
     outcome.refused_steps = refused_steps_;
   };
-  const WatchTable::Verdict verdict = judge(request, context);
-  if (verdict == WatchTable::Verdict::kContested) {
-    outcome.bounced = true;
-    outcome.contested_by = grounds_.holders;
-    return;
+  const resp::Reply::Mark start = reply.mark();
+  const auto run_steps = [&] {
+    step_ends_.clear();
+    reply.array(request.steps.size());
+    for (uint32_t number = 0; number < request.steps.size(); ++number) {
+      run_step(number);
+      step_ends_.push_back(static_cast<uint32_t>(reply.mark().resp2 + reply.mark().resp3 - start.resp2 - start.resp3));
+    }
+  };
+  const auto has_changed = [&](const keyspace::Watch& watch) { return has_changed_under(watch, context); };
+  judgement_ =
+      heeds_guard(request) ? watches_.table->judge(request, watches_.origin, has_changed) : WatchTable::Judgement();
+  const bool may_run = verdict() == WatchTable::Verdict::kRuns && watches_hold(request, context);
+  if (may_run) {
+    const bool may_meet_more = heeds_guard(request) && !request.guard->watch && context.catalog.behaviour >= 5 &&
+                               !watches_.table->watches().empty();
+    may_meet_more ? judge_as_it_runs(*request.guard, context, run_steps) : run_steps();
   }
-  if (verdict != WatchTable::Verdict::kRuns || !watches_hold(request, context)) {
+  if (!may_run || verdict() != WatchTable::Verdict::kRuns) {
+    reply.rewind(start);
+    outcome.refused_steps = {};
+    if (verdict() == WatchTable::Verdict::kContested) {
+      outcome.bounced = true;
+      outcome.contested_by = judgement_.holders;
+      return;
+    }
     outcome.discarded = true;
-    if (verdict == WatchTable::Verdict::kDiscarded) outcome.discarded_by = grounds_.watch;
+    if (verdict() == WatchTable::Verdict::kDiscarded) outcome.discarded_by = judgement_.watch;
     note_verdict(Outcome::kWatchFailed);
-    const resp::Reply::Mark start = reply.mark();
-    verdict == WatchTable::Verdict::kRuns ? reply.null_array() : reply.error(WatchTable::error_for(verdict));
+    verdict() == WatchTable::Verdict::kRuns ? reply.null_array() : reply.error(WatchTable::error_for(verdict()));
     return note_no_effect(request, NoEffect::kWhole, NoEffect::Kind::kFailed, reply, start);
   }
-  const auto written = [&] { return reply.mark().resp2 + reply.mark().resp3; };
-  const size_t start = written();
-  step_ends_.clear();
-  reply.array(request.steps.size());
-  for (uint32_t number = 0; number < request.steps.size(); ++number) {
-    run_step(number);
-    step_ends_.push_back(static_cast<uint32_t>(written() - start));
-  }
+  outcome.committed = true;
   if (context.met_removals) note_verdict(Outcome::kWatchesHeld);
   outcome.step_ends = step_ends_;
   outcome.database = scope.database;

@@ -61,13 +61,16 @@ class StepRunner {
   void note_no_effect(const Request& request, uint32_t step, NoEffect::Kind kind, const resp::Reply& reply,
                       resp::Reply::Mark start);
   bool watches_hold(const Request& request, keyspace::Context& context) const;
-  WatchTable::Verdict judge(const Request& request, keyspace::Context& context);
+  bool heeds_guard(const Request& request) const;
+  bool has_changed_under(const keyspace::Watch& others, keyspace::Context& context);
+  void judge_as_it_runs(const Guard& guard, keyspace::Context& context, Visitor<void()> run);
+  WatchTable::Verdict verdict() const { return txn_.cold() ? WatchTable::Verdict::kRuns : judgement_.verdict; }
 
   cache::Txn& txn_;
   script::Engine scripts_;
   const Rerun* rerun_ = nullptr;
   Watches watches_;
-  WatchTable::Grounds grounds_;  // of the verdict on the running request
+  WatchTable::Judgement judgement_;  // of the running transaction
   bool lists_no_effects_ = false;
   bool ran_through_ = false;
   std::vector<uint32_t> step_ends_;

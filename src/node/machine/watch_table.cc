@@ -3,6 +3,7 @@
 #include "common/base/hash.h"
 #include "common/base/numbers.h"
 #include "node/commands/hash_tag.h"
+#include "node/machine/operation.h"
 
 namespace lockstep::machine {
 namespace {
@@ -13,8 +14,10 @@ constexpr UnixMs kReviewMs = 100;
 constexpr UnixMs kCountedGapMsMax = 250;  // so that a stall of the log makes no holder seem silent
 constexpr UnixMs kForgetMs = 1000;
 constexpr UnixMs kUnheardMs = 1000;  // then a holder is called anyway, so that its silence is noticed
+constexpr UnixMs kUnaskedMs = 5000;  // and this much later it is silent, though no transaction waits for it
 constexpr UnixMs kForgivenMs = 600;  // of silence. No client has timed out or been moved by then
 constexpr UnixMs kInquiryMs = 5000;  // longer than any transaction waits
+constexpr size_t kNoteKindsOfBehaviour4 = 2;
 
 uint64_t key_hash(uint64_t address, uint64_t database, View key) { return hash64(key, address + database); }
 uint64_t tag_hash(uint64_t address, uint64_t database, View tag) { return ~key_hash(address, database, tag); }
@@ -27,15 +30,21 @@ void each_hash(uint64_t address, const WatchTable::Key& key, Visitor<void(uint64
 }
 
 void each_hash(const WatchTable::Watch& watch, Visitor<void(uint64_t)> visit) {
+  if (watch.scope != Scope::kKeys)
+    return visit(watch.scope == Scope::kAnyKey ? watch.address : commands_hash(watch.address, watch.commands));
   for (const WatchTable::Key& key : watch.keys) each_hash(watch.address, key, visit);
-  if (watch.scope == Scope::kKeys) return;
-  visit(watch.scope == Scope::kAnyKey ? watch.address : commands_hash(watch.address, watch.commands));
 }
 
 size_t key_bytes_of(const WatchTable::Watch& watch) {
   size_t bytes = 0;
   for (const WatchTable::Key& key : watch.keys) bytes += WatchTable::key_bytes(key.name);
   return bytes;
+}
+
+std::vector<uint64_t> listed_under(const std::set<std::pair<uint64_t, uint64_t>>& index, uint64_t hash) {
+  std::vector<uint64_t> ids;
+  for (auto at = index.lower_bound({hash, 0}); at != index.end() && at->first == hash; ++at) ids.push_back(at->second);
+  return ids;
 }
 
 }  // namespace
@@ -67,8 +76,7 @@ std::set<uint64_t> WatchTable::watches_met_by(const Request& request, feed::Inca
   std::set<uint64_t> met;
   if (index_.empty()) return met;
   const auto look_up = [&](uint64_t hash, std::set<uint64_t>& found) {
-    for (auto at = index_.lower_bound({hash, 0}); at != index_.end() && at->first == hash; ++at)
-      found.insert(at->second);
+    for (const uint64_t id : listed_under(index_, hash)) found.insert(id);
   };
   const Guard& guard = *request.guard;
   const auto writes = [](const Step& step) { return step.command->has(commands::kWrite); };
@@ -93,7 +101,8 @@ std::set<uint64_t> WatchTable::watches_met_by(const Request& request, feed::Inca
 
 std::optional<UnixMs> WatchTable::left_at(const Watch& watch) const {
   const auto holder = holders_.find(watch.holder);
-  return watch.left_at || holder == holders_.end() ? watch.left_at : holder->second.silent_since;
+  if (holder == holders_.end() || (watch.left_at && !watch.is_held)) return watch.left_at;
+  return std::max(watch.left_at, holder->second.silent_since);
 }
 
 // A node logs what it has left behind ahead of its own later transactions, and ahead of its answers.
@@ -104,28 +113,50 @@ bool WatchTable::is_cleared(const Watch& watch, feed::Incarnation origin, const 
   return inquiry != inquiries_.end() && inquiry->second.answered >= guard.number;
 }
 
-WatchTable::Verdict WatchTable::judge(const Request& request, feed::Incarnation origin,
-                                      Visitor<bool(const keyspace::Watch&)> has_changed, Grounds& grounds) const {
+WatchTable::Judgement WatchTable::judge(const Request& request, feed::Incarnation origin,
+                                        HasChanged has_changed) const {
+  Judgement judgement{is_blind_to(*request.guard) ? Verdict::kDiscarded : Verdict::kRuns,
+                      watches_met_by(request, origin)};
+  for (const uint64_t id : judgement.met) weigh(id, *request.guard, origin, has_changed, judgement);
+  return judgement;
+}
+
+void WatchTable::judge_further(std::span<const uint64_t> ids, const Guard& guard, feed::Incarnation origin,
+                               HasChanged has_changed, Judgement& judgement) const {
+  for (const uint64_t id : ids) {
+    if (judgement.met.insert(id).second) weigh(id, guard, origin, has_changed, judgement);
+  }
+}
+
+void WatchTable::weigh(uint64_t id, const Guard& guard, feed::Incarnation origin, HasChanged has_changed,
+                       Judgement& judgement) const {
+  const Watch& watch = watches_.at(id);
+  if (is_cleared(watch, origin, guard)) return;
+  const bool is_left = left_at(watch).has_value();
+  if (is_left && watch.scope == Scope::kRan) judgement.verdict = Verdict::kMayHaveRun;
+  if (judgement.verdict >= Verdict::kDiscarded) return;
+  if (!is_left && std::ranges::count(judgement.holders, watch.holder) > 0) return;
   const auto is_spoiled = [&](const Key& key) {
     return has_changed({static_cast<int>(key.database), key.name, key.version, key.time});
   };
-  std::vector<feed::Incarnation>& holders = grounds.holders;
-  holders.clear();
-  grounds.watch = 0;
-  bool is_discarded = is_blind_to(*request.guard);
-  for (const uint64_t id : watches_met_by(request, origin)) {
-    const Watch& watch = watches_.at(id);
-    if (is_cleared(watch, origin, *request.guard)) continue;
-    const bool is_left = left_at(watch).has_value();
-    if (is_left && watch.scope == Scope::kRan) return Verdict::kMayHaveRun;
-    if (is_discarded || (!is_left && std::ranges::count(holders, watch.holder) > 0)) continue;
-    if (watch.scope == Scope::kKeys && std::ranges::none_of(watch.keys, is_spoiled)) continue;
-    is_discarded = is_left;
-    if (is_left) grounds.watch = id;
-    holders.push_back(watch.holder);
-  }
-  return is_discarded ? Verdict::kDiscarded : holders.empty() ? Verdict::kRuns : Verdict::kContested;
+  if ((watch.scope == Scope::kKeys || !watch.keys.empty()) && std::ranges::none_of(watch.keys, is_spoiled)) return;
+  judgement.verdict = is_left ? Verdict::kDiscarded : Verdict::kContested;
+  if (is_left) judgement.watch = id;
+  judgement.holders.push_back(watch.holder);
 }
+
+std::vector<uint64_t> WatchTable::watches_of(uint64_t address, int database, std::optional<View> key) const {
+  if (key) return listed_under(index_, key_hash(address, database, *key));
+  std::vector<uint64_t> ids = watches_of(address);
+  std::erase_if(ids, [&](uint64_t id) {
+    return std::ranges::count(watches_.at(id).keys, static_cast<uint32_t>(database), &Key::database) == 0;
+  });
+  return ids;
+}
+
+std::vector<uint64_t> WatchTable::watches_of(uint64_t address) const { return listed_under(by_address_, address); }
+
+size_t WatchTable::room_taken_by(const Watch& watch) { return kBytesPerWatch + key_bytes_of(watch); }
 
 uint64_t WatchTable::last_call(feed::Incarnation holder) const {
   const auto found = holders_.find(holder);
@@ -147,15 +178,16 @@ bool WatchTable::has_asked(feed::Incarnation asker, const WatchQuestion& questio
   return inquiry != inquiries_.end() && inquiry->second.asked >= question.number;
 }
 
-void WatchTable::on_time(UnixMs now) {
+void WatchTable::on_time(UnixMs now, uint32_t behaviour) {
   const UnixMs before = std::exchange(now_, now);
   if (now / kReviewMs == before / kReviewMs) return;
   const UnixMs gap = std::min((now / kReviewMs - before / kReviewMs) * kReviewMs, kCountedGapMsMax);
   for (auto& [node, holder] : holders_) {
     if (holder.silent_since) continue;
-    if (holder.waited_ms) *holder.waited_ms += gap;
-    if (holder.waited_ms >= kAnswerMs) holder.silent_since = now;
-    if (!holder.waited_ms && now - holder.heard_at >= kUnheardMs) call(holder);
+    if (holder.waited_ms && behaviour < 5) *holder.waited_ms += gap;
+    const bool is_overdue = behaviour >= 5 && holder.waited_ms && now - holder.since >= kUnaskedMs;
+    if (holder.waited_ms >= kAnswerMs || is_overdue) holder.silent_since = now;
+    if (!holder.waited_ms && now - holder.since >= kUnheardMs) call(holder, behaviour);
   }
   if (now / kForgetMs != before / kForgetMs) forget_the_old();
   if (watches_.size() > kWatchesMax / 4 * 3 || key_bytes_ > kKeyBytesMax / 4 * 3) make_room();
@@ -167,10 +199,11 @@ void WatchTable::keep_members(const feed::Roster& roster) {
   }
 }
 
-void WatchTable::on_note(feed::Incarnation origin, View note, keyspace::Version version, UnixMs now) {
+void WatchTable::on_note(feed::Incarnation origin, View note, keyspace::Version version, UnixMs now,
+                         uint32_t behaviour) {
   if (!note.starts_with(kWatchNoteKind)) return;
   std::optional<WatchNote> parsed = deserialize<WatchNote>(note.substr(1));
-  if (!parsed) return;
+  if (!parsed || (behaviour < 5 && parsed->index() >= kNoteKindsOfBehaviour4)) return;
   now_ = now;  // behaviour 4 may have begun in this very entry
   Holder& holder = holders_[origin];
   // If its network was down, its clients' closes were lost, and may come only after their transactions.
@@ -179,40 +212,70 @@ void WatchTable::on_note(feed::Incarnation origin, View note, keyspace::Version 
       if (watch.holder == origin) watch.left_at = left_at(watch);
     }
   }
-  holder = {.heard_at = now_, .last_call = holder.last_call};
-  std::visit(Cases{[&](WatchedKeys& watching) { take(origin, std::move(watching), version); },
-                   [&](const WatchNews& news) { take(origin, news); }},
+  holder = {.since = now_, .last_call = holder.last_call};
+  const auto watch_from_here = [&](WatchedKeys& watching) {
+    RestoredWatch added{watching.watch, watching.address};
+    for (Bytes& name : watching.keys) added.keys.push_back({watching.database, std::move(name), version, now_});
+    add_keys(origin, std::move(added), version, behaviour);
+  };
+  std::visit(Cases{watch_from_here, [&](const WatchNews& news) { take(origin, news, behaviour); },
+                   [&](const HeldWatchNews& news) { take(origin, news); },
+                   [&](RestoredWatch& restored) { add_keys(origin, std::move(restored), version, behaviour); }},
              *parsed);
 }
 
-void WatchTable::take(feed::Incarnation origin, WatchedKeys note, keyspace::Version version) {
-  if (note.database >= keyspace::kDatabasesMax) return;
-  const Place place = watches_.try_emplace(note.watch, Watch{.address = note.address, .since = version}).first;
+void WatchTable::add_keys(feed::Incarnation origin, RestoredWatch added, keyspace::Version version,
+                          uint32_t behaviour) {
+  if (std::ranges::any_of(added.keys, [](const Key& key) { return key.database >= keyspace::kDatabasesMax; })) return;
+  const Place place = watches_.try_emplace(added.watch, Watch{.address = added.address, .since = version}).first;
   Watch& watch = place->second;
+  if (behaviour >= 5) {
+    watch.left_at = left_at(watch);
+    watch.is_held = true;
+  }
   watch.holder = origin;  // it may have joined anew since the first key
   if (watch.scope != Scope::kKeys) return;
+  by_address_.emplace(watch.address, added.watch);
   size_t bytes = key_bytes_of(watch);
-  for (Bytes& name : note.keys) {
-    if (index_.contains({key_hash(watch.address, note.database, name), note.watch})) continue;
-    bytes += key_bytes(name);
-    key_bytes_ += key_bytes(name);
-    watch.keys.push_back({note.database, std::move(name), version, now_});
-    each_hash(watch.address, watch.keys.back(), [&](uint64_t hash) { index_.emplace(hash, note.watch); });
+  for (Key& key : added.keys) {
+    if (index_.contains({key_hash(watch.address, key.database, key.name), added.watch})) continue;
+    bytes += key_bytes(key.name);
+    key_bytes_ += key_bytes(key.name);
+    watch.keys.push_back(std::move(key));
+    each_hash(watch.address, watch.keys.back(), [&](uint64_t hash) { index_.emplace(hash, added.watch); });
   }
-  if (note.keys.empty() || bytes > kKeyBytesOfWatchMax || key_bytes_ > kKeyBytesMax) set_scope(place, Scope::kAnyKey);
+  if (added.keys.empty() || bytes > kKeyBytesOfWatchMax || key_bytes_ > kKeyBytesMax) set_scope(place, Scope::kAnyKey);
 }
 
-void WatchTable::take(feed::Incarnation origin, const WatchNews& news) {
+void WatchTable::take(feed::Incarnation origin, const HeldWatchNews& news) {
+  for (const auto& [id, commands] : news.only_read) {
+    const auto place = watches_.find(id);
+    if (place != watches_.end() && place->second.scope <= Scope::kAnyKey) set_scope(place, Scope::kRead, commands);
+  }
+  for (const uint64_t id : news.left_behind) {
+    const auto place = watches_.find(id);
+    if (place == watches_.end()) continue;
+    Watch& watch = place->second;
+    watch.holder = origin;
+    watch.left_at = now_;
+    watch.is_held = true;
+  }
+}
+
+void WatchTable::take(feed::Incarnation origin, const WatchNews& news, uint32_t behaviour) {
   for (const uint64_t id : news.ended) {
     if (const auto place = watches_.find(id); place != watches_.end()) erase(place);
   }
   for (const uint64_t id : news.left_behind) {
-    if (const auto place = watches_.find(id); place != watches_.end()) place->second.left_at = now_;
+    const auto place = watches_.find(id);
+    if (place == watches_.end()) continue;
+    place->second.left_at = now_;
+    place->second.is_held = false;
   }
   for (const WatchQuestion& question : news.questions) {
     const auto holder = holders_.find(question.node);
     if (holder == holders_.end()) continue;
-    call(holder->second);
+    call(holder->second, behaviour);
     Inquiry& inquiry = inquiries_[{question.node, origin, question.address, question.map}];
     inquiry = {std::max(inquiry.asked, question.number), inquiry.answered, now_};
   }
@@ -222,18 +285,29 @@ void WatchTable::take(feed::Incarnation origin, const WatchNews& news) {
   }
 }
 
-void WatchTable::on_transaction(const Guard& guard, const Outcome& outcome) {
+void WatchTable::on_transaction(const Request& request, feed::Incarnation origin, const Outcome& outcome,
+                                uint32_t behaviour) {
+  const Guard& guard = *request.guard;
   for (const feed::Incarnation node : outcome.contested_by) {
+    Holder& holder = holders_[node];
     // It may have sent another note since the question, and died before its answer.
-    if (Holder& holder = holders_[node]; !holder.waited_ms) call(holder);
+    if (!holder.waited_ms) call(holder, behaviour);
+    // A long write holds up all nodes alike. So time counts only while the asker shows that it follows the log.
+    if (behaviour < 5 || !has_asked(origin, {node, guard.address, guard.map, guard.number})) continue;
+    *holder.waited_ms += std::min(now_ - std::exchange(holder.since, now_), kCountedGapMsMax);
+    if (holder.waited_ms >= kAnswerMs) holder.silent_since = now_;
   }
   const auto own = guard.watch && !outcome.bounced ? watches_.find(*guard.watch) : watches_.end();
-  if (own != watches_.end()) set_scope(own, outcome.discarded ? Scope::kFailed : Scope::kRan, guard.commands);
+  if (own == watches_.end()) return;
+  if (outcome.discarded) return set_scope(own, Scope::kFailed, guard.commands);
+  if (behaviour < 5 || (outcome.committed && writes(request))) set_scope(own, Scope::kRan, guard.commands);
 }
 
-void WatchTable::call(Holder& holder) {
+void WatchTable::call(Holder& holder, uint32_t behaviour) {
   holder.last_call = ++calls_;
-  if (!holder.waited_ms) holder.waited_ms = 0;
+  if (holder.waited_ms) return;
+  holder.waited_ms = 0;
+  if (behaviour >= 5) holder.since = now_;
 }
 
 void WatchTable::set_scope(Place place, Scope scope, uint64_t commands) {
@@ -241,17 +315,19 @@ void WatchTable::set_scope(Place place, Scope scope, uint64_t commands) {
   Watch& watch = place->second;
   watch.scope = scope;
   watch.commands = commands;
-  watch.keys = std::vector<Key>();
+  if (scope != Scope::kRead) watch.keys = std::vector<Key>();
   list(place);
 }
 
 void WatchTable::list(Place place) {
   each_hash(place->second, [&](uint64_t hash) { index_.emplace(hash, place->first); });
+  if (place->second.scope == Scope::kKeys) by_address_.emplace(place->second.address, place->first);
   key_bytes_ += key_bytes_of(place->second);
 }
 
 void WatchTable::unlist(Place place) {
   each_hash(place->second, [&](uint64_t hash) { index_.erase({hash, place->first}); });
+  by_address_.erase({place->second.address, place->first});
   key_bytes_ -= key_bytes_of(place->second);
 }
 
@@ -263,8 +339,10 @@ WatchTable::Place WatchTable::erase(Place place) {
 void WatchTable::forget_the_old() {
   std::set<feed::Incarnation> holding;
   for (auto place = watches_.begin(); place != watches_.end();) {
-    const std::optional<UnixMs> left = left_at(place->second);
-    if (!place->second.left_at) holding.insert(place->second.holder);
+    Watch& watch = place->second;
+    if (watch.is_held && watch.left_at && now_ - *watch.left_at > kGuardMs) watch.left_at.reset();
+    const std::optional<UnixMs> left = left_at(watch);
+    if (!watch.left_at || watch.is_held) holding.insert(watch.holder);
     place = left && now_ - *left > kGuardMs ? erase(place) : std::next(place);
   }
   std::erase_if(holders_, [&](const auto& entry) { return !holding.contains(entry.first); });
@@ -280,8 +358,8 @@ void WatchTable::make_room() {
   }
   std::multimap<size_t, uint64_t, std::greater<>> by_share;
   for (const auto& [address, places] : by_address) {
-    size_t bytes = places.size() * (kKeyBytesMax / kWatchesMax);
-    for (const Place place : places) bytes += key_bytes_of(place->second);
+    size_t bytes = 0;
+    for (const Place place : places) bytes += room_taken_by(place->second);
     by_share.emplace(bytes, address);
   }
   for (const auto& [bytes, address] : by_share) {
@@ -296,11 +374,16 @@ void WatchTable::make_room() {
   }
 }
 
-void WatchTable::encode(Encoder& out) const { Serial<WatchTable>::put(out, *this); }
+void WatchTable::encode(Encoder& out, uint32_t behaviour) const {
+  Serial<WatchTable>::put(out, *this);
+  if (behaviour < 5) return;
+  for (const auto& [id, watch] : watches_) Serial<bool>::put(out, watch.is_held);
+}
 
-void WatchTable::decode(Decoder& in) {
+void WatchTable::decode(Decoder& in, uint32_t behaviour) {
   Serial<WatchTable>::get(in, *this);
   for (auto place = watches_.begin(); place != watches_.end(); ++place) {
+    if (behaviour >= 5) Serial<bool>::get(in, place->second.is_held);
     list(place);
     for (const Key& key : place->second.keys) {
       if (key.database >= keyspace::kDatabasesMax) in.fail();

@@ -9,6 +9,9 @@
 // on a cluster port, a watch left behind at another node also guards a write without any watch that has its tag. That
 // is a weaker sign, so here too it discards only one on each connection.
 //
+// A watch may be left behind while its connection lives on, as when its node was silent. It is then still *held*, and
+// is live again once its minute is over, so that it can be left behind once more.
+//
 // Only a watch's *holder*, the node that took it, can tell whether its connection is still whole. A transaction whose
 // verdict depends on that is *contested*: it bounces (allowances.h) until the holder has answered a question that was
 // put after the transaction arrived, or has stayed silent. server/transactions/watch_keeper.h is each node's side of
@@ -48,8 +51,31 @@ struct WatchNews {
   FIELDS(ended, left_behind, questions, answers)
 };
 
-// What nodes tell the table. docs/formats/notes.md has the bytes.
-using WatchNote = std::variant<WatchedKeys, WatchNews>;
+struct WatchedKey {
+  uint32_t database = 0;
+  Bytes name;
+  keyspace::Version version = 0;  // these two as in keyspace::Watch
+  UnixMs time = 0;
+  FIELDS(database, name, version, time)
+};
+
+// From behaviour 5: of watches that the sender still holds.
+struct HeldWatchNews {
+  std::map<uint64_t, uint64_t> only_read;  // the commands, as in Guard, of each whose EXEC wrote nothing
+  std::vector<uint64_t> left_behind;
+  FIELDS(only_read, left_behind)
+};
+
+// From behaviour 5: a watch that the table has dropped, or never had, while its connection watches on.
+struct RestoredWatch {
+  uint64_t watch = 0;
+  uint64_t address = 0;
+  std::vector<WatchedKey> keys;  // none, if they are too many to list
+  FIELDS(watch, address, keys)
+};
+
+// What nodes tell the table. docs/formats/watches.md has the bytes.
+using WatchNote = std::variant<WatchedKeys, WatchNews, HeldWatchNews, RestoredWatch>;
 constexpr char kWatchNoteKind = 64;  // the byte in front of it
 inline Bytes bytes_of_note(const WatchNote& note) { return kWatchNoteKind + serialize(note); }
 
@@ -65,13 +91,7 @@ class WatchTable {
   static constexpr size_t kKeyBytesOfWatchMax = 64 * kKiB;
   static constexpr size_t key_bytes(View key) { return key.size() + 64; }
 
-  struct Key {
-    uint32_t database = 0;
-    Bytes name;
-    keyspace::Version version = 0;  // these two as in keyspace::Watch
-    UnixMs time = 0;
-    FIELDS(database, name, version, time)
-  };
+  using Key = WatchedKey;
   struct Watch {
     enum class Scope : uint8_t {
       kKeys,
@@ -79,6 +99,7 @@ class WatchTable {
       // Its own EXEC has been applied, and the reply may not have arrived. It guards only against the same commands.
       kRan,
       kFailed,
+      kRead,  // likewise, but it wrote nothing, so it may run again while its keys are unchanged
     };
     feed::Incarnation holder = 0;
     uint64_t address = 0;
@@ -88,18 +109,27 @@ class WatchTable {
     uint64_t commands = 0;  // as in Guard
     std::optional<UnixMs> left_at;
     FIELDS(holder, address, since, scope, keys, commands, left_at)
+    bool is_held = false;  // only from behaviour 5
   };
-  enum class Verdict : uint8_t { kRuns, kContested, kDiscarded, kMayHaveRun };
-  static View error_for(Verdict verdict);  // one of the last two
+  enum class Verdict : uint8_t { kRuns, kContested, kDiscarded, kMayHaveRun };  // a later one overrules
+  static View error_for(Verdict verdict);                                       // one of the last two
 
-  struct Grounds {
+  struct Judgement {
+    Verdict verdict = Verdict::kRuns;
+    std::set<uint64_t> met;
     std::vector<feed::Incarnation> holders;  // to ask, if it is contested
     uint64_t watch = 0;                      // that has discarded it
   };
+  using HasChanged = Visitor<bool(const keyspace::Watch&)>;
 
-  // Of a transaction from `origin` that has a guard.
-  Verdict judge(const Request& request, feed::Incarnation origin, Visitor<bool(const keyspace::Watch&)> has_changed,
-                Grounds& grounds) const;
+  // Of a transaction from `origin` that has a guard, by the keys that its commands name.
+  Judgement judge(const Request& request, feed::Incarnation origin, HasChanged has_changed) const;
+  // Adds watches that it has met as it runs.
+  void judge_further(std::span<const uint64_t> ids, const Guard& guard, feed::Incarnation origin,
+                     HasChanged has_changed, Judgement& judgement) const;
+  // Those that guard that key of the database, or without one, any of its keys.
+  std::vector<uint64_t> watches_of(uint64_t address, int database, std::optional<View> key) const;
+  std::vector<uint64_t> watches_of(uint64_t address) const;  // that guard listed keys
   // Whether or not their keys have changed.
   std::set<uint64_t> watches_met_by(const Request& request, feed::Incarnation origin) const;
   bool is_blind_to(const Guard& guard) const {
@@ -108,29 +138,33 @@ class WatchTable {
 
   const std::map<uint64_t, Watch>& watches() const { return watches_; }
   bool is_full() const { return watches_.size() >= kWatchesMax; }  // no node may begin another
-  uint64_t last_call(feed::Incarnation holder) const;              // it has to send news whenever this changes
+  // Of kKeyBytesMax, counting for each watch its share of kWatchesMax.
+  static size_t room_taken_by(const Watch& watch);
+  size_t room_taken() const { return watches_.size() * kBytesPerWatch + key_bytes_; }
+  uint64_t last_call(feed::Incarnation holder) const;  // it has to send news whenever this changes
   std::vector<WatchQuestion> questions_for(feed::Incarnation holder) const;
   bool has_asked(feed::Incarnation asker, const WatchQuestion& question) const;
 
   // From the applier.
-  void on_time(UnixMs now);
+  void on_time(UnixMs now, uint32_t behaviour);
   void keep_members(const feed::Roster& roster);
-  void on_note(feed::Incarnation origin, View note, keyspace::Version version,
-               UnixMs now);  // ignores those of other kinds
-  void on_transaction(const Guard& guard, const Outcome& outcome);
+  // It ignores notes of other kinds.
+  void on_note(feed::Incarnation origin, View note, keyspace::Version version, UnixMs now, uint32_t behaviour);
+  void on_transaction(const Request& request, feed::Incarnation origin, const Outcome& outcome, uint32_t behaviour);
 
-  void encode(Encoder& out) const;
-  void decode(Decoder& in);
+  void encode(Encoder& out, uint32_t behaviour) const;
+  void decode(Decoder& in, uint32_t behaviour);
 
  private:
   static constexpr uint64_t kBlindSlots = 4096;
+  static constexpr size_t kBytesPerWatch = kKeyBytesMax / kWatchesMax;
 
   struct Holder {
-    UnixMs heard_at = 0;
+    UnixMs since = 0;  // its last note. From behaviour 5, once it is called, up to when `waited_ms` counts
     uint64_t last_call = 0;
     std::optional<UnixMs> waited_ms;     // for an answer, if it has not been heard since a call
     std::optional<UnixMs> silent_since;  // so its watches are left behind
-    FIELDS(heard_at, last_call, waited_ms, silent_since)
+    FIELDS(since, last_call, waited_ms, silent_since)
   };
   struct Inquiry {
     struct Subject {
@@ -150,9 +184,12 @@ class WatchTable {
 
   std::optional<UnixMs> left_at(const Watch& watch) const;
   bool is_cleared(const Watch& watch, feed::Incarnation origin, const Guard& guard) const;
-  void take(feed::Incarnation origin, WatchedKeys note, keyspace::Version version);
-  void take(feed::Incarnation origin, const WatchNews& news);
-  void call(Holder& holder);
+  void weigh(uint64_t id, const Guard& guard, feed::Incarnation origin, HasChanged has_changed,
+             Judgement& judgement) const;
+  void add_keys(feed::Incarnation origin, RestoredWatch added, keyspace::Version version, uint32_t behaviour);
+  void take(feed::Incarnation origin, const HeldWatchNews& news);
+  void take(feed::Incarnation origin, const WatchNews& news, uint32_t behaviour);
+  void call(Holder& holder, uint32_t behaviour);
   void set_scope(Place place, Watch::Scope scope, uint64_t commands = 0);
   void list(Place place);
   void unlist(Place place);
@@ -171,7 +208,8 @@ class WatchTable {
   friend struct Serial<WatchTable>;
 
   // These follow from `watches_`.
-  std::set<std::pair<uint64_t, uint64_t>> index_;  // a hash of what a watch guards, and that watch
+  std::set<std::pair<uint64_t, uint64_t>> index_;       // a hash of what a watch guards, and that watch
+  std::set<std::pair<uint64_t, uint64_t>> by_address_;  // only those of the scope kKeys
   size_t key_bytes_ = 0;
 };
 

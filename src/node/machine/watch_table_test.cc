@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "node/machine/behaviour.h"
 #include "testing/machine_rig.h"
 
 namespace lockstep::machine {
@@ -18,7 +19,7 @@ class Watches : public ::testing::Test {
   void SetUp() override { pass(0); }
 
   void tell(feed::Incarnation origin, const WatchNote& note) {
-    table.on_note(origin, bytes_of_note(note), ++version, now);
+    table.on_note(origin, bytes_of_note(note), ++version, now, behaviour);
   }
   uint64_t watch(std::vector<Bytes> keys, uint64_t address = kAddress) {
     tell(kHolder, WatchedKeys{++last_watch, address, 0, std::move(keys)});
@@ -32,15 +33,15 @@ class Watches : public ::testing::Test {
   // Through a checkpoint, which must lose nothing.
   void pass(UnixMs ms, bool holder_answers = false) {
     for (const UnixMs end = now + ms; now < end; now = std::min(end, now + 100)) {
-      table.on_time(now);
+      table.on_time(now, behaviour);
       if (holder_answers) answer();
     }
-    table.on_time(now);
+    table.on_time(now, behaviour);
     Bytes bytes;
     Encoder out(bytes);
-    table.encode(out);
+    table.encode(out, behaviour);
     Decoder in(bytes);
-    (table = {}).decode(in);
+    (table = {}).decode(in, behaviour);
     EXPECT_TRUE(in.finished());
   }
 
@@ -51,16 +52,31 @@ class Watches : public ::testing::Test {
     testing::Parsed parsed(words, true);
     parsed.request.guard = guard;
     const auto has_changed = [&](const keyspace::Watch& one) { return changed_at[Bytes(one.key)] > one.version; };
-    return table.judge(parsed.request, origin, has_changed, grounds);
+    judgement = table.judge(parsed.request, origin, has_changed);
+    return judgement.verdict;
   }
   Verdict buy() { return judge({"SET gold 7"}); }
+  void apply_purchase(const Guard& guard, const Outcome& outcome) {
+    const std::vector<testing::Words> words{testing::split("SET gold 7")};
+    testing::Parsed parsed(words, true);
+    parsed.request.guard = guard;
+    table.on_transaction(parsed.request, kOther, outcome, behaviour);
+  }
+  void keep_bouncing(UnixMs ms) {
+    for (; ms > 0; ms -= 100) {
+      pass(100);
+      if (buy() == Verdict::kContested)
+        apply_purchase({.address = kAddress, .number = 10}, {.bounced = true, .contested_by = judgement.holders});
+    }
+  }
 
   WatchTable table;
   UnixMs now = 1'700'000'000'000;
   keyspace::Version version = 0;
   uint64_t last_watch = 0;
   std::map<Bytes, keyspace::Version> changed_at;
-  WatchTable::Grounds grounds;
+  WatchTable::Judgement judgement;
+  uint32_t behaviour = kBehaviourVersion;
 };
 
 TEST_F(Watches, OneLeftBehindGuardsOnlyItsAddressAndItsKeysAndOnlyAfterAChange) {
@@ -104,7 +120,7 @@ TEST_F(Watches, ALiveOneContestsUntilItsHolderHasAnsweredForThatTransaction) {
   ask(9);
   answer();
   EXPECT_EQ(buy(), Verdict::kContested);
-  EXPECT_EQ(grounds.holders, std::vector{kHolder});
+  EXPECT_EQ(judgement.holders, std::vector{kHolder});
   ask(10);
   EXPECT_EQ(buy(), Verdict::kContested);
   answer();
@@ -115,15 +131,15 @@ TEST_F(Watches, ASilentHolderLeavesThemBehindUnlessItIsSoonHeardAgain) {
   watch({"gold"});
   change("gold");
   ask(10);
-  pass(WatchTable::kAnswerMs - 100);
+  keep_bouncing(WatchTable::kAnswerMs - 100);
   EXPECT_EQ(buy(), Verdict::kContested);
-  pass(200);
+  keep_bouncing(200);
   EXPECT_EQ(buy(), Verdict::kDiscarded);
   tell(kHolder, WatchNews{});
   EXPECT_EQ(buy(), Verdict::kContested);
   answer();
   EXPECT_EQ(buy(), Verdict::kRuns);
-  pass(2500);
+  pass(7000);
   answer();
   EXPECT_EQ(buy(), Verdict::kDiscarded);
 }
@@ -132,9 +148,45 @@ TEST_F(Watches, AStallOfTheLogMakesNoHolderSilent) {
   watch({"gold"});
   change("gold");
   ask(10);
-  table.on_time(now += 100'000);
-  pass(300);
+  table.on_time(now += 4000, behaviour);
+  keep_bouncing(300);
   EXPECT_EQ(buy(), Verdict::kContested);
+}
+
+TEST_F(Watches, AWriteThatHoldsUpAllNodesMakesNoHolderSilentFromBehaviour5) {
+  for (const uint32_t each : {4, 5}) {
+    behaviour = each;
+    table = {};
+    watch({"gold"});
+    change("gold");
+    pass(3000);
+    ask(10);
+    answer();
+    EXPECT_EQ(buy(), behaviour == 4 ? Verdict::kDiscarded : Verdict::kRuns);
+  }
+}
+
+TEST_F(Watches, AnExecThatWasUndoneLeavesItGuardingItsKeysFromBehaviour5) {
+  for (const uint32_t each : {4, 5}) {
+    behaviour = each;
+    const uint64_t id = watch({"gold"});
+    apply_purchase({.commands = id, .watch = id}, {.refused_as_full = true});
+    leave(id);
+    const Guard resend{.commands = id, .address = kAddress, .number = 1};
+    EXPECT_EQ(judge({"SET gold 7"}, resend), behaviour == 4 ? Verdict::kMayHaveRun : Verdict::kRuns);
+    change("gold");
+    EXPECT_EQ(judge({"SET gold 7"}, resend), behaviour == 4 ? Verdict::kMayHaveRun : Verdict::kDiscarded);
+  }
+}
+
+TEST_F(Watches, OneThatIsStillHeldGetsAWholeMinuteIfItsNodeThenDies) {
+  tell(kHolder, HeldWatchNews{.left_behind = {watch({"gold"})}});
+  change("gold");
+  pass(50'000, true);
+  pass(WatchTable::kGuardMs);
+  EXPECT_EQ(buy(), Verdict::kDiscarded);
+  pass(8000);
+  EXPECT_TRUE(table.watches().empty());
 }
 
 TEST_F(Watches, ThoseOfADeadNodeEndThoughNobodyAsks) {
@@ -156,7 +208,7 @@ TEST_F(Watches, ThoseOfAFormerMemberAreLeftBehindAtOnce) {
 TEST_F(Watches, AfterItsOwnExecItGuardsOnlyAgainstAResend) {
   for (const bool has_failed : {false, true}) {
     const uint64_t id = watch({"gold"});
-    table.on_transaction({.commands = id, .watch = id}, {.discarded = has_failed});
+    apply_purchase({.commands = id, .watch = id}, {.committed = !has_failed, .discarded = has_failed});
     change("gold");
     leave(id);
     pass(100);
@@ -180,7 +232,7 @@ TEST_F(Watches, AFloodOfThemCostsItsOwnAddressAndFillsNothing) {
   leave(watch({"gold"}));
   for (size_t count = 0; count < 2 * WatchTable::kWatchesMax; ++count) {
     leave(watch({std::to_string(count)}, 5));
-    if (count % 1000 == 0) table.on_time(now += 100);
+    if (count % 1000 == 0) table.on_time(now += 100, behaviour);
     ASSERT_FALSE(table.is_full());
   }
   pass(100);

@@ -21,6 +21,7 @@ bool is_exec(resp::Args args) {
 
 Flow reject(Call& call, View error) {
   if (!call.session.in_multi() || !is_exec(call.args)) return reject(call.connection, error);
+  if (const auto watch = call.session.transaction->logged_watch) call.clients.watch_keeper.on_reply_to_exec(*watch);
   call.session.transaction.reset();
   return reject(call.connection, discarded_for(error));
 }

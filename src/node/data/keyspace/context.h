@@ -70,6 +70,8 @@ struct Context {
   commands::EffectDetector* detector = nullptr;
   // Only in the log's turn, and only to read ahead by: how many operations behind this one name that key.
   Callback<size_t(View key)>* followers = nullptr;
+  // Told before a command finds or makes a key, or with none, before it flushes or swaps the database.
+  const Visitor<void(int database, std::optional<View> key)>* before_use = nullptr;
   KeyCounts counts;
 
   UnixMs tell_time() {  // for a reply such as that of TTL or TIME
@@ -83,6 +85,9 @@ struct Context {
   }
   void note_deadline(uint64_t value_bytes = 0) {  // of a key or a field, which a sweep will have to look at
     if (catalog.behaviour >= 3) catalog.since3.sweeps.on_deadline(txn, value_bytes);
+  }
+  void note_use(int database, std::optional<View> key) const {
+    if (before_use != nullptr) (*before_use)(database, key);
   }
   void note_removal(cache::SpaceSize total_before) {
     if (catalog.behaviour < 3) return;

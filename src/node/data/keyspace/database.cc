@@ -74,6 +74,7 @@ UnixMs Object::whole_until() const {
 UnixMs Object::lasts_until() const { return deadline() == kNoDeadline ? kNever : whole_until(); }
 
 Object Database::find(View key) {
+  context_->note_use(index_, key);
   Object object = open(key);
   const Header header = object.header();
   excuse_if_new(*context_, contents().keys, key, header);
@@ -123,6 +124,7 @@ Object Database::find(View key, Type type) {
 
 Object Database::create(View key, Type type, View body, UnixMs deadline) {
   if (key.size() > kKeyBytesMax) refuse("ERR key is longer than the limit of 65536 bytes");
+  context_->note_use(index_, key);
   Object object = open(key);
   Header header = object.header();
   excuse_if_new(*context_, contents().keys, key, header);
@@ -284,6 +286,7 @@ uint64_t Database::size() {
 }
 
 void Database::flush() {
+  context_->note_use(index_, std::nullopt);
   const Contents old = contents();
   context_->emit(kDatabase, index_, {}, "flushdb");
   if (txn().size(old.keys).records == 0 && old.garbage == 0) return;
@@ -297,6 +300,7 @@ void Database::flush() {
 
 void Database::swap(Database other) {
   if (other.index_ == index_) return;
+  for (const int index : {index_, other.index_}) context_->note_use(index, std::nullopt);
   context_->record(index_, {"SWAPDB", IntegerText(index_).view(), IntegerText(other.index_).view()});
   note_removal_of_all(other);
   other.note_removal_of_all(*this);

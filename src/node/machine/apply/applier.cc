@@ -107,7 +107,7 @@ void Applier::begin_entry() {
   const feed::Entry& entry = queue_.first_entry();
   in_entry_ = true;
   state_.time = entry.time;
-  if (state_.catalog.behaviour >= 4) state_.watches.on_time(entry.time);
+  if (state_.catalog.behaviour >= 4) state_.watches.on_time(entry.time, state_.catalog.behaviour);
   if (const size_t members = state_.roster.seats().size(); state_.roster.observe(entry)) {
     follow_members(state_, members);
     state_.allowances.keep_members(state_.roster);

@@ -265,9 +265,10 @@ bool Executor::settle(QueuedOperation& first, const Operation& operation) {
 }
 
 void Executor::follow_watches(const QueuedOperation& first, const Request& request) {
-  if (!outcome_.bounced) state_.watches.on_note(first.origin, request.note, first.version, first.time);
+  const uint32_t behaviour = state_.catalog.behaviour;
+  if (!outcome_.bounced) state_.watches.on_note(first.origin, request.note, first.version, first.time, behaviour);
   if (!request.guard) return;
-  state_.watches.on_transaction(*request.guard, outcome_);
+  state_.watches.on_transaction(request, first.origin, outcome_, behaviour);
   Observer* observer = first.own != nullptr ? current_.observer : nullptr;
   if (observer == nullptr) return;
   if (!outcome_.contested_by.empty()) observer->on_contest(*request.guard, outcome_.contested_by);

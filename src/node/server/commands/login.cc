@@ -97,8 +97,8 @@ void select(Call& call) {
 }
 
 void quit(Call& call) {
-  call.session.transaction.reset();
   call.clients.watch_keeper.on_quit(call.connection);
+  call.session.transaction.reset();
   call.reply().ok();
   call.connection.close();
 }
@@ -107,6 +107,7 @@ void reset(Call& call) {
   Session& session = call.session;
   call.clients.end_pushes(call.connection);
   call.clients.log_out(session);
+  call.clients.watch_keeper.on_unwatch(call.connection);
   session.transaction.reset();
   session.protocol = resp::Protocol::kResp2;
   session.reply_mode = ReplyMode::kOn;

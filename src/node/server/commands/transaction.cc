@@ -13,6 +13,11 @@ constexpr size_t kLocalStepsMax = 4096;  // they are not counted as work
 constexpr View kWatchedElsewhere =
     "the cluster is being upgraded, and one of its keys has a watch that this client may have left behind on another "
     "connection. Begin again at WATCH";
+constexpr View kSentBefore =
+    "INDOUBT the cluster is being upgraded, and this address has just sent the same transaction under a watch, which "
+    "may have run, so it was not run again";
+
+uint64_t offset_of(const Call& call) { return call.connection.received_bytes() - call.connection.input_bytes(); }
 
 Transaction& transaction_of(Session& session) {
   if (!session.transaction) session.transaction = std::make_unique<Transaction>();
@@ -44,19 +49,20 @@ void multi(Call& call) {
   if (call.session.in_multi()) refuse("ERR MULTI calls can not be nested");
   Transaction& transaction = transaction_of(call.session);
   transaction.open = true;
+  transaction.follows_replies = transaction.bound && offset_of(call) >= transaction.first_reply_at;
   transaction.strict = call.strict;
+  call.reply().ok();
+}
+
+void unwatch(Call& call) {
+  call.clients.watch_keeper.on_unwatch(call.connection);
+  call.session.transaction.reset();
   call.reply().ok();
 }
 
 void discard(Call& call) {
   if (!call.session.in_multi()) refuse("ERR DISCARD without MULTI");
-  call.session.transaction.reset();
-  call.reply().ok();
-}
-
-void unwatch(Call& call) {
-  call.session.transaction.reset();
-  call.reply().ok();
+  unwatch(call);
 }
 
 void check_watch(Call& call) {
@@ -98,7 +104,10 @@ Flow watch(Call& call) {
   if (TellsPoint) {
     call.reply().bulk(fmt::format("{}-{}", now->version, now->time));
   } else {
-    call.session.transaction->bound = true;
+    if (Transaction& transaction = *call.session.transaction; !std::exchange(transaction.bound, true)) {
+      transaction.first_watch_at = offset_of(call);
+      transaction.first_reply_at = call.connection.received_bytes();
+    }
     call.reply().ok();
   }
   return Flow::kDone;
@@ -136,7 +145,16 @@ bool turn_down(Call& call, const Transaction& transaction, std::span<const Step>
   return transaction.was_shed() || transaction.unguarded;
 }
 
+// The transaction lasts until its reply is made, so that WatchKeeper can tell what came before that, and what after.
+Flow run_watched(Call& call, const machine::Request& request, const Intent& intent) {
+  const std::optional<Answer> answer = call.connection.ask(request, intent);
+  if (call.connection.awaits_answer()) call.session.transaction->shed();  // the log has a copy
+  return answer ? call.forward(*answer) : Flow::kLater;
+}
+
 Flow run_transaction(Call& call, const Transaction& transaction) {
+  if (call.connection.has_written() && !call.connection.has_job()) return run_watched(call, {}, {});
+  if (transaction.logged_watch && call.connection.in_flight() > 0) return call.connection.wait(Wait::kReplies);
   std::vector<View> args;
   const std::vector<Step> steps = transaction.steps(args);
   const bool merges = needs_merging(call, steps);
@@ -154,6 +172,7 @@ Flow run_transaction(Call& call, const Transaction& transaction) {
     using Finding = WatchKeeper::Finding;
     const Finding finding = call.clients.watch_keeper.look_over(call.connection, request);
     if (finding == Finding::kDiscarded) refuse(discarded_for(kWatchedElsewhere));
+    if (finding == Finding::kMayHaveRun) refuse(kSentBefore);
     if (finding == Finding::kTooEarly || finding == Finding::kNeedsBarrier) {
       const std::optional<machine::Refusal> cause = call.connection.read_refusal();
       if (cause || call.connection.waited() >= kWriteWaitMax)
@@ -162,18 +181,24 @@ Flow run_transaction(Call& call, const Transaction& transaction) {
     }
     intent.logged = finding == Finding::kWatchesMet;
   }
-  return merges ? run_and_merge(call, request, intent) : call.connection.execute(request, intent);
+  if (merges) return run_and_merge(call, request, intent);
+  return transaction.logged_watch && intent.writes ? run_watched(call, request, intent)
+                                                   : call.connection.execute(request, intent);
 }
 
 Flow exec(Call& call) {
   if (!call.session.in_multi()) refuse("ERR EXEC without MULTI");
+  const auto finish = [&, watch = call.session.transaction->logged_watch] {
+    if (watch) call.clients.watch_keeper.on_reply_to_exec(*watch);
+    call.session.transaction.reset();
+  };
   try {
     if (run_transaction(call, *call.session.transaction) == Flow::kLater) return Flow::kLater;
   } catch (const CommandError&) {
-    call.session.transaction.reset();
+    finish();
     throw;
   }
-  call.session.transaction.reset();
+  finish();
   return Flow::kDone;
 }
 

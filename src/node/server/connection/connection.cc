@@ -43,6 +43,8 @@ void Connection::on_data(View bytes) {
 
 void Connection::on_closed(const Status& cause) {
   hung_up_ = true;
+  was_owed_nothing_ = session().transaction_history && in_flight() == 0 && inbox().rest().empty() &&
+                      replies_.unsent() == 0 && socket_->undelivered() == 0;
   if (!cause.ok()) phase_ = Phase::kDead;
   advance();
 }
@@ -86,7 +88,7 @@ void Connection::note_need_of_loop() {
 bool Connection::can_leave_loop() const {
   return placement.stay.is_over(session().commands, unanswered()) && is_ordinary() && still_sweeps_ <= 1 &&
          !was_jammed_ && !cornered_ && !replies_.is_queued() && !replies_.has_draft() && !UploadHook::is_linked() &&
-         !clients().memory.favoured(*this) && !clients().watch_keeper.holds(*this);
+         !clients().memory.favoured(*this) && !clients().watch_keeper.needs_on_loop(*this);
 }
 
 void Connection::leave_home() {

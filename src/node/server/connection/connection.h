@@ -32,8 +32,8 @@ class Connection final : public WaitHook,
   uint64_t end_of_output() const { return replies_.end_offset(); }
   bool hung_up() const override { return hung_up_ || phase_ != Phase::kOpen; }
   bool is_hanging_up() const { return socket_->peer_has_finished(); }  // perhaps before the loop has heard of it
-  // Its client has closed it in good order. Had it left a reply unread, its system would have sent a reset instead.
-  bool was_closed_cleanly() const { return hung_up_ && phase_ == Phase::kOpen; }
+  // Its client has closed it after all replies had arrived. Had it left one unread, its system would have sent a reset.
+  bool was_closed_cleanly() const { return was_owed_nothing_ && phase_ == Phase::kOpen; }
   bool is_leaving() const { return leaving_; }
   size_t held_bytes() const { return account_.bytes(); }
 
@@ -96,6 +96,7 @@ class Connection final : public WaitHook,
   uint8_t still_sweeps_ = 0;  // in a row, at which nothing more had been sent or something could not be
   Phase phase_ = Phase::kOpen;
   bool hung_up_ = false;
+  bool was_owed_nothing_ = false;  // when its client hung up. Only noted if it has had a watch or a guard
   bool leaving_ = false;
   bool paused_ = false;      // its socket is not being read
   bool was_quick_ = false;   // its requests, when they last ran

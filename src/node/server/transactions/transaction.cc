@@ -2,6 +2,7 @@
 
 #include "common/base/hash.h"
 #include "node/resp/request_parser.h"
+#include "node/script/program.h"
 
 namespace lockstep::server {
 
@@ -62,8 +63,22 @@ std::vector<machine::Step> Transaction::steps(std::vector<View>& args) const {
   return steps;
 }
 
-uint64_t Transaction::hash_of_commands(int database) const {
-  return hash64(text_, lengths_.size() * keyspace::kDatabasesMax + database);
+// ioredis sends a script's text once on each connection, and then its digest. So either has to give the same hash.
+uint64_t Transaction::hash_of_commands(int database, uint32_t behaviour) const {
+  uint64_t hash = lengths_.size() * keyspace::kDatabasesMax + database;
+  const auto is_script = [](const commands::Command* command) { return command->name.starts_with("eval"); };
+  if (behaviour < 5 || std::ranges::none_of(queued_, is_script, &Queued::command)) return hash64(text_, hash);
+  std::vector<View> all_args;
+  for (auto [command, args] : steps(all_args)) {
+    if (is_script(command)) {
+      const std::optional<script::Digest> given =
+          command->name.starts_with("evalsha") ? script::Digest::parse(args[1]) : std::nullopt;
+      hash = hash64((given ? *given : script::Digest::of(args[1])).view(), hash);
+      args = args.subspan(2);
+    }
+    for (const View arg : args) hash = hash64(arg, hash);
+  }
+  return hash;
 }
 
 std::vector<keyspace::Watch> Transaction::watches() const {

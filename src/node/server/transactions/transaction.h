@@ -4,7 +4,7 @@
 #include <atomic>
 #include <map>
 
-#include "node/machine/request.h"
+#include "node/machine/backend.h"
 
 namespace lockstep::server {
 
@@ -25,7 +25,6 @@ class Transaction {
 
   ~Transaction() {
     if (oversize_) *oversize_ = false;
-    if (on_end) on_end();
   }
 
   bool open = false;             // MULTI was sent
@@ -38,10 +37,15 @@ class Transaction {
   std::optional<uint64_t> logged_watch;
   std::optional<keyspace::Version> newest_awaited_watch;
   std::optional<uint64_t> newest_awaited_announcement;
+  std::optional<Position> pinged_after;
+  // Offsets in its connection's input: where its first WATCH began, and how much had come when that was answered.
+  uint64_t first_watch_at = 0;
+  uint64_t first_reply_at = 0;
+  // MULTI came only after that. So it is a check-and-set, whose client reads its replies before it goes on.
+  bool follows_replies = false;
   Bytes note;                             // of its last WATCH
   std::optional<uint64_t> noted_command;  // that WATCH, as Session::commands counts
   Bytes spent_watches;                    // as in machine::Guard
-  Task on_end;
 
   void queue(const commands::Command& command, resp::Args args);
   void watch(const keyspace::Watch& watch);  // a key that is watched already keeps its earlier point
@@ -55,7 +59,7 @@ class Transaction {
   bool writes() const {
     return std::ranges::any_of(queued_, [](const Queued& one) { return one.command->has(commands::kWrite); });
   }
-  uint64_t hash_of_commands(int database) const;
+  uint64_t hash_of_commands(int database, uint32_t behaviour) const;
   size_t watched() const { return watches_.size(); }
   size_t size() const { return queued_.size(); }
   size_t local_steps() const { return local_steps_; }

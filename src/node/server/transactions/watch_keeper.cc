@@ -1,19 +1,17 @@
 #include "node/server/transactions/watch_keeper.h"
 
 #include "common/base/hash.h"
+#include "node/machine/named_keys.h"
 #include "node/server/clients.h"
 
 namespace lockstep::server {
 namespace {
 
 using machine::WatchedKeys;
-using machine::WatchQuestion;
 using machine::WatchTable;
 
-constexpr Duration kEndingPeriod = 20ms;
-constexpr Duration kPollPeriod = 50ms;
-constexpr Duration kComparePeriod = 5s;
-constexpr Duration kLingerMax = 60s;
+constexpr Duration kPingPeriod = 5ms;
+constexpr Duration kAnswerMax = std::chrono::milliseconds(WatchTable::kAnswerMs);
 constexpr size_t kSendersMax = 1024;        // one that is forgotten gets one more discard
 constexpr Duration kOvertakingMax = 250ms;  // Linux sends a lost FIN again after 200 ms
 
@@ -31,27 +29,28 @@ std::vector<uint64_t>& spent_watches(Connection& connection, const machine::Guar
   return guard.watch ? history.spent_on_watched : history.spent_on_unwatched;
 }
 
-bool is_broken(const Connection& connection, bool polls) {
-  return connection.hung_up() || (polls && connection.is_hanging_up());
+std::optional<uint64_t> logged_watch_of(const Connection& connection) {
+  const Transaction* transaction = connection.session().transaction.get();
+  return transaction != nullptr ? transaction->logged_watch : std::nullopt;
+}
+
+// To list keys, or to count them, is not to use them.
+bool may_use_unnamed_keys(const machine::Request& request) {
+  return machine::has_script(request) || std::ranges::any_of(request.steps, [](const machine::Step& step) {
+           const commands::Command& command = *step.command;
+           if (command.name == "move" || command.name == "copy") return true;
+           return command.has(commands::kHidden) && (command.has(commands::kWrite) || command.keys.first > 0);
+         });
 }
 
 }  // namespace
 
 WatchKeeper::WatchKeeper(Clients& clients)
-    : announced(clients.loop, clients.backend, clients.announcer),
-      clients_(clients),
-      ending_alarm_(clients.loop.alarm([this] { end_delivered(); })),
-      news_alarm_(clients.loop.alarm([this] { send_news(); })),
-      last_id_(clients.run_id % (AnnouncedWatches::kIdsMax / 2)) {}
+    : announced(clients.loop, clients.backend, clients.announcer), clients_(clients), held_(clients, announced) {}
 
 const WatchTable* WatchKeeper::table_for(const Connection& connection) const {
   const bool is_logged = is_routed(connection.session().port) && clients_.backend.behaviour() >= 4;
   return is_logged ? clients_.backend.watch_table() : nullptr;
-}
-
-uint32_t WatchKeeper::own_map() {
-  const feed::Member* self = clients_.locator.own_member();
-  return static_cast<uint32_t>(hash64(self != nullptr ? self->zone : "")) | 1;
 }
 
 bool WatchKeeper::has_room(const Connection& connection) const {
@@ -60,22 +59,18 @@ bool WatchKeeper::has_room(const Connection& connection) const {
 }
 
 View WatchKeeper::note_for(Connection& connection, resp::Args keys) {
-  const bool announces = connection.session().port == Port::kCluster && clients_.backend.behaviour() == 3;
+  const bool announces = is_routed(connection.session().port) && clients_.backend.behaviour() == 3;
   if (table_for(connection) == nullptr && !announces) return {};
   Transaction& transaction = *connection.session().transaction;
   const uint64_t command = connection.session().commands;
   if (std::exchange(transaction.noted_command, command) == command) return transaction.note;
-  if (!transaction.logged_watch) {
-    for (const uint64_t earlier : held_by(connection)) {
-      if (held_.at(earlier).lingers) end(earlier);
-    }
-    const uint64_t id = transaction.logged_watch.emplace(++last_id_);
-    held_.emplace_hint(held_.end(), id, Held{&connection, address_of(connection), announces});
-    by_connection_.emplace(&connection, id);
-    transaction.on_end = [this, id] { on_transaction_over(id); };
+  if (!transaction.logged_watch) transaction.logged_watch = held_.begin(connection, address_of(connection), announces);
+  held_.on_further_watch(*transaction.logged_watch);
+  if (held_.is_announced(*transaction.logged_watch)) {
+    if (connection.session().port == Port::kCluster) announced.announce_slots(*transaction.logged_watch, keys);
+    return transaction.note = announced.announce(*transaction.logged_watch, address_of(connection),
+                                                 connection.session().database, keys);
   }
-  if (held_.at(*transaction.logged_watch).is_announced)
-    return transaction.note = announced.announce(*transaction.logged_watch, keys);
   WatchedKeys watching{*transaction.logged_watch, address_of(connection),
                        static_cast<uint32_t>(connection.session().database)};
   size_t bytes = 0;
@@ -86,14 +81,17 @@ View WatchKeeper::note_for(Connection& connection, resp::Args keys) {
 
 std::optional<machine::Guard> WatchKeeper::guard_for(Connection& connection) {
   Transaction& transaction = *connection.session().transaction;
-  Held* own = transaction.logged_watch && transaction.watched() > 0 ? &held_.at(*transaction.logged_watch) : nullptr;
-  if (own != nullptr) own->owes_reply = transaction.writes();
+  if (!is_routed(connection.session().port)) return std::nullopt;
+  const uint64_t commands = transaction.hash_of_commands(connection.session().database, clients_.backend.behaviour());
+  const std::optional<uint64_t> own = transaction.watched() > 0 ? transaction.logged_watch : std::nullopt;
+  if (own) {
+    held_.on_exec(*own, commands, transaction.writes());
+    if (transaction.follows_replies) held_.end_finished(connection, transaction.first_watch_at);
+  }
   const WatchTable* table = table_for(connection);
-  if (table == nullptr || (transaction.watched() > 0 && own == nullptr)) return std::nullopt;
-  machine::Guard guard{transaction.hash_of_commands(connection.session().database), std::nullopt,
-                       address_of(connection), ++last_number_,
-                       connection.session().port == Port::kCluster ? own_map() : 0};
-  if (own != nullptr) guard.watch = transaction.logged_watch;
+  if (table == nullptr || (transaction.watched() > 0 && !own)) return std::nullopt;
+  machine::Guard guard{commands, own, address_of(connection), ++last_number_,
+                       connection.session().port == Port::kCluster ? held_.own_map() : 0};
   std::vector<uint64_t>& spent = spent_watches(connection, guard);
   std::erase_if(spent, [&](uint64_t id) { return !table->watches().contains(id); });
   transaction.spent_watches.clear();
@@ -103,29 +101,71 @@ std::optional<machine::Guard> WatchKeeper::guard_for(Connection& connection) {
 }
 
 WatchKeeper::Finding WatchKeeper::look_over(Connection& connection, const machine::Request& request) {
+  if (!is_routed(connection.session().port)) return Finding::kNothing;
+  held_.leave_all_if_away();
   const Finding finding = look_over_announced(connection, request);
   return finding == Finding::kNothing && request.guard ? look_over_table(connection, request) : finding;
 }
 
 WatchKeeper::Finding WatchKeeper::look_over_announced(Connection& connection, const machine::Request& request) {
-  Transaction& transaction = *connection.session().transaction;
-  if (connection.session().port != Port::kCluster || !announced.may_guard() || request.once || !transaction.writes())
-    return Finding::kNothing;
+  if (!announced.may_guard() || request.once || !connection.session().transaction->writes()) return Finding::kNothing;
   if (!connection.strict_barrier_passed()) return Finding::kNeedsBarrier;
   if (!announced.is_informed()) return Finding::kTooEarly;
-  std::vector<uint64_t>& spent = history_of(connection).spent_announced;
-  std::optional<uint64_t>& awaited = transaction.newest_awaited_announcement;
+  std::vector<uint64_t> discarding;
+  Finding finding = judge_by_address(connection, request, discarding);
+  if (finding == Finding::kNothing) finding = judge_by_slot(connection, request, discarding);
+  if (finding != Finding::kNothing || discarding.empty()) return finding;
+  std::ranges::copy(discarding, std::back_inserter(history_of(connection).spent_announced));
+  return Finding::kDiscarded;
+}
+
+WatchKeeper::Finding WatchKeeper::judge_by_slot(Connection& connection, const machine::Request& request,
+                                                std::vector<uint64_t>& discarding) {
+  if (connection.session().port != Port::kCluster) return Finding::kNothing;
+  const std::vector<uint64_t>& spent = history_of(connection).spent_announced;
+  std::optional<uint64_t>& awaited = connection.session().transaction->newest_awaited_announcement;
   uint64_t newest = 0;
-  for (const auto& [number, own_id] : announced.met_by(request)) {
-    const auto own = own_id ? held_.find(*own_id) : held_.end();
-    if (own != held_.end() && !own->second.is_in_doubt && !is_broken(*own->second.connection, true)) continue;
-    if (number <= awaited.value_or(number) && std::ranges::count(spent, number) == 0) newest = std::max(newest, number);
+  for (const AnnouncedWatches::Met& met : announced.met_by_slot(request)) {
+    held_.leave_if_broken(met.id, true);
+    if (held_.is_announced(met.id) && !held_.is_left_behind(met.id)) continue;
+    if (met.number <= awaited.value_or(met.number) && std::ranges::count(spent, met.number) == 0)
+      newest = std::max(newest, met.number);
   }
   if (newest == 0) return Finding::kNothing;
   awaited = newest;
-  if (connection.waited() < kOvertakingMax) return Finding::kTooEarly;
-  spent.push_back(newest);
-  return Finding::kDiscarded;
+  discarding.push_back(newest);
+  return connection.waited() < kOvertakingMax ? Finding::kTooEarly : Finding::kNothing;
+}
+
+WatchKeeper::Finding WatchKeeper::judge_by_address(Connection& connection, const machine::Request& request,
+                                                   std::vector<uint64_t>& discarding) {
+  if (!request.watches.empty()) return Finding::kNothing;
+  Transaction& transaction = *connection.session().transaction;
+  const uint64_t commands = transaction.hash_of_commands(request.database, clients_.backend.behaviour());
+  uint64_t newest = 0;
+  for (const AnnouncedWatches::Met& met :
+       announced.met_by_address(request, address_of(connection), commands, may_use_unnamed_keys(request))) {
+    if (!met.is_finished && std::ranges::count(history_of(connection).spent_announced, met.number) > 0) continue;
+    held_.leave_if_broken(met.id, !met.is_finished);
+    if (!met.is_left_behind && !held_.is_left_behind(met.id)) {
+      if (held_.is_announced(met.id) || has_answered(met.holder, transaction)) continue;
+      if (connection.waited() < kAnswerMax) return Finding::kTooEarly;
+    }
+    if (met.is_finished) return Finding::kMayHaveRun;
+    newest = std::max(newest, met.number);
+  }
+  if (newest != 0) discarding.push_back(newest);
+  return Finding::kNothing;
+}
+
+// A node announces what it has left behind ahead of its answer to a later ping.
+bool WatchKeeper::has_answered(feed::Incarnation holder, Transaction& transaction) {
+  RollCall& pings = clients_.pings;
+  if (!transaction.pinged_after) transaction.pinged_after = clients_.backend.shown();
+  if (pings.latest_own().position > *transaction.pinged_after)
+    return pings.answered(holder, {.position = *transaction.pinged_after + 1});
+  if (pings.claim_question(kPingPeriod)) clients_.announcer.post(Ping{});
+  return false;
 }
 
 // A library that replaces its connection may get its EXEC here before the old one's close has come. So a connection's
@@ -145,200 +185,63 @@ WatchKeeper::Finding WatchKeeper::look_over_table(Connection& connection, const 
   }
   for (const uint64_t id : met) {
     const WatchTable::Watch& watch = table.watches().at(id);
-    const auto own = held_.find(id);
-    const bool is_own = own != held_.end();
-    if (is_own && is_broken(*own->second.connection, true)) on_break(id, own->second);
-    const bool is_left = watch.left_at || (is_own && own->second.is_left_behind);
-    needs_log = needs_log || is_left || !is_own;
+    const Connection* holder = held_.connection_of(id);
+    // A close that the loop has yet to come to may prove clean, and so end a finished watch.
+    held_.leave_if_broken(id, !held_.is_finished(id) || connection.waited() >= kOvertakingMax);
+    const bool is_left = held_.is_left_behind(id);
+    needs_log = needs_log || is_left || holder == nullptr;
     if (is_first) awaited = std::max(awaited.value_or(0), watch.since);
-    waits = waits || (watch.since <= awaited && !is_left && !(is_own && own->second.connection == &connection));
+    if (is_left || holder == &connection) continue;
+    waits = waits || watch.since <= awaited || (held_.is_finished(id) && holder->is_hanging_up());
   }
-  if (news_alarm_->pending()) send_news();
+  if (!request.guard->watch && may_use_unnamed_keys(request)) {
+    for (const uint64_t id : table.watches_of(request.guard->address)) {
+      held_.leave_if_broken(id, is_first && !held_.is_finished(id));
+      needs_log = needs_log || held_.is_left_behind(id) || held_.connection_of(id) == nullptr;
+    }
+  }
+  held_.flush_news();
   if (waits && connection.waited() < kOvertakingMax) return Finding::kTooEarly;
   return needs_log ? Finding::kWatchesMet : Finding::kNothing;
 }
 
-void WatchKeeper::on_transaction_over(uint64_t id) {
-  const auto found = held_.find(id);
-  if (found == held_.end()) return;  // its connection has closed
-  found->second.over_at = clients_.loop.now();
-  ending_.push_back(id);
-  if (!ending_alarm_->pending()) ending_alarm_->after(kEndingPeriod);
-}
-
-bool WatchKeeper::has_delivered_reply(Held& held, Instant now) {
-  const Connection& connection = *held.connection;
-  if (!held.owes_reply) return true;
-  if (!held.receipt && (connection.in_flight() == 0 || now - *held.over_at > kReplyMax))
-    held.receipt.emplace(connection.socket(), connection.end_of_output());
-  return held.receipt && held.receipt->has_come(connection.socket(), connection.end_of_output());
-}
-
-// A reply that has arrived may yet go unread: a process that has stalled finds its timeout due, drops the connection
-// and sends the transaction again. If that did not run, it would then overwrite the change. So the watch lingers
-// until the client shows that it has gone on. That of a transaction that ran does not, or nearly every connection would
-// hold one.
-bool WatchKeeper::may_be_resent(uint64_t id, const Held& held) const {
-  const WatchTable* table = table_for(*held.connection);
-  if (table == nullptr || !held.owes_reply || held.is_in_doubt || held.connection->was_closed_cleanly()) return false;
-  const auto watch = table->watches().find(id);
-  return watch != table->watches().end() && watch->second.scope != WatchTable::Watch::Scope::kRan &&
-         held_by(*held.connection).back() == id && clients_.loop.now() - *held.over_at < kLingerMax;
-}
-
-void WatchKeeper::end(uint64_t id) {
-  if (const Held& held = held_.at(id); !held.is_in_doubt)
-    held.is_announced ? announced.withdraw(id) : news_.ended.push_back(id);
-  forget(id);
-  if (!ending_alarm_->pending()) ending_alarm_->after(kEndingPeriod);  // which sends the news
-}
-
-// A watch lasts until the reply to its EXEC has arrived, since until then its library may send the transaction again.
-void WatchKeeper::end_delivered() {
-  const Instant now = clients_.loop.now();
-  std::erase_if(ending_, [&](uint64_t id) {
-    const auto found = held_.find(id);
-    if (found == held_.end()) return true;
-    Held& held = found->second;
-    if (held.connection->hung_up() || !has_delivered_reply(held, now)) return false;
-    held.lingers = may_be_resent(id, held);
-    if (!held.lingers) end(id);
-    return true;
-  });
-  if (!news_.ended.empty()) send_news();
-  if (!ending_.empty()) ending_alarm_->after(kEndingPeriod);
+void WatchKeeper::on_unwatch(const Connection& connection) {
+  if (const std::optional<uint64_t> id = logged_watch_of(connection)) held_.end(*id);
 }
 
 void WatchKeeper::on_doubt(const Connection& connection) {
-  for (const uint64_t id : held_by(connection)) {
-    Held& held = held_.at(id);
-    if (!held.owes_reply || held.receipt) continue;
-    held.is_in_doubt = true;
-    leave_behind(id, held);
-  }
+  if (const std::optional<uint64_t> id = logged_watch_of(connection)) held_.on_doubt(*id);
 }
 
 // A client that quits sends nothing again, whether or not its replies arrive.
 void WatchKeeper::on_quit(const Connection& connection) {
-  for (const uint64_t id : held_by(connection)) held_.at(id).owes_reply = false;
+  on_unwatch(connection);
+  held_.end_finished(connection);
 }
-
-void WatchKeeper::on_close(const Connection& connection) {
-  for (const uint64_t id : held_by(connection)) {
-    if (on_break(id, held_.at(id))) {
-      forget(id);
-    } else {
-      end(id);
-    }
-    if (clients_.draining()) news_alarm_->this_turn();
-  }
-}
-
-bool WatchKeeper::on_break(uint64_t id, Held& held) {
-  const bool has_ended =
-      held.over_at && !held.is_in_doubt && has_delivered_reply(held, clients_.loop.now()) && !may_be_resent(id, held);
-  if (!has_ended) leave_behind(id, held);
-  return !has_ended;
-}
-
-void WatchKeeper::leave_behind(uint64_t id, Held& held) {
-  if (std::exchange(held.is_left_behind, true) || held.is_announced) return;
-  news_.left_behind.push_back(id);
-  news_alarm_->this_turn();
-}
-
-std::vector<uint64_t> WatchKeeper::held_by(const Connection& connection) const {
-  std::vector<uint64_t> ids;
-  for (auto at = by_connection_.lower_bound({&connection, 0}); at != by_connection_.end() && at->first == &connection;
-       ++at)
-    ids.push_back(at->second);
-  return ids;
-}
-
-bool WatchKeeper::holds(const Connection& connection) const {
-  const auto first = by_connection_.lower_bound({&connection, 0});
-  return first != by_connection_.end() && first->first == &connection;
-}
-
-void WatchKeeper::forget(uint64_t id) { by_connection_.erase({held_.extract(id).mapped().connection, id}); }
 
 // One question serves all the transactions that have arrived from that address.
 void WatchKeeper::on_contest(const machine::Guard& guard, std::span<const feed::Incarnation> holders) {
   const WatchTable& table = *clients_.backend.watch_table();
   for (const feed::Incarnation holder : holders) {
     if (table.has_asked(clients_.backend.incarnation(), {holder, guard.address, guard.map, guard.number})) continue;
-    std::erase_if(news_.questions, [&](const WatchQuestion& one) {
-      return one.node == holder && one.address == guard.address && one.map == guard.map;
-    });
-    news_.questions.push_back({holder, guard.address, guard.map, last_number_});
-    news_alarm_->this_turn();
+    held_.ask({holder, guard.address, guard.map, last_number_});
   }
 }
 
 void WatchKeeper::on_discard(const machine::Guard& guard, uint64_t watch) {
-  const auto own = guard.watch ? held_.find(*guard.watch) : held_.end();
   const auto sender = senders_.extract(guard.number);
-  Connection* connection = own != held_.end() ? own->second.connection
-                           : sender           ? clients_.find(sender.mapped())
-                                              : nullptr;
+  Connection* connection = guard.watch ? held_.connection_of(*guard.watch)
+                           : sender    ? clients_.find(sender.mapped())
+                                       : nullptr;
   if (connection == nullptr) return;
+  clients_.threads.fetch(*connection);
   std::vector<uint64_t>& spent = spent_watches(*connection, guard);
   if (std::ranges::count(spent, watch) == 0) spent.push_back(watch);
 }
 
 void WatchKeeper::on_progress() {
   announced.on_progress();
-  const WatchTable* table = clients_.backend.watch_table();
-  if (table == nullptr || table->watches().empty()) return;
-  const uint64_t call = table->last_call(clients_.backend.incarnation());
-  if (call != 0 && std::exchange(last_call_, call) != call) answer(*table);
-  if (clients_.coarse_now() - compared_at_ < kComparePeriod) return;
-  leave_unknown(*table);
-  for (auto next = held_.begin(); next != held_.end();) {
-    const auto& [id, held] = *next++;
-    if (held.lingers && !may_be_resent(id, held)) end(id);
-  }
-}
-
-// A node that was paused may come to a question before it has seen to its sockets, so now and then it asks the kernel.
-void WatchKeeper::answer(const WatchTable& table) {
-  const feed::Incarnation self = clients_.backend.incarnation();
-  const Instant now = clients_.loop.now();
-  const bool polls = now - polled_at_ >= kPollPeriod;
-  if (polls) polled_at_ = now;
-  news_.answers = table.questions_for(self);
-  std::map<uint64_t, std::optional<bool>> has_moved;  // by each address in question
-  for (const WatchQuestion& question : news_.answers) {
-    // A zone's map has one node for an address. Whichever that is by now, the client has used both.
-    std::optional<bool>& moved = has_moved[question.address];
-    if (question.map == own_map()) moved = true;
-  }
-  for (auto& [id, held] : held_) {
-    if (is_broken(*held.connection, polls)) on_break(id, held);
-    const auto moved = has_moved.find(held.address);
-    if (moved == has_moved.end() || held.over_at || held.connection->session().port != Port::kCluster) continue;
-    if (!moved->second)
-      moved->second = !clients_.locator.is_named_here(host_of(held.connection->socket()), Port::kCluster);
-    if (*moved->second) leave_behind(id, held);
-  }
-  send_news();
-}
-
-// A WATCH that had to wait for the log may have been passed by the news of its own end.
-void WatchKeeper::leave_unknown(const WatchTable& table) {
-  compared_at_ = clients_.coarse_now();
-  const feed::Incarnation self = clients_.backend.incarnation();
-  for (const auto& [id, watch] : table.watches()) {
-    if (watch.holder != self || watch.left_at || held_.contains(id)) continue;
-    news_.left_behind.push_back(id);
-    news_alarm_->this_turn();
-  }
-}
-
-// A node that has no way to the log joins anew, which leaves all its watches behind.
-void WatchKeeper::send_news() {
-  news_alarm_->cancel();
-  clients_.backend.submit({.note = machine::bytes_of_note(std::exchange(news_, {}))}, Tickets::kNone);
+  held_.on_progress();
 }
 
 }  // namespace lockstep::server

@@ -3,6 +3,7 @@
 
 #include "common/base/logging.h"
 #include "node/server/tickets.h"
+#include "node/server/transactions/held_watches.h"
 #include "sim/cluster/connection.h"
 #include "sim/cluster/seeds.h"
 #include "testing/machine_rig.h"
@@ -68,6 +69,16 @@ class WatchLeftBehind : public ::testing::Test {
     return node.value_or(0);
   }
   Bytes buy(Connection& connection) { return ask(connection, purchase); }
+  // The client has dropped its connections to node 0 with replies unread.
+  void drop_unread() {
+    world.run_for(1s);
+    world.network().reset("node0", "shop");
+    world.run_for(100ms);
+  }
+  void jump_clock() {
+    cluster.node(0).machine.loop().step_clocks(1h);
+    cluster.node(0).machine.loop().step_wall_clock(-1h);
+  }
   uint64_t bounces(size_t node) { return cluster.node(node).node()->machine()->admission().counters().bounces; }
 
   const std::vector<Bytes> purchase{"MULTI", "INCR gold", "EXEC"};
@@ -92,6 +103,7 @@ TEST_F(WatchLeftBehind, GuardsEveryTransactionWithoutAWatchOnEveryNodeForAMinute
     EXPECT_EQ(ask(next, {"MULTI", "GET gold", "EXEC"}), kDiscarded);
     EXPECT_EQ(ask(next, {"WATCH gold", "MULTI", "SET gold 0", "EXEC"}), kRan);
     EXPECT_EQ(ask(connect(node, Port::kPlain), {"MULTI", "SET gold 0", "EXEC"}), kRan);
+    next.close();
   }
   world.run_for(4s);
   EXPECT_EQ(buy(connect(1)), kRan);
@@ -243,6 +255,147 @@ TEST_F(WatchLeftBehind, ByAnExecInDoubtGuardsItsResendOnTheSameConnection) {
   EXPECT_EQ(buy(watcher), kDiscarded);
 }
 
+TEST_F(WatchLeftBehind, ByAnExecThatAJumpOfTheClockPutsInDoubt) {
+  Connection& watcher = spoiled_watch();
+  for (sim::Member& replica : cluster.replicas()) replica.pause();
+  const Bytes& outcome = send(watcher, purchase);
+  world.run_for(50ms);
+  jump_clock();
+  EXPECT_EQ(await(outcome), "INDOUBT");
+  for (sim::Member& replica : cluster.replicas()) replica.resume();
+  heal();
+  world.network().reset("node0", "shop");
+  world.run_for(1s);
+  EXPECT_EQ(buy(connect(1)), kDiscarded);
+}
+
+TEST_F(WatchLeftBehind, ByAnUnreadNilHoweverMuchTimeHasPassed) {
+  EXPECT_EQ(buy(spoiled_watch()), "nil");
+  world.run_for(1s);
+  jump_clock();
+  world.run_for(70s);
+  drop_unread();
+  EXPECT_EQ(buy(connect(1)), kDiscarded);
+}
+
+TEST_F(WatchLeftBehind, ByAnUnreadReplyWhateverWasSentBehindIt) {
+  for (const bool runs : {false, true}) {
+    Connection& watcher = connect(0);
+    ask(watcher, {"WATCH gold", runs ? "PING" : "SET gold 0"});
+    send(watcher, purchase);
+    ask(watcher, {"WATCH hat", "MULTI", "INCR hat", "EXEC"});
+    for (const Bytes command : {"PING", "UNWATCH", "WATCH hat"}) ask(watcher, {command});
+    drop_unread();
+    EXPECT_EQ(buy(connect(1)), runs ? "INDOUBT" : kDiscarded);
+  }
+  EXPECT_EQ(rival("GET gold"), "1");
+}
+
+TEST_F(WatchLeftBehind, ByACloseThatCameBeforeTheReplyThoughAProxyAcknowledgesThat) {
+  struct Proxy final : io::Socket::Handler {
+    void on_data(View /*bytes*/) override {}
+    void on_closed(const Status& /*cause*/) override {}
+  } proxy;
+  const std::unique_ptr<io::Socket> socket = shop.network.connect(cluster.client_address(0, Port::kStrict));
+  socket->start(proxy);
+  socket->output() += "WATCH gold\r\nSET gold 0\r\n";
+  world.run_for(500ms);
+  cluster.node(0).pause();
+  socket->output() += "MULTI\r\nINCR gold\r\nEXEC\r\nWATCH hat\r\nSET hat 1\r\n";
+  socket->finish_sending();
+  world.run_for(300ms);
+  cluster.node(0).resume();
+  world.run_for(1s);
+  EXPECT_EQ(buy(connect(1)), kDiscarded);
+}
+
+TEST_F(WatchLeftBehind, ByAnExecThatWasUndoneGuardsItsKeysAndDoesNotPassForRun) {
+  const std::vector<Bytes> costly{"MULTI", "INCR gold", "EVAL while(redis.call('GET','busy'))do(type)(1)end 0", "EXEC"};
+  rival("LOCKSTEP SET work-limit-units 100000");
+  rival("SET busy 1");
+  Connection& watcher = connect(0);
+  ask(watcher, {"WATCH gold"});
+  EXPECT_EQ(ask(watcher, costly), "ERR");
+  drop_unread();
+  rival("DEL busy");
+  EXPECT_EQ(ask(connect(1), costly), kRan);
+  EXPECT_EQ(ask(connect(1), costly), kDiscarded);
+}
+
+TEST_F(WatchLeftBehind, ByAnExecThatOnlyReadGuardsOnlyTheSameCommands) {
+  const std::vector<Bytes> look{"MULTI", "GET hat", "EXEC"};
+  Connection& watcher = connect(0);
+  ask(watcher, {"WATCH gold"});
+  EXPECT_EQ(ask(watcher, look), kRan);
+  drop_unread();
+  EXPECT_EQ(ask(connect(1), look), kRan);
+  EXPECT_EQ(buy(connect(1)), kRan);
+  EXPECT_EQ(ask(connect(1), look), kDiscarded);
+}
+
+TEST_F(WatchLeftBehind, KnowsAResendThatHasAScriptsTextInPlaceOfItsDigest) {
+  const Bytes script = "return(redis.call('INCR','gold'))";
+  Connection& watcher = connect(0);
+  const Bytes digest = ask(watcher, {"WATCH gold", "SCRIPT LOAD " + script});
+  EXPECT_EQ(ask(watcher, {"MULTI", "EVALSHA " + digest + " 1 gold", "EXEC"}), kRan);
+  drop_unread();
+  EXPECT_EQ(ask(connect(1), {"MULTI", "EVAL " + script + " 1 gold", "EXEC"}), "INDOUBT");
+}
+
+TEST_F(WatchLeftBehind, GuardsKeysThatNoCommandNames) {
+  const auto run = [&](const Bytes& command) { return ask(connect(1), {"MULTI", "INCR tries", command, "EXEC"}); };
+  const Bytes script = "EVAL return(redis.call('INCR','gold')) 0";
+  rival("RPUSH names ld");
+  Connection& watcher = connect(0);
+  ask(watcher, {"WATCH gold", "SELECT 1", "WATCH names"});
+  watcher.close();
+  world.run_for(100ms);
+  EXPECT_EQ(run(script), kRan);  // its own write is no change to it
+  for (const Bytes& command : {script, Bytes("SORT names BY go*"), Bytes("MOVE names 1"),
+                               Bytes("COPY names names DB 1"), Bytes("FLUSHDB"), Bytes("SWAPDB 1 2")})
+    EXPECT_EQ(run(command), kDiscarded) << command;
+  EXPECT_EQ(ask(connect(1), {"MULTI", "EVAL_RO return(redis.call('GET','gold')) 0", "EXEC"}), kDiscarded);
+  EXPECT_EQ(run("EVAL return(redis.call('INCR','hat')) 0"), kRan);
+  EXPECT_EQ(run("SWAPDB 2 3"), kRan);
+  EXPECT_EQ(rival("STRICT GET tries"), "3");
+  EXPECT_EQ(rival("GET gold"), "1");
+}
+
+TEST_F(WatchLeftBehind, IsNotOneOnAWholeConnectionWhoseKeyAScriptUses) {
+  spoiled_watch();
+  EXPECT_EQ(ask(connect(1), {"MULTI", "EVAL return(redis.call('INCR','gold')) 0", "EXEC", "GET gold"}), "1");
+}
+
+TEST_F(WatchLeftBehind, DoesNotMakeAScriptBounceForTheNumberOfItsKeys) {
+  Bytes command = "WATCH stock";
+  for (int count = 0; count < 300; ++count) command += fmt::format(" item{}", count);
+  Connection& watcher = connect(0);
+  ask(watcher, {command});
+  watcher.close();
+  world.run_for(100ms);
+  EXPECT_EQ(ask(connect(1), {"MULTI", "EVAL return(redis.call('INCR',KEYS[1])) 1 stock", "EXEC"}), kRan);
+  EXPECT_EQ(bounces(1), 0);
+}
+
+TEST_F(WatchLeftBehind, ByANodeThatWasAwayFromAnIdleClusterAndAgainByALaterBreak) {
+  for (const auto& [is_paused, length] : {std::pair(true, 3s), std::pair(false, 3s), std::pair(true, 100s)}) {
+    Connection& watcher = spoiled_watch();
+    is_paused ? cluster.node(0).pause() : world.network().isolate("node0");
+    for (const auto until = world.now() + length; world.now() < until; world.run_for(1s)) {
+      if (length > 60s) rival("INCR visits");  // so that the table drops the watch
+    }
+    is_paused ? cluster.node(0).resume() : world.network().heal();
+    heal();
+    world.run_for(100ms);
+    EXPECT_EQ(buy(connect(1)), kDiscarded) << length.count();
+    world.run_for(63s);
+    EXPECT_EQ(buy(connect(1)), kRan);
+    watcher.close();
+    EXPECT_EQ(buy(connect(1)), kDiscarded) << length.count();
+    world.run_for(62s);
+  }
+}
+
 TEST_F(WatchLeftBehind, ByARefusedExecWhoseConnectionIsThenReset) {
   Connection& watcher = spoiled_watch();
   for (sim::Member& replica : cluster.replicas()) replica.pause();
@@ -269,6 +422,17 @@ TEST_F(WatchLeftBehind, ByAClientThatTheMapHasMoved) {
   ASSERT_EQ(named_by(refuge), home);
   EXPECT_EQ(buy(connect(home, Port::kCluster)), kDiscarded);
   EXPECT_FALSE(watcher.closed());
+
+  // Its library keeps that connection, and comes back to it at the next failover.
+  world.run_for(62s);
+  EXPECT_EQ(buy(connect(home, Port::kCluster)), kRan);
+  cluster.node(home).stop();
+  world.run_for(3s);
+  EXPECT_EQ(ask(watcher, {"WATCH gold", "SET gold 0"}), "OK");
+  cluster.node(home).start();
+  heal();
+  world.run_for(1s);
+  EXPECT_EQ(buy(connect(home, Port::kCluster)), kDiscarded);
 }
 
 TEST_F(WatchLeftBehind, AtAnotherNodeDiscardsOneWriteWithItsHashTagOnEachConnectionToAClusterPort) {
@@ -313,20 +477,34 @@ TEST_F(WatchLeftBehind, IsNotOneWhoseTransactionEndedBeforeTheClose) {
   EXPECT_TRUE(table().watches().empty());
 }
 
-TEST_F(WatchLeftBehind, OneThatHasDiscardedItsTransactionEndsAtTheNextWatchOrACleanCloseOrInAMinute) {
-  const std::vector<std::function<void(Connection&)>> endings{
-      [&](Connection& watcher) { ask(watcher, {"WATCH hat", "UNWATCH"}); },
-      [&](Connection& watcher) { ask(watcher, {"QUIT"}); }, [&](Connection& watcher) { watcher.close(); },
-      [&](Connection& /*watcher*/) { world.run_for(65s); }};
+TEST_F(WatchLeftBehind, AFinishedOneEndsAtTheNextCheckAndSetOrQuitOrACleanClose) {
+  const std::vector<std::function<void(Connection&)>> endings{[&](Connection& watcher) { ask(watcher, {"QUIT"}); },
+                                                              [&](Connection& watcher) { watcher.close(); },
+                                                              [&](Connection& watcher) {
+                                                                ask(watcher, {"WATCH hat"});
+                                                                ask(watcher, {"MULTI", "INCR hat", "EXEC"});
+                                                              }};
   for (const auto& ending : endings) {
     Connection& watcher = spoiled_watch();
     EXPECT_EQ(buy(watcher), "nil");
     world.run_for(1s);
-    EXPECT_EQ(table().watches().size(), 1);
+    ASSERT_EQ(table().watches().size(), 1);
+    const uint64_t id = table().watches().begin()->first;
     ending(watcher);
     world.run_for(1s);
-    ASSERT_TRUE(table().watches().empty());
+    ASSERT_FALSE(table().watches().contains(id));
   }
+}
+
+TEST_F(WatchLeftBehind, FinishedOnesDoNotFillTheTable) {
+  Connection& busy = connect(0);
+  for (int count = 0; count < 40; ++count) ask(busy, {"WATCH gold", "MULTI", "INCR gold", "EXEC"});
+  world.run_for(1s);
+  EXPECT_EQ(table().watches().size(), HeldWatches::kFinishedOfConnectionMax + 1);
+  for (int count = 0; count < 30; ++count)
+    ask(connect(0), {"WATCH " + Bytes(32 * kKiB, 'k'), "MULTI", "GET gold", "EXEC"});
+  world.run_for(2s);
+  EXPECT_LE(table().room_taken(), HeldWatches::kRoomOfFinished);
 }
 
 TEST_F(WatchLeftBehind, IsNotOneOnAWholeConnectionAndAPipelineBesideItKeepsItsOrder) {

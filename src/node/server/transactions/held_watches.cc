@@ -1,0 +1,320 @@
+#include "node/server/transactions/held_watches.h"
+
+#include <ranges>
+
+#include "common/base/hash.h"
+#include "node/server/clients.h"
+
+namespace lockstep::server {
+namespace {
+
+using machine::WatchQuestion;
+using machine::WatchTable;
+
+constexpr Duration kNewsPeriod = 20ms;
+constexpr Duration kPollPeriod = 50ms;
+constexpr Duration kPulsePeriod = 250ms;
+constexpr Duration kReviewPeriod = 500ms;
+constexpr Duration kPauseMax = 1500ms;  // from one pulse to the next. No common client has timed out by then
+
+}  // namespace
+
+HeldWatches::HeldWatches(Clients& clients, AnnouncedWatches& announced)
+    : clients_(clients),
+      announced_(announced),
+      news_alarm_(clients.loop.alarm([this] { send_news(); })),
+      pulse_alarm_(clients.loop.alarm([this] {
+        leave_all_if_away();
+        if (!all_.empty()) pulse_alarm_->after(kPulsePeriod);
+      })),
+      receipt_alarm_(clients.loop.alarm([this] { withdraw_delivered(); })),
+      last_id_(clients.run_id % (AnnouncedWatches::kIdsMax / 2)) {}
+
+uint64_t HeldWatches::begin(Connection& connection, uint64_t address, bool is_announced) {
+  const std::vector<uint64_t> earlier = held_by(connection);
+  const uint64_t offset = connection.received_bytes() - connection.input_bytes();
+  for (size_t index = 0; index + kFinishedOfConnectionMax < earlier.size(); ++index) {
+    if (all_.at(earlier[index]).finished_at > offset) break;
+    end(earlier[index]);
+  }
+  if (!pulse_alarm_->pending()) {
+    awake_at_ = clients_.loop.now();
+    in_touch_as_ = clients_.backend.incarnation();
+    pulse_alarm_->after(kPulsePeriod);
+  }
+  all_.emplace_hint(all_.end(), ++last_id_, Held{&connection, address, is_announced});
+  by_connection_.emplace(&connection, last_id_);
+  return last_id_;
+}
+
+void HeldWatches::on_exec(uint64_t id, uint64_t commands, bool writes) {
+  Held& held = all_.at(id);
+  held.commands = commands;
+  held.writes = writes;
+}
+
+void HeldWatches::finish(uint64_t id) {
+  Held& held = all_.at(id);
+  const Connection& connection = *held.connection;
+  held.finished_at = connection.received_bytes();
+  held.was_closing = connection.hung_up() || connection.is_hanging_up();
+  if (held.is_announced) {
+    if (!held.writes) return end(id);
+    if (held.commands) announced_.finish(id, *held.commands);
+    if (connection.session().port != Port::kCluster) return;
+    receipts_.try_emplace(id, connection.socket(), connection.end_of_output());
+    if (!receipt_alarm_->pending()) receipt_alarm_->after(kNewsPeriod);
+  } else if (!held.writes) {
+    // The table sees no EXEC that only reads, and could not be told of one before behaviour 5.
+    if (clients_.backend.behaviour() < 5) return end(id);
+    held_news_.only_read[id] = *held.commands;
+    if (!news_alarm_->pending()) news_alarm_->after(kNewsPeriod);
+  }
+}
+
+// An announcement by slot discards strangers' transactions even while nothing breaks, so it cannot wait for more.
+void HeldWatches::withdraw_delivered() {
+  std::erase_if(receipts_, [&](const auto& entry) {
+    const auto& [id, receipt] = entry;
+    const Connection& connection = *all_.at(id).connection;
+    if (is_left_behind(id) || all_.at(id).was_closing) return true;
+    if (!receipt.has_come(connection.socket(), connection.end_of_output())) return false;
+    announced_.withdraw_slots(id);
+    return true;
+  });
+  if (!receipts_.empty()) receipt_alarm_->after(kNewsPeriod);
+}
+
+void HeldWatches::end(uint64_t id) {
+  const Held& held = all_.at(id);
+  if (held.is_in_doubt && is_left_behind(id)) return;
+  if (held.is_announced) {
+    announced_.withdraw(id);
+  } else {
+    news_.ended.push_back(id);
+    if (!news_alarm_->pending()) news_alarm_->after(kNewsPeriod);
+    is_news_urgent_ = is_news_urgent_ || is_left_behind(id);
+  }
+  forget(id);
+}
+
+void HeldWatches::end_finished(const Connection& connection, uint64_t offset) {
+  for (const uint64_t id : held_by(connection)) {
+    if (is_finished(id) && all_.at(id).finished_at <= offset) end(id);
+  }
+}
+
+void HeldWatches::on_doubt(uint64_t id) {
+  Held& held = all_.at(id);
+  if (!held.commands) return;  // it was a write ahead of EXEC
+  held.is_in_doubt = true;
+  leave_behind(id, held);
+}
+
+void HeldWatches::on_close(const Connection& connection) {
+  leave_all_if_away();
+  for (const uint64_t id : held_by(connection)) {
+    Held& held = all_.at(id);
+    if (held.finished_at && !held.was_closing && connection.was_closed_cleanly() && !is_left_behind(id)) {
+      end(id);
+    } else {
+      held.is_broken = true;
+      leave_behind(id, held);
+      forget(id);
+    }
+    if (clients_.draining() && news_alarm_->pending()) news_alarm_->this_turn();
+  }
+}
+
+// Of a connection on a client thread, only the kernel may be asked. One that hangs up comes to the loop.
+void HeldWatches::leave_if_broken(uint64_t id, bool polls) {
+  const auto found = all_.find(id);
+  if (found == all_.end() || found->second.is_broken) return;
+  Held& held = found->second;
+  const Connection& connection = *held.connection;
+  held.is_broken =
+      (connection.placement.thread == nullptr && connection.hung_up()) || (polls && connection.is_hanging_up());
+  if (held.is_broken) leave_behind(id, held);
+}
+
+// It says so again when it is back in touch, since the first word may have been lost, and the minute is to run from
+// then.
+void HeldWatches::leave_all_if_away() {
+  if (all_.empty()) return;
+  const Instant now = clients_.loop.now();
+  std::optional<feed::Incarnation> in_touch_as;
+  if (clients_.backend.state() != feed::NodeState::kCutOff) in_touch_as = clients_.backend.incarnation();
+  const bool was_paused = now - std::exchange(awake_at_, now) > kPauseMax;
+  if (std::exchange(in_touch_as_, in_touch_as) == in_touch_as && !was_paused) return;
+  for (auto& [id, held] : all_) leave_behind(id, held);
+  reviewed_at_ = clients_.coarse_now() - kReviewPeriod;
+}
+
+void HeldWatches::leave_behind(uint64_t id, Held& held) {
+  held.is_leaving = true;
+  if (held.is_announced) return announced_.leave_behind(id);
+  const bool stays_held = !held.is_broken && clients_.backend.behaviour() >= 5;
+  (stays_held ? held_news_.left_behind : news_.left_behind).push_back(id);
+  is_news_urgent_ = true;
+  news_alarm_->this_turn();
+}
+
+const WatchTable::Watch* HeldWatches::entry_of(uint64_t id) const {
+  const WatchTable* table = clients_.backend.watch_table();
+  if (table == nullptr) return nullptr;
+  const auto found = table->watches().find(id);
+  return found == table->watches().end() ? nullptr : &found->second;
+}
+
+Connection* HeldWatches::connection_of(uint64_t id) const {
+  return all_.contains(id) ? all_.at(id).connection : nullptr;
+}
+bool HeldWatches::is_announced(uint64_t id) const { return all_.contains(id) && all_.at(id).is_announced; }
+bool HeldWatches::is_finished(uint64_t id) const { return all_.contains(id) && all_.at(id).finished_at; }
+
+bool HeldWatches::is_left_behind(uint64_t id) const {
+  const WatchTable::Watch* entry = entry_of(id);
+  return (all_.contains(id) && all_.at(id).is_leaving) || (entry != nullptr && entry->left_at);
+}
+
+std::vector<uint64_t> HeldWatches::held_by(const Connection& connection) const {
+  std::vector<uint64_t> ids;
+  for (auto at = by_connection_.lower_bound({&connection, 0}); at != by_connection_.end() && at->first == &connection;
+       ++at)
+    ids.push_back(at->second);
+  return ids;
+}
+
+bool HeldWatches::follows_output_of(const Connection& connection) const {
+  return std::ranges::any_of(receipts_, [&](const auto& entry) { return connection_of(entry.first) == &connection; });
+}
+
+void HeldWatches::forget(uint64_t id) {
+  receipts_.erase(id);
+  announced_.disown(id);
+  by_connection_.erase({all_.extract(id).mapped().connection, id});
+}
+
+uint32_t HeldWatches::own_map() {
+  const feed::Member* self = clients_.locator.own_member();
+  return static_cast<uint32_t>(hash64(self != nullptr ? self->zone : "")) | 1;
+}
+
+void HeldWatches::ask(const WatchQuestion& question) {
+  std::erase_if(news_.questions, [&](const WatchQuestion& one) {
+    return one.node == question.node && one.address == question.address && one.map == question.map;
+  });
+  news_.questions.push_back(question);
+  is_news_urgent_ = true;
+  news_alarm_->this_turn();
+}
+
+void HeldWatches::on_progress() {
+  const WatchTable* table = clients_.backend.watch_table();
+  if (table == nullptr || (table->watches().empty() && all_.empty())) return;
+  const uint64_t call = table->last_call(clients_.backend.incarnation());
+  if (call != 0 && std::exchange(last_call_, call) != call) answer(*table);
+  if (clients_.coarse_now() - reviewed_at_ < kReviewPeriod || clients_.backend.state() != feed::NodeState::kServing)
+    return;
+  reviewed_at_ = clients_.coarse_now();
+  review(*table);
+  make_room(*table);
+}
+
+// A node that was paused may come to a question before it has seen to its sockets, so now and then it asks the kernel.
+void HeldWatches::answer(const WatchTable& table) {
+  leave_all_if_away();
+  news_.answers = table.questions_for(clients_.backend.incarnation());
+  if (news_.answers.empty()) return send_news();
+  const Instant now = clients_.loop.now();
+  const bool polls = now - polled_at_ >= kPollPeriod;
+  if (polls) polled_at_ = now;
+  std::map<uint64_t, std::optional<bool>> has_moved;  // by each address in question
+  for (const WatchQuestion& question : news_.answers) {
+    // A zone's map has one node for an address. Whichever that is by now, the client has used both.
+    std::optional<bool>& moved = has_moved[question.address];
+    if (question.map == own_map()) moved = true;
+  }
+  for (auto& [id, held] : all_) {
+    const auto moved = has_moved.find(held.address);
+    if (moved == has_moved.end()) continue;
+    leave_if_broken(id, polls);
+    if (held.finished_at || held.has_moved || held.connection->session().port != Port::kCluster) continue;
+    if (!moved->second)
+      moved->second = !clients_.locator.is_named_here(host_of(held.connection->socket()), Port::kCluster);
+    held.has_moved = *moved->second;
+    if (held.has_moved) leave_behind(id, held);
+  }
+  send_news();
+}
+
+// Compares what this node holds with what the table has.
+void HeldWatches::review(const WatchTable& table) {
+  const feed::Incarnation self = clients_.backend.incarnation();
+  // A WATCH that had to wait for the log may have been passed by the news of its own end.
+  for (const auto& [id, watch] : table.watches()) {
+    if (watch.holder != self || (watch.left_at && !watch.is_held) || all_.contains(id)) continue;
+    news_.left_behind.push_back(id);
+    news_alarm_->this_turn();
+  }
+  for (auto next = all_.begin(); next != all_.end();) {
+    auto& [id, held] = *next++;
+    if (const WatchTable::Watch* entry = entry_of(id)) {
+      held.is_leaving = held.is_leaving && !entry->left_at;
+    } else if (!held.finished_at) {
+      restore(id, held);
+    } else if (!held.is_announced) {
+      forget(id);
+    }
+  }
+}
+
+// The table lacks a watch that began during an upgrade, and drops one whose node is silent for a minute.
+void HeldWatches::restore(uint64_t id, Held& held) {
+  const Transaction& transaction = *held.connection->session().transaction;
+  if (clients_.backend.behaviour() < 5 || !transaction.bound || held.commands) return;
+  machine::RestoredWatch restored{id, held.address};
+  size_t bytes = 0;
+  for (const keyspace::Watch& watch : transaction.watches()) {
+    bytes += WatchTable::key_bytes(watch.key);
+    if (bytes > WatchTable::kKeyBytesOfWatchMax) break;
+    restored.keys.push_back({static_cast<uint32_t>(watch.database), Bytes(watch.key), watch.version, watch.time});
+  }
+  if (bytes > WatchTable::kKeyBytesOfWatchMax) restored.keys.clear();
+  send(std::move(restored));
+  if (std::exchange(held.is_announced, false)) announced_.withdraw(id);
+  if (held.is_leaving) leave_behind(id, held);
+}
+
+// If the table is crowded, each node keeps its share of finished watches, the newest.
+void HeldWatches::make_room(const WatchTable& table) {
+  if (table.room_taken() <= kRoomOfFinished) return;
+  const size_t share = kRoomOfFinished / std::max<size_t>(clients_.backend.member_count(), 1);
+  size_t taken = 0;
+  std::vector<uint64_t> excess;
+  for (const auto& [id, held] : std::views::reverse(all_)) {
+    const WatchTable::Watch* entry = held.finished_at ? entry_of(id) : nullptr;
+    if (entry == nullptr || is_left_behind(id)) continue;
+    taken += WatchTable::room_taken_by(*entry);
+    if (taken > share) excess.push_back(id);
+  }
+  for (const uint64_t id : excess) end(id);
+}
+
+void HeldWatches::flush_news() {
+  if (is_news_urgent_) send_news();
+}
+
+void HeldWatches::send_news() {
+  news_alarm_->cancel();
+  is_news_urgent_ = false;
+  if (!held_news_.only_read.empty() || !held_news_.left_behind.empty()) send(std::exchange(held_news_, {}));
+  send(std::exchange(news_, {}));
+}
+
+// A node that has no way to the log joins anew, which leaves all its watches behind.
+void HeldWatches::send(const machine::WatchNote& note) {
+  clients_.backend.submit({.note = machine::bytes_of_note(note)}, Tickets::kNone);
+}
+
+}  // namespace lockstep::server
