@@ -19,4 +19,4 @@ A replica's spare segments count toward `--retain`, up to 64 MB. So the manual's
 
 ## Test
 
-`test_a_killed_feed_resumes_whatever_the_sizes_of_the_writes`.
+`test_a_few_large_writes_after_many_small_ones_are_worth_a_saved_copy`.

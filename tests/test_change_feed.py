@@ -336,19 +336,21 @@ def test_changes_resume_after_messages_have_filled_the_log(make_cluster, tmp_pat
         await_output(second, '"after"')
 
 
-def test_a_killed_feed_resumes_whatever_the_sizes_of_the_writes(make_cluster, tmp_path):
-    cluster = make_cluster(logs=1, nodes=1, log_flags=["--retain", "16mb"])
-    client, flags = cluster.client(), []
-    for _ in range(1500):
+def test_a_few_large_writes_after_many_small_ones_are_worth_a_saved_copy(make_cluster, tmp_path):
+    """Or the log would leave the last copy behind, long before it left the consumer behind."""
+    cluster = make_cluster(logs=1, nodes=1, log_flags=["--retain", "64mb"])
+    client = cluster.client()
+    for _ in range(1000):
         client.ask("INCR", "visits")
-    for number in range(8):
-        with feed(cluster, tmp_path, f"run{number}", *flags) as changes:
-            await_output(changes, "printing the writes")
-            client.ask("SET", "picture", random.randbytes(1_200_000).hex())
-            wait_until(lambda: client.ask("SET", f"end:{number}", 1) == "OK")
-            await_output(changes, f'"end:{number}","1"]]}}\n')
-            changes.kill()
-        flags = ["--from", last(changes)]
+    with feed(cluster, tmp_path, "killed") as changes:
+        await_output(changes, "printing the writes")
+        for _ in range(20):
+            client.ask("SET", "picture", random.randbytes(1_000_000))
+        wait_until(lambda: client.ask("SET", "the end", 1) == "OK")
+        await_output(changes, "the end")
+        changes.kill()
+    saved = max((int(copy.name.removeprefix("copy-")) for copy in tmp_path.glob("follower/*/copy-*")), default=0)
+    assert sum(line["position"] > saved for line in lines_of(changes)) <= 12
 
 
 def test_a_followers_store_keeps_up_with_overwrites(make_cluster, redis_server, tmp_path):
@@ -356,9 +358,11 @@ def test_a_followers_store_keeps_up_with_overwrites(make_cluster, redis_server, 
     client, target, sizes = cluster.client(), redis_server.client(), []
     with exporter(cluster, redis_server.address, tmp_path) as export:
         await_output(export, "following")
-        for number in range(50):  # 200 MB, over 20 MB of data
+        for number in range(100):  # each 4 MB, over 20 MB of data
             client.pipeline([("SET", random.randrange(1000), random.randbytes(20_000)) for _ in range(200)])
             wait_until(lambda: client.ask("SET", "round", number) and target("GET", "round") == b"%d" % number)
             with suppress(FileNotFoundError):
                 sizes.append(sum(file.stat().st_size for file in tmp_path.glob("follower/*/work-*/store/*")))
-    assert min(sizes[-15:]) < 100 << 20, sizes
+            if number >= 35 and sizes[-1] < 50 << 20:
+                return
+    pytest.fail(f"the store keeps growing: {sizes}")

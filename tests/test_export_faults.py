@@ -4,6 +4,7 @@ import random
 import select
 import socket
 import threading
+import time
 from contextlib import suppress
 
 import pytest
@@ -19,8 +20,8 @@ PASS, LOSE_REQUEST, LOSE_REPLY = range(3)
 class Gate:
     """Stands before a target, and asks `judge` what to do with each transaction."""
 
-    def __init__(self, port):
-        self.port, self.judge = port, lambda transaction: PASS
+    def __init__(self, port, delay=0):
+        self.port, self.delay, self.judge = port, delay, lambda transaction: PASS
         self.listener = socket.create_server(("127.0.0.1", 0))
         self.address = f"127.0.0.1:{self.listener.getsockname()[1]}"
         threading.Thread(target=self.accept, daemon=True).start()
@@ -44,6 +45,7 @@ class Gate:
                 fate = self.judge(unsent) if is_transaction else PASS
                 if fate == LOSE_REQUEST:
                     return
+                time.sleep(self.delay)
                 target.sendall(unsent)
                 if fate == LOSE_REPLY:
                     return next(line for line in target.makefile("rb") if line.startswith(b"*"))
@@ -196,3 +198,57 @@ def test_an_export_shows_a_certificate(make_cluster, tmp_path):
         with exporter(cluster, f"127.0.0.1:{port}", tmp_path, "export", *flags) as export:
             await_output(export, "following")
             await_target(cluster.client(), target.client())
+
+
+def test_a_target_that_has_evicted_keys_is_no_success(make_cluster, redis_server, tmp_path):
+    cluster, target = make_cluster(logs=1, nodes=1), redis_server.client()
+    target("CONFIG", "SET", "maxmemory", "12mb", "maxmemory-policy", "volatile-lru")
+    with exporter(cluster, redis_server.address, tmp_path) as export:
+        await_output(export, "following")
+        while b"evicted_keys:0" in target("INFO", "stats"):
+            write(cluster.client(), "SET", key := random.random(), random.randbytes(1_000_000), "EX", 3600)
+            wait_until(lambda: target("EXISTS", key) or b"evicted_keys:0" not in target("INFO", "stats"))
+        assert export.stop() == 1 and "has evicted keys" in export.output()
+
+
+def test_an_export_finds_the_cluster_port_that_takes_writes(make_cluster, tmp_path):
+    cluster, standby = make_cluster(logs=1, nodes=1), make_cluster(logs=1, nodes=2)
+    for node in standby.nodes:
+        with exporter(cluster, f"127.0.0.1:{node.cluster_port}", tmp_path, str(node.port)) as export:
+            await_output(export, "following")
+            await_target(cluster.client(), standby.client())
+
+
+def test_an_export_leaves_a_silent_node(make_cluster, tmp_path):
+    cluster, standby = make_cluster(logs=1, nodes=1), make_cluster(logs=1, nodes=3)
+    with exporter(cluster, addresses(standby), tmp_path) as export:
+        await_output(export, "following")
+        standby.nodes[0].pause()
+        write(cluster.client(), "SET", "order", "paid")
+        wait_until(lambda: standby.client(1).ask("GET", "order") == b"paid", "the export", 45)
+        standby.nodes[0].resume()
+
+
+def test_a_far_target_gets_larger_transactions(make_cluster, redis_server, tmp_path):
+    cluster, gate, sizes = make_cluster(logs=1, nodes=1), Gate(redis_server.port, delay=0.1), []
+    with exporter(cluster, gate.address, tmp_path) as export:
+        await_output(export, "following")
+        assert export.stop() == 0
+        for _ in range(60):
+            write(cluster.client(), "SET", "picture", random.randbytes(500_000))
+        gate.judge = lambda transaction: sizes.append(len(transaction)) or time.sleep(0.3) or PASS
+        export.start()
+        await_output(export, "following", 2)
+        finish(export)
+    assert max(sizes) > 3 << 20
+
+
+def test_an_export_takes_up_a_new_password(make_cluster, redis_server, tmp_path):
+    cluster, target, file = make_cluster(logs=1, nodes=1), redis_server.client(), tmp_path / "password"
+    target("CONFIG", "SET", "requirepass", "old")
+    file.write_text("old\n")
+    with exporter(cluster, redis_server.address, tmp_path, "export", "--to-password-file", file) as export:
+        await_output(export, "following")
+        file.write_text("new\n")
+        target.pipeline([("CONFIG", "SET", "requirepass", "new"), ("CLIENT", "KILL", "TYPE", "normal")])
+        finish(export)

@@ -44,13 +44,16 @@ class Relay:
                 if b"MULTI\r\n" in unsent and not unsent.endswith(b"EXEC\r\n"):
                     continue
                 if self.lets_through(unsent):
-                    node.sendall(unsent)
+                    node.sendall(self.changed(unsent))
                 unsent = b""
 
     def lets_through(self, requests):
         if self.word in requests:
             self.kept = self.kept or requests
         return self.word not in requests
+
+    def changed(self, requests):
+        return requests
 
     def deliver(self):
         self.listener.shutdown(socket.SHUT_RDWR)
@@ -213,3 +216,12 @@ def test_followers_of_different_names_run_side_by_side(redis_server, shared_clus
             server.client()("INCR", name)
             cut_over(follower)
     assert client("STRICT", "MGET", "a", "b") == [b"1", b"1"]
+
+
+def test_a_cluster_that_cannot_count_its_keys_is_not_empty(redis_server, shared_cluster, client):
+    """DBSIZE can be too much work during a mass expiry. A command that fails stands in for it."""
+    client("SET", "game:jobs", "live")
+    relay = Relay(shared_cluster.nodes[0], b"no such word")
+    relay.changed = lambda requests: requests.replace(b"*1\r\n$6\r\nDBSIZE", b"*2\r\n$4\r\nLLEN\r\n$9\r\ngame:jobs")
+    refused = lockstep("import", "--from", saved_list(redis_server), "--to", relay.address)
+    assert "has 1 keys already" in refused.stderr and client("GET", "game:jobs") == b"live"

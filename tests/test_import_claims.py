@@ -5,8 +5,9 @@ from binascii import crc_hqx
 
 import pytest
 
+from datasets import contents
 from harness import PROGRAM, Process, lockstep, wait_until
-from importing import addresses, start_following
+from importing import addresses, held, start_following
 
 
 @pytest.fixture
@@ -69,3 +70,12 @@ def test_numbered_keys_do_not_pass_for_a_shard(cluster, imported):
 
 def test_quick_imports_do_not_use_up_their_numbers(cluster, imported):
     assert [number for number in range(50) if imported([f"key:{number}"], "--replace").returncode != 0] == []
+
+
+def test_an_import_finds_the_cluster_port_that_takes_writes(make_cluster, redis_server):
+    cluster = make_cluster(logs=1, nodes=2)
+    redis_server.client().pipeline([("SET", "gold", 1), ("SELECT", 3), ("SET", "gems", 1), ("SAVE",)])
+    for node in cluster.nodes:
+        address = f"127.0.0.1:{node.cluster_port}"
+        lockstep("import", "--from", redis_server.directory / "dump.rdb", "--to", address, "--flush", check=True)
+        assert held(cluster) == contents(redis_server.client())

@@ -5,7 +5,7 @@ import os
 import pytest
 
 from datasets import contents
-from harness import lockstep, wait_until
+from harness import PROGRAM, Process, lockstep, wait_until
 from importing import addresses, held
 
 
@@ -77,20 +77,36 @@ def test_a_library_that_the_cluster_cannot_hold_changes_nothing(importing, redis
     assert cluster.client()("KEYS", "*") == [b"mine"]
 
 
-def test_an_import_that_others_leave_no_room_says_so_and_can_be_finished(make_cluster, redis_server):
+def test_an_import_that_others_leave_no_room_says_so_and_can_be_finished(make_cluster, redis_server, tmp_path):
     cluster, source = make_cluster(logs=1, nodes=1, node_flags=["--disk", "64mb"]), redis_server.client()
     others = {f"other:{number}": os.urandom(1_000_000) for number in range(20)}
-    for key, value in others.items():
-        wait_until(lambda: cluster.client()("SET", key, value))
     for key in range(20):
         source("RPUSH", key, *(os.urandom(10_000) for _ in range(100)))
-    source("SAVE")
-    command = ("import", "--from", redis_server.directory / "dump.rdb", "--to", addresses(cluster), "--replace")
-    stopped = lockstep(*command)
-    assert stopped.returncode == 1 and "imported" not in stopped.stdout
-    assert "OOM" in stopped.stderr and "incomplete" in stopped.stderr and "again with --replace" in stopped.stderr
+    source("CONFIG", "SET", "repl-diskless-sync-delay", 600)
+    command = ("import", "--from", redis_server.address, "--to", addresses(cluster), "--replace")
+    with Process([PROGRAM, *command], tmp_path / "import.log") as stopped:
+        wait_until(lambda: b"wait_bgsave" in source("INFO", "replication"))  # it has seen how much room there is
+        for key, value in others.items():
+            wait_until(lambda: cluster.client()("SET", key, value))
+        source("CONFIG", "SET", "repl-diskless-sync-delay", 0)
+        assert stopped.wait() == 1 and "imported" not in stopped.output()
+    assert all(words in stopped.output() for words in ("OOM", "incomplete", "again with --replace"))
     for key, value in others.items():
         assert wait_until(lambda: cluster.client()("STRICT", "GET", key)) == value
     wait_until(lambda: cluster.client()("DEL", *others) >= 0)
     lockstep(*command, check=True)
     assert held(cluster) == contents(source)
+
+
+def test_with_replace_the_keys_that_stay_need_room_too(make_cluster, redis_server):
+    cluster, source = make_cluster(logs=1, nodes=1, node_flags=["--disk", "256mb"]), redis_server.client()
+
+    def imported(prefix):
+        source.pipeline([("FLUSHALL",), *(("SET", f"{prefix}{key}", os.urandom(100_000)) for key in range(800))])
+        source("SAVE")
+        return lockstep(
+            "import", "--from", redis_server.directory / "dump.rdb", "--to", addresses(cluster), "--replace"
+        )
+
+    assert [imported("first").returncode for _ in range(2)] == [0, 0]
+    assert "nothing was imported" in imported("second").stderr and cluster.client()("DBSIZE") == 800

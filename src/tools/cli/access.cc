@@ -26,7 +26,11 @@ Result<transfer::Login> Access::open(io::Env& env) const {
   if (certificate_file.empty() != key_file.empty() || (!key_file.empty() && authority_file.empty()))
     return misuse("{0}tls-cert-file and {0}tls-key-file go together, and with {0}tls-ca-file", flag_prefix);
   transfer::Login login{.user = user, .password_flag = flag_prefix + "password-file"};
-  RETURN_IF_ERROR(assign(login.password, read_password(password_file, user)));
+  const auto last = std::make_shared<Bytes>();
+  RETURN_IF_ERROR(assign(*last, read_password(env.disk, password_file, user)));
+  login.password = [&disk = env.disk, path = password_file, name = user, last] {
+    return *last = read_password(disk, path, name).value_or(*last);
+  };
   if (authority_file.empty()) return login;
   Result<std::unique_ptr<io::Network>> network =
       tls::make_dialing_network(env, authority_file, certificate_file, key_file);

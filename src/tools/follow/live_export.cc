@@ -13,9 +13,9 @@ namespace {
 using transfer::fail;
 using transfer::must;
 
-constexpr size_t kTransactionBytesMax = 2 * kMiB;
 constexpr size_t kQuickTransactionBytes = 64 * kKiB;
 constexpr Duration kBetweenBookmarks = 1s;  // while nothing is written
+constexpr Duration kBetweenEvictionChecks = 10s;
 constexpr Duration kBetweenRepairsMin = 500ms;
 constexpr Duration kBetweenRepairsMax = 60s;  // while it is far behind, when most would have to be repeated
 constexpr int kRestPerRepair = 4;
@@ -34,10 +34,11 @@ struct Progress {
   keyspace::Version version = 0;  // of the last write that was sent whole
   size_t commands_of_next = 0;    // that were sent, if the next write goes in parts
   int staged_in = -1;             // the database that has the staging key, if any has
+  int64_t evicted_keys = -1;      // by the target before the first copy, if that is known
 
   Bytes note() const {
-    return fmt::format("{} {} {} {} {} {} {}", exact, entry.position, entry.term.epoch, entry.term.round, version,
-                       commands_of_next, staged_in);
+    return fmt::format("{} {} {} {} {} {} {} {}", exact, entry.position, entry.term.epoch, entry.term.round, version,
+                       commands_of_next, staged_in, evicted_keys);
   }
   static std::optional<Progress> parse(const Bytes& note) {
     Progress read;
@@ -45,12 +46,18 @@ struct Progress {
     in >> read.exact >> read.entry.position >> read.entry.term.epoch >> read.entry.term.round >> read.version >>
         read.commands_of_next;
     const bool is_of_first_format = in.eof();
-    if (!is_of_first_format) in >> read.staged_in;
+    if (!is_of_first_format) in >> read.staged_in >> read.evicted_keys;
     if (is_of_first_format && read.commands_of_next > 0)  // it counted a write's commands another way
       fail("an export of release 0.5.0 stopped in the middle of a write. Let that release send the rest of it first");
     return in ? std::optional(read) : std::nullopt;
   }
 };
+
+// One transaction is in flight, so it has to hold what is written during a round trip.
+size_t transaction_bytes_for(Duration round_trip, uint64_t memory_bytes) {
+  constexpr uint64_t kBytesPerMs = 128 * kKiB;
+  return std::clamp(std::min(kBytesPerMs * (round_trip / 1ms), memory_bytes / 32), 2 * kMiB, 8 * kMiB);
+}
 
 // Whether a command has met a limit of the target's. Any other failure shows that its data was not the cluster's.
 bool has_met_limit(const Effects::Command& command, View error) {
@@ -65,7 +72,8 @@ class LiveExport {
       : errand_(origin.errand),
         target_(errand_, destination, origin.head().cluster),
         sent_(find_progress()),
-        follower_(origin, options, sent_ ? std::optional(sent_->exact) : std::nullopt) {
+        follower_(origin, options, sent_ ? std::optional(sent_->exact) : std::nullopt),
+        transaction_bytes_max_(transaction_bytes_for(target_.round_trip(), options.memory_bytes)) {
     sent_ ? resume() : copy_all();
   }
 
@@ -75,6 +83,7 @@ class LiveExport {
     forward(UINT64_MAX);
     const Instant due = follower_.is_near_end() ? repair_allowed_ : repair_allowed_ + kBetweenRepairsMax;
     if (!stale_.empty() && errand_.now() >= due && position() >= sent_->entry.position) repair();
+    if (errand_.now() >= eviction_check_due_) expect_no_evictions();
     follower_.save_if_due();
   }
 
@@ -82,6 +91,7 @@ class LiveExport {
     while (position() < std::max(end, sent_->entry.position)) step();
     while (!stale_.empty()) repair();
     send_gathered();
+    expect_no_evictions();
     fmt::print("{} has every write up to position {}\n", target_.address(), position());
     follower_.save();
   }
@@ -125,6 +135,7 @@ class LiveExport {
     const Position present = position();
     for (; follower_.applied() < present; follower_.save_if_due()) follower_.wait();
     const Copy copy = follower_.copy();
+    const int64_t evicted_keys = target_.evicted_keys();
     gather({{.words = {"FLUSHALL"}}});  // of what an interrupted copy has left
     if (target_.has_libraries()) gather({{.words = {"FUNCTION", "FLUSH"}}});
     uint64_t parts = 0;
@@ -137,8 +148,22 @@ class LiveExport {
     while (!stale_.empty()) send_stale(copy);
     while (follower_.next(copy.state.position)) continue;
     sent_ = {copy.state.position, copy.state.roster.bookmark().stamp, copy.state.version};
+    sent_->evicted_keys = evicted_keys;
     send_gathered();
     log_info("copied {} keys", keys);
+  }
+
+  // A restart sets the count back to 0.
+  void expect_no_evictions() {
+    eviction_check_due_ = errand_.now() + kBetweenEvictionChecks;
+    const int64_t count = target_.evicted_keys();
+    const int64_t before = std::exchange(sent_->evicted_keys, count);
+    if (count == before || count == 0 || before < 0) return;
+    target_.run({}, {}, kDiffers).IgnoreError();
+    fail(
+        "{} has evicted keys, so it differs from the cluster. Set its maxmemory-policy to noeviction, empty it, and "
+        "run this again",
+        target_.address());
   }
 
   void forward(Position at_most) {
@@ -179,7 +204,7 @@ class LiveExport {
 
   void send_alone(Effects::Write write, size_t first_command, raft::Stamp entry) {
     if (!wholes_.empty()) send_gathered();
-    wholes_.push_back({write.size(), kTransactionBytesMax, entry, write.version});
+    wholes_.push_back({write.size(), transaction_bytes_max_, entry, write.version});
     gathered_ = std::move(write);
     send_gathered(first_command);
   }
@@ -231,7 +256,7 @@ class LiveExport {
       if (aborts > 0 && aborts < (last > first ? kAbortsBeforeHalving : kAbortsBeforeCutting)) continue;
       const bool is_too_much = aborts > 0 || absl::IsOutOfRange(status);
       if (last == first) is_too_much&& batch.size() > 1 ? cut(first, batch.size() / 2) : must(status);
-      transaction_bytes_ = status.ok() ? std::min(kTransactionBytesMax, transaction_bytes_ / 64 * 65 + 64)
+      transaction_bytes_ = status.ok() ? std::min(transaction_bytes_max_, transaction_bytes_ / 64 * 65 + 64)
                                        : std::min(bytes, transaction_bytes_) / 2;
       if (!status.ok()) continue;
       first_command = wholes_[last].end;
@@ -310,11 +335,13 @@ class LiveExport {
   std::optional<Staging::Key> staged_;
   Instant repair_allowed_ = errand_.now();
   Instant bookmark_due_;
+  Instant eviction_check_due_;
 
   Effects::Write gathered_;  // of several small writes, or of one large one
   std::vector<Whole> wholes_;
   size_t gathered_bytes_ = 0;
-  size_t transaction_bytes_ = kTransactionBytesMax;
+  size_t transaction_bytes_max_;
+  size_t transaction_bytes_ = transaction_bytes_max_;
 };
 
 }  // namespace

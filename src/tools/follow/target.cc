@@ -13,12 +13,11 @@ using transfer::fail;
 using transfer::parse;
 
 constexpr Duration kPatience = 60s;
-constexpr Duration kStalenessMax = 2s;  // of what a Lockstep node shows
-constexpr auto kPassingErrors =
-    std::to_array<View>({"-BUSY ", "-CLUSTERDOWN ", "-INDOUBT ", "-LOADING ", "-NOTRUN ", "-TRYAGAIN "});
+constexpr Duration kNodeSilenceMax = 3s;  // a node answers a write within 2
+constexpr Duration kStalenessMax = 2s;    // of what a Lockstep node shows
 constexpr auto kErrorsOfSize = std::to_array<View>(
     {"-ERR request too large", "-ERR too much work", "-ERR transaction too large", "-OOM one command"});
-constexpr size_t kUnsentBytesMax = 4 * kMiB;
+constexpr size_t kUnsentBytesMax = 4 * kMiB;  // of a write that is too large to be in memory
 constexpr size_t kOwn = SIZE_MAX;
 constexpr size_t kOwnRename = SIZE_MAX - 1;
 constexpr View kKeyPrefix = "lockstep:export:";
@@ -115,7 +114,8 @@ Target::Target(transfer::Errand& errand, transfer::Destination destination, Clus
     : errand_(errand),
       destination_(std::move(destination)),
       key_(fmt::format("{}{:016x}", kKeyPrefix, source)),
-      run_id_(errand.env().loop.entropy()) {}
+      run_id_(errand.env().loop.entropy()),
+      node_silence_max_(kNodeSilenceMax) {}
 
 Bytes Target::next_bookmark(View note) { return fmt::format("{:016x}.{} {}", run_id_, ++transactions_, note); }
 
@@ -148,6 +148,15 @@ bool Target::is_known_empty() {
     fail("{} has keys, and no export from this cluster has written them. Give an empty server", address());
   if (has_libraries()) fail("{} has function libraries. Give an empty server, or send it FUNCTION FLUSH", address());
   return watched_.has_value();  // a broken connection has lost its watch
+}
+
+int64_t Target::evicted_keys() {
+  Bytes request;
+  encode_request({"INFO", "stats"}, request);
+  while (true) {
+    if (const auto replies = exchange(request, 1))
+      return parse_integer(transfer::info_field(replies->front(), "evicted_keys")).value_or(0);
+  }
 }
 
 bool Target::has_libraries() {
@@ -242,7 +251,8 @@ std::optional<Result<Target::Outcome>> Target::transact(Batch batch, const Stagi
     if (is_standby() && command.words[0] == "SET" && command.words[1] == key_of_reverse)
       fail("{} is itself exported to this cluster, so writes would go round for ever. Stop that export", address());
     transaction.add(command, place);
-    return goes_well = transaction.requests.size() < kUnsentBytesMax || send_up_to(1 + transaction.places.size());
+    return goes_well = batch.write->shelved.empty() || transaction.requests.size() < kUnsentBytesMax ||
+                       send_up_to(1 + transaction.places.size());
   });
   if (!goes_well) {
     client_.reset();  // which ends the transaction
@@ -261,6 +271,7 @@ std::optional<Result<Target::Outcome>> Target::transact(Batch batch, const Stagi
     return reconnect(failure("{} discards this export's transactions", address()));
 
   failing_since_.reset();
+  if (batch.size() > 0) node_silence_max_ = kNodeSilenceMax;
   const std::vector<resp::Value>& time = results.back().items;
   time_ = parse_integer(time[0].text).value_or(0) * 1000 + parse_integer(time[1].text).value_or(0) / 1000 + 1;
   Outcome outcome;
@@ -274,10 +285,11 @@ std::optional<Result<Target::Outcome>> Target::transact(Batch batch, const Stagi
 
 // Each connection asks anew, since an address can come to lead elsewhere.
 bool Target::connect() {
-  client_.emplace(errand_, address(), destination_.login);
+  client_.emplace(errand_, address(), destination_.login,
+                  destination_.nodes.size() > 1 || is_standby() ? node_silence_max_ : kPatience);
   checked_database_ = 0;
   Bytes request;
-  encode_request({"INFO", "server", "lockstep"}, request);
+  encode_request({"INFO", "server", "cluster", "lockstep"}, request);
   const auto replies = exchange(request, 1);
   if (!replies) return false;
   const Bytes& info = replies->front();
@@ -285,6 +297,8 @@ bool Target::connect() {
   const View server = transfer::info_field(info, "server_name");
   is_redis_ = server != "lockstep" && server != "valkey";
   standby_id_ = server == "lockstep" ? transfer::info_field(info, "cluster_id") : View();
+  if (!is_standby() && transfer::info_field(info, "cluster_enabled") == "1")
+    fail("{} is in cluster mode. Give --to a server that is not", address());
   may_admit_ = is_standby() && parse_integer(transfer::info_field(info, "behaviour_version")).value_or(0) >= 5;
   if (Bytes(kKeyPrefix) + standby_id_ == key_)
     fail("{} is a node of the cluster that is being exported. Give --to another server", address());
@@ -293,27 +307,31 @@ bool Target::connect() {
 
 std::optional<std::vector<Bytes>> Target::exchange(View requests, size_t count) {
   if (!client_ && !connect()) return std::nullopt;
+  const Instant start = errand_.now();
   client_->send(requests);
   std::vector<Bytes> replies;
   while (replies.size() < count) {
     Result<Bytes> reply = client_->receive();
+    if (!reply.ok() && errand_.now() - start > node_silence_max_)  // a large command may take so long on a slow link
+      node_silence_max_ = std::min(kPatience, 2 * node_silence_max_);
     if (!reply.ok()) return reconnect(reply.status());
-    if (is_error(*reply) && is_among(*reply, kPassingErrors))
-      return reconnect(failure("{} answers {}", address(), quoted(parse(*reply).text)));
+    if (transfer::is_passing(*reply))
+      return reconnect(failure("{} answers {}", address(), quoted(parse(*reply).text)), *reply);
     replies.push_back(*std::move(reply));
   }
+  round_trip_ = std::min<Duration>(round_trip_, errand_.now() - start);
   return replies;
 }
 
-std::nullopt_t Target::reconnect(const Status& cause) {
-  const bool has_been_reached = transactions_ > 0;
+std::nullopt_t Target::reconnect(const Status& cause, View reply) {
+  const bool has_been_reached = transactions_ > 0 || reply.starts_with("-MOVED ");
   if (!has_been_reached && current_ + 1 == destination_.nodes.size()) transfer::must(cause);
   if (!failing_since_) log_warning("{}; trying again", message_of(cause));
   failing_since_ = failing_since_.value_or(errand_.now());
   if (errand_.now() - *failing_since_ > kPatience) transfer::must(cause);
   client_.reset();
   watched_.reset();
-  current_ = (current_ + 1) % destination_.nodes.size();
+  current_ = destination_.node_after(current_, reply);
   errand_.sleep(100ms);
   return std::nullopt;
 }

@@ -31,8 +31,10 @@ class Target {
 
   Bytes staging_key() const { return key_ + ":staged"; }
   bool is_standby() const { return !standby_id_.empty(); }
-  bool has_libraries();                  // a user that may not list them has none
-  UnixMs time() const { return time_; }  // by its own clock, no earlier than the last transaction
+  int64_t evicted_keys();                              // since its start
+  bool has_libraries();                                // a user that may not list them has none
+  UnixMs time() const { return time_; }                // by its own clock, no earlier than the last transaction
+  Duration round_trip() const { return round_trip_; }  // the shortest so far
   const Bytes& address() const { return destination_.nodes[current_]; }
 
  private:
@@ -42,7 +44,7 @@ class Target {
   std::optional<Status> check_database(int database);
   std::optional<Result<Outcome>> transact(Batch batch, const Staging& staging, const Bytes& bookmark);
   std::optional<Result<Outcome>> refusal_of(const Bytes& error);
-  std::nullopt_t reconnect(const Status& cause);
+  std::nullopt_t reconnect(const Status& cause, View reply = {});
 
   bool connect();
   bool is_known_empty();
@@ -63,6 +65,8 @@ class Target {
   std::optional<Bytes> watched_;  // what the key held when this connection began to watch it
   int checked_database_ = 0;      // the highest that this connection has found
   UnixMs time_ = 0;
+  Duration round_trip_ = Duration::max();
+  Duration node_silence_max_;  // after which another node is tried
   std::optional<Instant> failing_since_;
 };
 

@@ -8,15 +8,15 @@ namespace lockstep::transfer {
 Client::Client(Errand& errand, Bytes address, const Login& login, Duration silence_max)
     : errand_(errand),
       address_(std::move(address)),
-      password_(login.password),
+      password_(login.password()),
       password_flag_(login.password_flag),
       silence_max_(silence_max),
-      logging_in_(!login.password.empty()),
+      logging_in_(!password_.empty()),
       socket_((login.tls ? *login.tls : errand.env().network).connect(address_)),
       heard_(errand.now()) {
   socket_->start(*this);
   if (!logging_in_) return;
-  login.user == "default" ? send({"AUTH", login.password}) : send({"AUTH", login.user, login.password});
+  login.user == "default" ? send({"AUTH", password_}) : send({"AUTH", login.user, password_});
 }
 
 void Client::send(View encoded) {
@@ -70,6 +70,12 @@ void Client::on_data(View bytes) {
 void Client::on_closed(const Status& cause) {
   closed_.Update(failure("the connection to {} ended: {}", address_, cause.ok() ? "it hung up" : message_of(cause)));
   errand_.wake();
+}
+
+bool is_passing(View reply) {
+  constexpr auto kErrors =
+      std::to_array<View>({"-BUSY ", "-CLUSTERDOWN ", "-INDOUBT ", "-LOADING ", "-MOVED ", "-NOTRUN ", "-TRYAGAIN "});
+  return reply.starts_with('-') && std::ranges::any_of(kErrors, [&](View start) { return reply.starts_with(start); });
 }
 
 resp::Value parse(View reply) {

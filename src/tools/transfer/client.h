@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <optional>
 
 #include "node/resp/reply_parser.h"
@@ -11,7 +12,7 @@ namespace lockstep::transfer {
 
 struct Login {
   Bytes user = "default";
-  Bytes password;                           // none is sent if it is empty
+  std::function<Bytes()> password;          // as of now, since it may be rotated. None is sent if it is empty
   std::shared_ptr<io::Network> tls;         // null for plain TCP
   Bytes password_flag = "--password-file";  // to name in errors
 };
@@ -49,6 +50,7 @@ class Client final : private io::Socket::Handler {
   Instant heard_;
 };
 
+bool is_passing(View reply);            // an error that the same request may not get later, or at another node
 resp::Value parse(View reply);          // of a whole reply, into which it points
 View info_field(View info, View name);  // empty if there is none
 

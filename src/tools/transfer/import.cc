@@ -200,10 +200,49 @@ cache::SpaceSize rehearse(Errand& errand, io::File& file, View name, const Limit
   return size;
 }
 
-// How much of the cluster's keys `--replace`, or the flush of a shard, will take away is not known.
-void expect_room(const Limits& limits, cache::SpaceSize size, const ImportOptions& options, bool of_shard) {
-  const bool only_adds = of_shard && !options.flush && !options.replace;
-  size.bytes += only_adds ? limits.stored_bytes : limits.lasting_bytes;
+SourceKeys names_in(Errand& errand, io::File& file, View name) {
+  struct Names final : rdb::FileSink {
+    explicit Names(Pass& of) : pass(of) {}
+    rdb::ValueSink& key(const rdb::Key& key) override {
+      if (key.database < keyspace::kDatabasesMax) keys.set(static_cast<int>(key.database), key.name, SourceKeys::kHeld);
+      pass.show("listing", ++count);
+      return discard;
+    }
+    void unsupported(View /*what*/, bool /*of_key*/) override {}
+    void library(View /*source*/) override {}
+
+    Pass& pass;
+    SourceKeys keys{true};
+    uint64_t count = 0;
+    rdb::Discard discard;
+  };
+  Pass pass(errand, file, name);
+  Names names(pass);
+  pass.run(names);
+  return std::move(names.keys);
+}
+
+// Of the cluster's keys that the import will neither overwrite nor flush, as far as MEMORY USAGE tells.
+uint64_t bytes_that_stay(Uploader& uploader, Visitor<bool(int database, View key)> stays) {
+  cache::SpaceSize size;
+  uploader.report_to([&](int, resp::Args, const resp::Value& reply) {
+    if (reply.type == resp::Type::kInteger) size.add({1, static_cast<uint64_t>(reply.number)});
+  });
+  for (int database = 0; database < uploader.limits().databases; ++database) {
+    uploader.scan(database, [&](View key) {
+      if (stays(database, key)) uploader.add(database, {"MEMORY", "USAGE", key}, 1, true);
+    });
+  }
+  uploader.finish();
+  uploader.report_to(nullptr);
+  return size.stored_bytes();
+}
+
+// Finding out what stays takes a scan of the cluster, so that is done only if it decides.
+void expect_room(const Limits& limits, cache::SpaceSize size, Visitor<uint64_t()> staying_bytes) {
+  if (limits.capacity.holds({size.records, size.bytes + limits.stored_bytes})) return;
+  const bool fits_alone = limits.capacity.holds({size.records, size.bytes + limits.lasting_bytes});
+  size.bytes += std::min(limits.stored_bytes, limits.lasting_bytes + (fits_alone ? staying_bytes() : 0));
   if (limits.capacity.holds(size)) return;
   if (size.stored_bytes() <= limits.capacity.stored_bytes)
     fail("nothing was imported: the cluster has too little memory to index it all. Raise --memory on every node");
@@ -238,7 +277,14 @@ std::optional<Handover> copy(Errand& errand, io::File& file, View name, View mar
   const ShardFile& contents = inspector.shard_file();
   const Source::Slots filled = live != nullptr ? slots_of(share) : contents.used_slots();
   if (options.flush && live == nullptr) expect_no_other_shards(*uploader, claim->list(), contents, name);
-  expect_room(limits, size, options, share.has_value());
+  expect_room(limits, size, [&]() -> uint64_t {
+    if (!options.flush && !options.replace) return share ? limits.stored_bytes : 0;
+    if ((options.flush && !share) || !uploader->may_scan()) return 0;
+    if (options.flush)
+      return bytes_that_stay(*uploader, [&](int, View key) { return !share->test(server::slot_of(key)); });
+    const SourceKeys replaced = names_in(errand, file, name);
+    return bytes_that_stay(*uploader, [&](int database, View key) { return !replaced.holds(database, key); });
+  });
   Pass load(errand, file, name);
   Loader loader(errand, options, load, inspector, options.replace || share);
   const auto take_ids = [&](View of) {

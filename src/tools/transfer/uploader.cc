@@ -4,6 +4,7 @@
 
 #include "common/base/logging.h"
 #include "common/base/numbers.h"
+#include "common/io/address.h"
 #include "node/data/keyspace/catalog.h"
 #include "node/machine/once.h"
 #include "tools/transfer/effect.h"
@@ -21,11 +22,6 @@ constexpr Duration kSilenceMax = 10s;  // a node answers a write within 2
 constexpr Duration kRetryAfter = 200ms;
 constexpr uint64_t kNumbersPerMs = 1024 * machine::kOnceWindow;
 
-bool is_passing(View reply) {
-  constexpr std::array<View, 5> kPrefixes = {"-LOADING", "-CLUSTERDOWN", "-TRYAGAIN", "-NOTRUN", "-INDOUBT"};
-  return std::ranges::any_of(kPrefixes, [&](View prefix) { return reply.starts_with(prefix); });
-}
-
 // Whether ONCE has refused a number for having been used or passed.
 bool is_used(View reply) {
   return reply.starts_with("-STALESEQ") || reply.substr(1).starts_with(machine::OnceLedger::kReusedError);
@@ -39,6 +35,18 @@ std::vector<View> arguments_of(View encoded) {
     if (token.type == resp::Type::kBulk) args.push_back(token.text);
   }
   return args;
+}
+
+size_t Destination::node_after(size_t current, View reply) {
+  if (!reply.starts_with("-MOVED ")) return (current + 1) % nodes.size();
+  const View text = parse(reply).text;
+  const View address = text.substr(text.rfind(' ') + 1);
+  const size_t colon = address.rfind(':');
+  const auto port = static_cast<uint16_t>(parse_integer(address.substr(colon + 1)).value_or(0));
+  const Bytes named = io::Address{Bytes(address.substr(0, colon)), port}.text();
+  const size_t index = std::ranges::find(nodes, named) - nodes.begin();
+  if (index == nodes.size()) nodes.push_back(named);
+  return index;
 }
 
 Uploader::Uploader(Errand& errand, Destination destination)
@@ -62,8 +70,7 @@ Uploader::Uploader(Errand& errand, Destination destination)
 }
 
 Client& Uploader::client() {
-  if (!client_)
-    client_.emplace(errand_, destination_.nodes[node_ % destination_.nodes.size()], destination_.login, kSilenceMax);
+  if (!client_) client_.emplace(errand_, destination_.nodes[node_], destination_.login, kSilenceMax);
   return *client_;
 }
 
@@ -96,30 +103,38 @@ void Uploader::expect_not_overtaken() {
   if (!withdraw(++last_number_)) fail("{}", kOvertaken);
 }
 
-std::vector<Bytes> Uploader::enlist(View name) {
+Bytes Uploader::ask(std::initializer_list<View> args) {
   for (const Instant since = errand_.now();;) {
-    client().send({"LOCKSTEP", "IMPORTS", name});
-    const Result<Bytes> reply = client().receive();
-    if (!reply.ok() || is_passing(*reply)) {
-      retry_or_fail(reply.ok() ? failure("{}", parse(*reply).text) : reply.status(), since);
-      continue;
-    }
-    const resp::Value listed = parse(*reply);
-    if (listed.type == resp::Type::kError && !listed.text.starts_with("ERR unknown"))
-      fail("{} answered {}", client().address(), listed.text);
-    std::vector<Bytes> names;
-    names.reserve(listed.items.size());
-    for (const resp::Value& item : listed.items) names.emplace_back(item.text);
-    return names;
+    client().send(args);
+    Result<Bytes> reply = client().receive();
+    if (reply.ok() && !is_passing(*reply)) return *std::move(reply);
+    retry_or_fail(reply, since);
   }
 }
 
+std::vector<Bytes> Uploader::enlist(View name) {
+  const Bytes reply = ask({"LOCKSTEP", "IMPORTS", name});
+  const resp::Value listed = parse(reply);
+  if (listed.type == resp::Type::kError && !listed.text.starts_with("ERR unknown"))
+    fail("{} answered {}", client().address(), listed.text);
+  std::vector<Bytes> names;
+  names.reserve(listed.items.size());
+  for (const resp::Value& item : listed.items) names.emplace_back(item.text);
+  return names;
+}
+
+bool Uploader::may_scan() { return !ask({"SCAN", "0", "COUNT", "1"}).starts_with("-NOPERM"); }
+
 uint64_t Uploader::count_keys() {
   uint64_t keys = 0;
-  Report earlier = std::exchange(report_, [&](int, resp::Args, const resp::Value& reply) { keys += reply.number; });
+  std::vector<int> uncounted;  // DBSIZE is too much work while very many keys await their sweep
+  Report earlier = std::exchange(report_, [&](int database, resp::Args, const resp::Value& reply) {
+    reply.type == resp::Type::kError ? uncounted.push_back(database) : void(keys += reply.number);
+  });
   for (int database = 0; database < limits_.databases; ++database) add(database, {"DBSIZE"}, 1, true);
   finish();
   report_ = std::move(earlier);
+  for (const int database : uncounted) scan(database, [&](View /*key*/) { ++keys; });
   return keys;
 }
 
@@ -158,28 +173,26 @@ std::set<Bytes, std::less<>> Uploader::scan(int database, Visitor<void(View key)
   };
   // A cursor is not taken to another node.
   for (Instant progressed = errand_.now();;) {
-    const Status status = scan_once(origin, visit_unwritten, progressed);
-    if (status.ok()) break;
+    const std::optional<Result<Bytes>> fault = scan_once(origin, visit_unwritten, progressed);
+    if (!fault) break;
     finish_closed();
-    retry_or_fail(status, progressed);
+    retry_or_fail(*fault, progressed);
   }
   for (const Bytes& key : put_off) visit(key);
   return written;
 }
 
-Status Uploader::scan_once(int database, Visitor<void(View key)> visit, Instant& progressed) {
+std::optional<Result<Bytes>> Uploader::scan_once(int database, Visitor<void(View key)> visit, Instant& progressed) {
   Client scanner(errand_, client().address(), destination_.login, kSilenceMax);
   scanner.send({"SELECT", IntegerText(database).view()});
-  const Result<Bytes> selected = scanner.receive();
-  RETURN_IF_ERROR(selected.status());
-  if (selected->starts_with('-')) return failure("{}", parse(*selected).text);
+  Result<Bytes> selected = scanner.receive();
+  if (!selected.ok() || selected->starts_with('-')) return selected;
   Bytes cursor = "0";
   for (int64_t count = kKeysPerScan;;) {
     scanner.send({"STRICT", "SCAN", cursor, "COUNT", IntegerText(count).view()});
-    const Result<Bytes> bytes = scanner.receive();
-    RETURN_IF_ERROR(bytes.status());
+    Result<Bytes> bytes = scanner.receive();
+    if (!bytes.ok() || is_passing(*bytes)) return bytes;
     const resp::Value reply = parse(*bytes);
-    if (is_passing(*bytes)) return failure("{}", reply.text);
     if (reply.items.size() != 2) {
       count /= 10;
       if (count == 0) fail("the cluster refused SCAN: {}", reply.text);
@@ -189,7 +202,7 @@ Status Uploader::scan_once(int database, Visitor<void(View key)> visit, Instant&
     progressed = errand_.now();
     errand_.progress([&] { return fmt::format("going through the cluster's keys in database {}", database); });
     cursor = reply.items[0].text;
-    if (cursor == "0") return {};
+    if (cursor == "0") return std::nullopt;
   }
 }
 
@@ -263,11 +276,12 @@ Uploader::Attempt Uploader::send(Commands commands, uint64_t number) {
   return attempt;
 }
 
-void Uploader::retry_or_fail(const Status& cause, Instant since) {
+void Uploader::retry_or_fail(const Result<Bytes>& reply, Instant since) {
+  const Status cause = reply.ok() ? failure("{}", parse(*reply).text) : reply.status();
   if (errand_.now() - since > kPatience) fail("giving up after a minute of trying: {}", message_of(cause));
   errand_.progress([&] { return fmt::format("waiting for the cluster: {}", message_of(cause)); });
   client_.reset();
-  ++node_;
+  node_ = destination_.node_after(node_, reply.value_or(""));
   errand_.sleep(kRetryAfter);
 }
 
@@ -288,7 +302,7 @@ Bytes Uploader::outcome(Commands commands, Attempt attempt) {
     }
     if (reply.ok() && !is_passing(*reply)) return *reply;
     in_doubt = true;
-    retry_or_fail(reply.ok() ? failure("{}", parse(*reply).text) : reply.status(), since);
+    retry_or_fail(reply, since);
   }
 }
 

@@ -13,6 +13,9 @@ namespace lockstep::transfer {
 struct Destination {
   std::vector<Bytes> nodes;
   Login login;
+
+  // The index of the node to try after that one. A cluster port's MOVED names it, and it is added if need be.
+  size_t node_after(size_t current, View reply);
 };
 
 class Uploader {
@@ -51,6 +54,7 @@ class Uploader {
   const Limits& limits() const { return limits_; }  // as they were at the start
 
   uint64_t count_keys();
+  bool may_scan();  // a user with rules may not
   // After all that was added. A key may come more than once, and `visit` may add commands. A whole that is still open
   // is not sent, so the keys that it writes are left out, and returned.
   std::set<Bytes, std::less<>> scan(int database, Visitor<void(View key)> visit);
@@ -70,8 +74,10 @@ class Uploader {
     size_t replies = 0;
   };
 
-  void finish_closed();  // all but an open whole, which stays gathered
-  Status scan_once(int database, Visitor<void(View key)> visit, Instant& progressed);
+  Bytes ask(std::initializer_list<View> args);  // what does no harm if it runs twice, while nothing is in flight
+  void finish_closed();                         // all but an open whole, which stays gathered
+  // Gives what has broken it off, if anything has.
+  std::optional<Result<Bytes>> scan_once(int database, Visitor<void(View key)> visit, Instant& progressed);
   static size_t weakest_bond(Commands commands);
   void note_parted(Bond bond);
   void send_gathered();
@@ -81,7 +87,7 @@ class Uploader {
   Bytes run_nothing(uint64_t number) { return outcome({}, send({}, number)); }
   bool withdraw(uint64_t number);
   void report(const Command& command, const resp::Value& reply);
-  void retry_or_fail(const Status& cause, Instant since);
+  void retry_or_fail(const Result<Bytes>& reply, Instant since);
   Client& client();
 
   Errand& errand_;
