@@ -19,4 +19,22 @@ steps down, twice at most until it has been near again. So a cluster that was al
 
 **Test.** `Reach.OneThatIsMerelyFarMakesWayButNotForEverIfAllAre`.
 
+**Later: split votes after it stepped down.** Seed 731660 missed its 15 s, and the next 10,000 seeds did not. A follower had restarted, so only the far replica and one other could vote, and they held five elections.
+The far one gave up before a round trip had passed. Its voter went on waiting for it, and answered its pre-votes with "an election is under way". When that wait ended, both stood at once, and again after each longer wait.
+Now a pre-vote from the candidate ends the voter's wait, as one from the leader always did. The table gives the time from the restart to a near leader, in 1,764 stories with 140 to 480 ms each way.
+
+| option | worst | stories over 8 s |
+| --- | --- | --- |
+| As it was | 15.5 s | 45 |
+| A: a far leader that wins again makes way after 0.5 s, not 3 s | 15.5 s | 33 |
+| A, and B: a voter whose candidate failed defers as if it had lost itself | 8.5 s | 5 |
+| A, and the pre-vote ends the wait | 7.7 s | 0 |
+| B, and the pre-vote ends the wait | 7.7 s | 0 |
+
+The last two rows share only the change that was kept, and it needs no new state. The first guess, that a far leader should stay until it has admitted the restarted replica, made the seed pass and changed nothing in a smaller sweep.
+The test is `Reach.AFarLeaderIsSoonReplacedThoughAFollowerRestartsAsItStepsDown`. The sweep also showed that a leader whose round trip is 240 ms can stay.
+
+**Later: 240 ms.** The leader judged its distance by the age of the oldest unanswered round. Just after an answer that is up to a beat of 50 ms short of the round trip, and each dip under 200 ms began the 3 s anew.
+It now takes the age of the newest answered round. `Reach.ALeaderMakesWayFromARoundTripOf200MsOn` failed at 210 and 240 ms; now those leaders go within 5 s, and one at 190 stays.
+
 **What is left.** A replica that has been far ever since it started stays if it wins, and so does a leader under 200 ms away. Writes are then slow, and within their deadline.

@@ -1,5 +1,7 @@
 # On small data, a long log delays a replica's vote (open)
 
+The restart has [since been mended](replica-start.md). Only the empty disk is still open.
+
 Found by: a tester of the core (a model), on the real system.
 
 **How it shows.** With 5 MB of data and 1.6 GB of retained log, a replica votes 4.1 s after a restart and 5.0 s after losing its disk. 2 s are promised. With a log of 20 MB it takes 0.2 s. Nothing is lost.

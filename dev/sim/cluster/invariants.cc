@@ -5,6 +5,18 @@ namespace {
 
 constexpr Duration kStaleMax = 2s;
 
+// As `map.upper_bound(key)`. It is asked after every event, and nearly always about one of the last few keys.
+template <typename Map>
+Map::iterator first_after(Map& map, const typename Map::key_type& key) {
+  auto next = map.end();
+  for (int steps = 0; steps < 2 && next != map.begin(); ++steps) {
+    const auto before = std::prev(next);
+    if (before->first <= key) return next;
+    next = before;
+  }
+  return map.upper_bound(key);
+}
+
 }  // namespace
 
 Invariants::Invariants(Cluster& cluster, Verdict& verdict) : cluster_(cluster), verdict_(verdict) {
@@ -24,6 +36,8 @@ void Invariants::observe_replicas() {
     if (state == nullptr) continue;
     if (replica.replica()->consensus()->leader() != nullptr) check_leader(replica, *state);
     trimmed_ = std::max(trimmed_, state->log.base().stamp.position);
+    if (const Position commit = state->log.commit(); state->log.stamp_at(commit).term == state->term())
+      committed_[state->term()] = std::max(committed_[state->term()], commit);
     if (state->log.commit() <= members_as_of_) continue;
     members_as_of_ = state->log.commit();
     for (Copy& copy : copies_) {
@@ -43,16 +57,30 @@ void Invariants::observe(const Member& node, Copy& copy) {
   copy.served |= copy.member && state == feed::NodeState::kServing;
   if (state == feed::NodeState::kDiverged || node.node()->machine() == nullptr) return;
   check_applied(node, *node.node()->machine());
+  if (const keyspace::Version answered = node.node()->answered(); answered > 0 && answered != copy.answered)
+    answered_.try_emplace(copy.answered = answered, cluster_.world().now());
   check_acknowledged(node, *node.node()->machine());
 }
 
-// A term has one leader, whose log has every entry of that term or before that any node has applied.
+// An entry that its own term did not commit is committed by a later one. A leader of a term between may lack it.
+raft::Term Invariants::committed_in(raft::Stamp applied) const {
+  const auto own = committed_.find(applied.term);
+  if (committed_.empty() || (own != committed_.end() && own->second >= applied.position)) return applied.term;
+  // A recovery may have given up what an earlier epoch committed at that position, if no node saw it.
+  const raft::Term earliest = std::max(applied.term, {committed_.rbegin()->first.epoch, 0});
+  for (auto later = committed_.lower_bound(earliest); later != committed_.end(); ++later) {
+    if (later->second >= applied.position) return later->first;
+  }
+  return earliest;
+}
+
+// A term has one leader, whose log has every applied entry that was committed in that term or before.
 void Invariants::check_leader(const Member& replica, const raft::State& state) {
   const Member* first = leaders_.try_emplace(state.term(), &replica).first->second;
   verdict_.require(first == &replica, "{} and {} led in one term", first->machine.name(), replica.machine.name());
   if (applied_.empty()) return;
   const auto& [position, newest] = *applied_.rbegin();
-  verdict_.require(state.term() < newest.term || state.log.holds({newest.term, position}),
+  verdict_.require(state.term() < newest.committed_in || state.log.holds({newest.term, position}),
                    "{} leads without position {}, which a node has applied", replica.machine.name(), position);
 }
 
@@ -60,13 +88,16 @@ void Invariants::check_leader(const Member& replica, const raft::State& state) {
 void Invariants::check_applied(const Member& node, const machine::Machine& machine) {
   const Duration now = cluster_.world().now();
   const raft::Stamp stamp = machine.state().roster.bookmark().stamp;
+  const auto next = first_after(applied_, stamp.position);
   if (machine.applier().between_entries()) {
-    const Applied& first = applied_.try_emplace(stamp.position, now, stamp.term, machine.fingerprint()).first->second;
+    const Applied& first = applied_
+                               .try_emplace(next == applied_.begin() ? next : std::prev(next), stamp.position, now,
+                                            stamp.term, committed_in(stamp), machine.fingerprint())
+                               ->second;
     verdict_.require(first.term == stamp.term && first.fingerprint == machine.fingerprint(),
                      "{} differs from another node at position {}", node.machine.name(), stamp.position);
   }
   if (node.node()->lease().is_vouched()) return;
-  const auto next = applied_.upper_bound(stamp.position);
   if (next == applied_.end() || now - next->second.first_at <= kStaleMax + node.unaware_of(now)) return;
   verdict_.require(node.node()->state() != feed::NodeState::kServing,
                    "{} serves without position {}, which another node applied {} ms ago", node.machine.name(),
@@ -76,8 +107,7 @@ void Invariants::check_applied(const Member& node, const machine::Machine& machi
 // A node that serves has every operation that was answered 2 s ago, whatever its lease rests on.
 void Invariants::check_acknowledged(const Member& node, const machine::Machine& machine) {
   const Duration now = cluster_.world().now();
-  if (node.node()->answered() > 0) answered_.try_emplace(node.node()->answered(), now);
-  const auto next = answered_.upper_bound(machine.state().version);
+  const auto next = first_after(answered_, machine.state().version);
   if (next == answered_.end() || now - next->second <= kStaleMax + node.unaware_of(now)) return;
   verdict_.require(node.node()->state() != feed::NodeState::kServing,
                    "{} serves without operation {}, which another node answered {} ms ago", node.machine.name(),

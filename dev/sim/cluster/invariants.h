@@ -17,6 +17,7 @@ class Invariants {
     Bytes address;
     Position checkpoint = 0;
     uint64_t disks_lost = 0;
+    keyspace::Version answered = 0;  // as last noted
     bool member = false;
     bool served = false;  // since it became a member
     bool lost = false;    // its data, and it has not served since
@@ -25,6 +26,7 @@ class Invariants {
   void check();
   void observe_replicas();
   void observe(const Member& node, Copy& copy);
+  raft::Term committed_in(raft::Stamp applied) const;
   void check_leader(const Member& replica, const raft::State& state);
   void check_applied(const Member& node, const machine::Machine& machine);
   void check_acknowledged(const Member& node, const machine::Machine& machine);
@@ -37,9 +39,11 @@ class Invariants {
   Position members_as_of_ = 0;
 
   std::map<raft::Term, const Member*> leaders_;
+  std::map<raft::Term, Position> committed_;  // the last of its own entries that each term has committed
   struct Applied {
     Duration first_at;
     raft::Term term;
+    raft::Term committed_in;
     uint64_t fingerprint;
   };
   std::map<Position, Applied> applied_;             // by any node

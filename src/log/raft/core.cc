@@ -131,7 +131,10 @@ void Core::on_testimony(const NodeStart& node, Incarnation candidate, const Witn
 }
 
 void Core::on_pre_vote(const Address& from, Incarnation incarnation) {
-  if (follower_ && follower_->leader() == from) heeded_until_ = state_.now.steady;  // it has stepped down
+  // A leader that asks has stepped down, and a candidate that asks has given up. To go on waiting for that candidate
+  // would keep it from standing again until this replica stands too, and they would split the vote.
+  if (follower_ && (follower_->leader().empty() ? state_.hard_state.vote == incarnation : follower_->leader() == from))
+    heeded_until_ = state_.now.steady;
   if (!led()) pre_vote_at_ = std::min(pre_vote_at_, state_.now.steady);  // this replica may be the better placed
   state_.send(from, opinion(), incarnation);
 }

@@ -128,7 +128,10 @@ void Leader::time_majority() {
   const Duration waited = unanswered == 0 ? 0us : now - round_starts_[round_starts_.size() - unanswered];
   if (unanswered == 0 && established()) state_.note_nearness();
   if (answered > 0 && waited < kRoundTripNear) near_at_ = now;
-  if (waited < (may_make_way ? kRoundTripBorne : kRoundTripMax)) {
+  // Just after an answer, `waited` is up to a beat short of the round trip. The answered round's age never is.
+  const bool knows_answered = unanswered > 0 && unanswered < round_starts_.size();
+  const Duration round_trip = knows_answered ? now - round_starts_[round_starts_.size() - unanswered - 1] : waited;
+  if (may_make_way ? round_trip < kRoundTripBorne : waited < kRoundTripMax) {
     far_since_.reset();
   } else if (!far_since_) {
     far_since_ = now;

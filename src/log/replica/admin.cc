@@ -125,6 +125,12 @@ Status lack_of_standing(const Result<AdminReply>& reply) {
   return outcome != nullptr ? absl::UnavailableError(outcome->message) : feed::garbled();
 }
 
+Status outcome_in(const Result<AdminReply>& reply) {
+  if (!reply.ok()) return absl::UnavailableError(reply.status().message());
+  const auto* outcome = std::get_if<Outcome>(&*reply);
+  return outcome == nullptr ? feed::garbled() : Status(outcome->code, outcome->message);
+}
+
 // Or it may have been deposed without knowing, and know nothing of the members that were added since.
 bool is_followed(const Standing& leader, const Survey& survey) {
   const size_t in_its_term = std::ranges::count_if(survey, [&](const auto& answer) {
@@ -216,14 +222,6 @@ void Admin::ask(const raft::Address& replica, const AdminRequest& request, Durat
   call.limit->after(patience);
 }
 
-void Admin::order(const raft::Address& replica, const AdminRequest& request, Callback<void(Status)> done) {
-  ask(replica, request, kOrderPatience, [done = std::move(done)](Result<AdminReply> reply) mutable {
-    if (!reply.ok()) return done(absl::UnavailableError(reply.status().message()));
-    const auto* outcome = std::get_if<Outcome>(&*reply);
-    done(outcome == nullptr ? feed::garbled() : Status(outcome->code, outcome->message));
-  });
-}
-
 void Admin::survey(Callback<void(Survey)> done) {
   surveyed_ = std::move(done);
   for (const raft::Address& replica : replicas_) inquire(replica);
@@ -300,8 +298,8 @@ void Admin::init(Callback<void(Result<ClusterId>)> done) {
 }
 
 void Admin::found(const raft::Address& replica, const AdminRequest& request, Callback<void(Status)> done) {
-  order(replica, request, [this, done = std::move(done)](const Status& status) mutable {
-    if (!status.ok()) return done(status);
+  ask(replica, request, kOrderPatience, [this, done = std::move(done)](const Result<AdminReply>& reply) mutable {
+    if (const Status status = outcome_in(reply); !status.ok()) return done(status);
     survey_until(loop_.now() + kProgressPatience, [done = std::move(done)](const Survey& survey, bool last) mutable {
       const bool led = leader_in(survey) != nullptr;
       if (led || last)
@@ -336,9 +334,12 @@ void Admin::command(AdminRequest request, Callback<void(View)> progress, Callbac
     Callback<void(Status)> done;
     Status last;
     Instant news_at;
-    bool begun = false;  // after that, what is missing may be this errand's own work
+    bool begun = false;    // after that, what is missing may be this errand's own work
+    raft::Address leader;  // while it is at work on the request
 
+    // A survey can take seconds, and a leader that is not asked for so long takes the operator to have given up.
     static void step(const std::shared_ptr<Errand>& errand) {
+      if (!errand->leader.empty()) return order(errand, feed::kDialPatienceMax);
       errand->admin.survey([errand](const Survey& survey) {
         const Standing* leader = leader_in(survey);
         if (leader == nullptr) return judge(errand, lack_of_leader(survey));
@@ -349,8 +350,15 @@ void Admin::command(AdminRequest request, Callback<void(View)> progress, Callbac
           return judge(errand, is_followed(*leader, survey) ? found : unsure);
         }
         errand->begun = true;
-        errand->admin.order(leader->address, errand->request,
-                            [errand](const Status& status) { judge(errand, status); });
+        errand->leader = leader->address;
+        order(errand, kOrderPatience);
+      });
+    }
+    static void order(const std::shared_ptr<Errand>& errand, Duration patience) {
+      errand->admin.ask(errand->leader, errand->request, patience, [errand](const Result<AdminReply>& reply) {
+        const Status status = outcome_in(reply);
+        if (!reply.ok() || status == not_the_leader()) errand->leader.clear();
+        judge(errand, status);
       });
     }
     static void judge(const std::shared_ptr<Errand>& errand, const Status& status) {

@@ -65,7 +65,6 @@ class Admin {
 
   void ask(const raft::Address& replica, const AdminRequest& request, Duration patience,
            Callback<void(Result<AdminReply>)> done);
-  void order(const raft::Address& replica, const AdminRequest& request, Callback<void(Status)> done);
   void inquire(const raft::Address& replica);
   void conclude_survey();
 

@@ -52,6 +52,9 @@ struct MoveLeader {
   raft::Address address;
   FIELDS(address)
 };
+// What any other replica says to an order that only the leader takes.
+inline Status not_the_leader() { return absl::UnavailableError("there is no leader"); }
+
 using AdminRequest = std::variant<Inquire, Form, Restart, RemoveNode, ChangeReplica, MoveLeader, Recover, NodeStops>;
 
 // Since this process began.

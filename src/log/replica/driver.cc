@@ -343,17 +343,33 @@ Result<raft::Leader*> Driver::settled_leader() {
   wake();
   raft::Leader* leader = core_.leader();
   if (leader == nullptr || !sequencer_ || !leader->established() || leader->handing_over()) {
-    return absl::UnavailableError("there is no leader");
+    return not_the_leader();
   }
   if (!core_.log().controls_settled()) return absl::UnavailableError("a change of members is not committed yet");
   return leader;
+}
+
+Driver::Barrier Driver::begin_barrier() {
+  wake();
+  return {core_.state().term(), core_.leader()->request_round(true)};
+}
+
+std::optional<Status> Driver::outcome_of(const Barrier& barrier) const {
+  if (core_.leader() == nullptr || core_.state().term() != barrier.term) return not_the_leader();
+  return core_.leader()->confirmed().round >= barrier.round ? std::optional(Status()) : std::nullopt;
 }
 
 Status Driver::remove_node(const RemoveNode& request) {
   const auto leader = settled_leader();
   if (!leader.ok()) return leader.status();
   const bool seated = core_.log().latest().find_seat(request.address) != nullptr;
-  if (!seated && !core_.log().latest().in_crew(request.address)) return {};
+  if (!seated && !core_.log().latest().in_crew(request.address)) {
+    // A recovery may give up a committed entry that no node has seen and some replica lacks.
+    const Position kept =
+        std::max({core_.log().base().stamp.position, core_.state().shown, (*leader)->stored_everywhere()});
+    if (kept >= core_.log().node_left_at()) return {};
+    return absl::UnavailableError("another data node, or else every replica, must see the removal");
+  }
   if (seated && !request.force) RETURN_IF_ERROR(sequencer_->member_manager().prepare_removal(request.address));
   (*leader)->append(raft::Remove{request.address, true});
   return absl::UnavailableError("the removal is not committed yet");

@@ -28,6 +28,15 @@ class Driver final : private NodeService::Host {
   Status change_replica(const ChangeReplica& request);
   Status move_leader(const MoveLeader& request);
 
+  // A deposed leader would judge those by members that have since changed. So their last answer waits until a majority
+  // has confirmed that this replica still led when it was asked.
+  struct Barrier {
+    raft::Term term;
+    uint64_t round = 0;
+  };
+  Barrier begin_barrier();                                         // on the leader only
+  std::optional<Status> outcome_of(const Barrier& barrier) const;  // once there is one
+
   Status restart(const Restart& request);
   void retire();
   bool still_needed() const;  // by a handover

@@ -10,7 +10,7 @@ namespace lockstep::log {
 namespace {
 
 constexpr Duration kReviewInterval = 100ms;
-constexpr Duration kTrimmingPause = 1s;
+constexpr Duration kTrimmingPause = 3s;  // the farthest operator asks again within this
 constexpr Duration kRemovalRememberedFor = 5s;
 constexpr Duration kSucceededAfter = 10s;
 constexpr Duration kLostWithReplicaAfter = 5s;
@@ -230,6 +230,7 @@ Status MemberManager::prepare_removal(View address) {
   Status verdict = check_removal(address, asked->second.first);
   if (!absl::IsUnavailable(verdict)) removals_.erase(asked);
   if (absl::IsUnavailable(verdict)) trimming_paused_until_ = now() + kTrimmingPause;
+  if (removals_.empty()) trimming_paused_until_ = {};
   return verdict;
 }
 

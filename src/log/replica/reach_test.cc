@@ -384,6 +384,35 @@ TEST_P(Reach, OneThatIsMerelyFarMakesWayButNotForEverIfAllAre) {
   }
 }
 
+TEST_P(Reach, ALeaderMakesWayFromARoundTripOf200MsOn) {
+  for (const Duration round_trip : {120ms, 190ms, 210ms, 240ms}) {
+    SCOPED_TRACE(round_trip / 1ms);
+    begin();
+    const size_t first = leader();
+    for (Duration one_way = 0ms; one_way <= round_trip / 2; one_way += 5ms) {
+      set_distance(replica(first).name(), one_way);
+      world().run_for(20ms);
+    }
+    world().run_for(5s);
+    EXPECT_EQ(leader() != first, round_trip > 200ms);
+  }
+}
+
+// The restarted replica may not vote yet, so the other two need each other's votes.
+TEST_P(Reach, AFarLeaderIsSoonReplacedThoughAFollowerRestartsAsItStepsDown) {
+  for (Duration one_way = 224ms; one_way <= 350ms; one_way += 7ms) {
+    for (const Duration restart_after : {250ms, 3000ms}) {
+      SCOPED_TRACE(fmt::format("{} ms away, restart after {} ms", one_way / 1ms, restart_after / 1ms));
+      begin();
+      const size_t first = leader();
+      set_distance(replica(first).name(), one_way);
+      world().run_for(restart_after);
+      replica(first + 2).restart();
+      EXPECT_TRUE(cluster().poll_until([&] { return cluster().leader().value_or(first) != first; }, 9s));
+    }
+  }
+}
+
 TEST_P(Reach, TwoThatAreFarApartDoNotSplitTheVoteAgainAndAgain) {
   for (Duration one_way = 110ms; one_way <= 200ms; one_way += 10ms) {
     SCOPED_TRACE(one_way / 1ms);

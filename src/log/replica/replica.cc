@@ -7,10 +7,13 @@ namespace lockstep::log {
 namespace {
 
 constexpr Duration kHandoverPoll = 1ms;
+constexpr Duration kBarrierPoll = 1ms;
 constexpr Duration kRetentionPeriod = 1s;
 constexpr Duration kNodesHeardAfter = 1s;     // a plan to rebuild takes longer than this
 constexpr size_t kCallersMax = 2048;          // past it, the oldest is hung up on
 constexpr size_t kUnsentBytesMax = 1 * kMiB;  // so is one that asks without reading
+
+AdminReply outcome(const Status& status) { return Outcome{status.code(), Bytes(message_of(status))}; }
 
 class LogReplica final : public Replica {
  public:
@@ -92,6 +95,7 @@ class LogReplica final : public Replica {
     feed::Channel channel;
     std::optional<Waiter> waiter;
     UnixMs time = 0;  // of the waiter's last barrier
+    std::unique_ptr<io::Alarm> held_answer;
   };
 
   void take_call(std::unique_ptr<wire::Link> link, Serve serve) {
@@ -169,32 +173,46 @@ class LogReplica final : public Replica {
     return driver_->restart(request);
   }
 
+  void answer_as_leader(Caller& caller, const Status& status) {
+    if (absl::IsUnavailable(status)) return caller.channel.send(outcome(status));
+    caller.held_answer = env_.loop.alarm([this, &caller, status, barrier = driver_->begin_barrier()] {
+      const std::optional<Status> led = driver_ ? driver_->outcome_of(barrier) : not_the_leader();
+      if (!led) return caller.held_answer->after(kBarrierPoll);
+      caller.channel.send(outcome(led->ok() ? status : *led));
+    });
+    caller.held_answer->after(kBarrierPoll);
+  }
+
   bool on_admin(Caller& caller, View head) {
     const auto request = deserialize<AdminRequest>(head);
-    if (!request) return false;
-    const auto outcome = [](const Status& status) {
-      return AdminReply(Outcome{status.code(), Bytes(message_of(status))});
-    };
-    const Status empty = absl::UnavailableError("this replica is empty");
-    caller.channel.send(std::visit(
-        Cases{
-            [&](const Inquire& inquire) {
-              if (driver_ && driver_->disk_hangs()) return outcome(absl::UnavailableError("its disk hangs"));
-              backed_up_to_ = std::max(backed_up_to_, inquire.backed_up_to.value_or(0));
-              return AdminReply(standing(inquire.with_nodes));
-            },
-            [&](const Form& order) { return outcome(form(order, true)); },
-            [&](const Restart& order) { return outcome(restart(order)); },
-            [&](const Recover& order) { return outcome(driver_ ? driver_->recover(order) : empty); },
-            [&](const NodeStops& news) {
-              if (driver_) driver_->on_node_stops(news.incarnation);
-              return outcome({});
-            },
-            [&](const RemoveNode& order) { return outcome(driver_ ? driver_->remove_node(order) : empty); },
-            [&](const ChangeReplica& order) { return outcome(driver_ ? driver_->change_replica(order) : empty); },
-            [&](const MoveLeader& order) { return outcome(driver_ ? driver_->move_leader(order) : empty); },
-        },
-        *request));
+    if (!request || (caller.held_answer && caller.held_answer->pending())) return false;
+    const auto answer = [&](const Status& status) { caller.channel.send(outcome(status)); };
+    std::visit(Cases{
+                   [&](const Inquire& inquire) {
+                     if (driver_ && driver_->disk_hangs()) return answer(absl::UnavailableError("its disk hangs"));
+                     backed_up_to_ = std::max(backed_up_to_, inquire.backed_up_to.value_or(0));
+                     caller.channel.send(AdminReply(standing(inquire.with_nodes)));
+                   },
+                   [&](const Form& order) { answer(form(order, true)); },
+                   [&](const Restart& order) { answer(restart(order)); },
+                   [&](const Recover& order) {
+                     answer(driver_ ? driver_->recover(order) : absl::UnavailableError("this replica is empty"));
+                   },
+                   [&](const NodeStops& news) {
+                     if (driver_) driver_->on_node_stops(news.incarnation);
+                     answer({});
+                   },
+                   [&](const RemoveNode& order) {
+                     answer_as_leader(caller, driver_ ? driver_->remove_node(order) : not_the_leader());
+                   },
+                   [&](const ChangeReplica& order) {
+                     answer_as_leader(caller, driver_ ? driver_->change_replica(order) : not_the_leader());
+                   },
+                   [&](const MoveLeader& order) {
+                     answer_as_leader(caller, driver_ ? driver_->move_leader(order) : not_the_leader());
+                   },
+               },
+               *request);
     return true;
   }
 
