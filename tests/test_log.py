@@ -79,14 +79,24 @@ def test_a_rebuild_keeps_all_that_the_nodes_have(cluster, survivors):
     cluster.agreed_digest()
 
 
-def test_writes_go_on_after_scaling_from_seven_nodes_to_three_by_sigterm(make_cluster):
+def test_stopped_nodes_count_until_they_are_removed(make_cluster):
     cluster = make_cluster(logs=1, nodes=7, log_flags=["--retain", "4mb"])
     for node in cluster.nodes[3:]:
         assert node.stop() == 0
+    lacked = cluster.status()["commit"] + 1
+    wait_until(lambda: states(cluster, "nodes").count("unreachable") == 4)
+    for number in range(12):
+        assert cluster.client()("SET", number % 4, random.Random(number).randbytes(1 << 20)) == "OK"
+    status = cluster.status()
+    assert len(status["nodes"]) == 7 and status["first"] <= lacked
+
+    for node in status["nodes"]:
+        if node["state"] == "unreachable":
+            lockstep("remove-node", node["address"], *cluster.admin_flags, check=True)
     for number in range(60):  # more than the log can hold
         value = random.Random(number).randbytes(1 << 20)
         wait_until(lambda: cluster.client().ask("SET", number % 4, value) == "OK", "room in the log")
-    assert len(cluster.status()["nodes"]) < 7
+    assert len(cluster.status()["nodes"]) == 3
     for node in cluster.nodes[3:]:
         node.start()
     cluster.wait_until_serving()

@@ -59,9 +59,15 @@ sim::Machine& LogCluster::add_node() {
   return machine;
 }
 
+void LogCluster::move_node(size_t i) {
+  nodes_[i]->kill();
+  ++moves_[i];
+  nodes_[i]->start();
+}
+
 void LogCluster::boot_node(size_t i) {
-  const feed::Member self{.peer_address = fmt::format("node{}:{}", i, kPort), .zone = zone(i)};
-  nodes_[i]->boot([this, i, self, directory_id = hash64(nodes_[i]->name())](io::Env& env) {
+  nodes_[i]->boot([this, i, directory_id = hash64(nodes_[i]->name())](io::Env& env) {
+    const feed::Member self{.peer_address = fmt::format("node{}:{}", i, kPort + moves_[i]), .zone = zone(i)};
     feed::ClientOptions options{.replicas = addresses_, .self = self, .directory_id = directory_id};
     if (shape_.labelled)
       options.origin =

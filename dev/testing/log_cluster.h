@@ -52,6 +52,7 @@ class LogCluster {
   void freeze_node_list(size_t node) { frozen_node_lists_.try_emplace(node, addresses_); }
   sim::Machine& add_replica();
   sim::Machine& add_node();
+  void move_node(size_t i);  // restarts it on its directory, at the next port
   // Starts a second process with that member's address, on a new machine with this disk. The address leads there from
   // now on, and so do the accessors. The first process is left as it is.
   sim::Machine& replace_replica(size_t i, sim::DiskImage disk = {});
@@ -92,6 +93,7 @@ class LogCluster {
   std::vector<Bytes> addresses_;
   std::map<size_t, std::vector<Bytes>> frozen_lists_;
   std::map<size_t, std::vector<Bytes>> frozen_node_lists_;
+  std::map<size_t, size_t> moves_;
   std::map<const io::Env*, log::Memento> mementos_;
   std::vector<sim::Machine*> replicas_;
   std::vector<sim::Machine*> nodes_;

@@ -181,6 +181,7 @@ void ToyNode::on_checkpoint_wanted(Position position) {
 
 void ToyNode::on_expelled() {
   ++ledger_.expulsions;
+  options_.rejoins = true;
   incarnation_ = settled_ = 0;
   unsettled_.clear();
   strict_reads_.clear();

@@ -142,6 +142,10 @@ void Member::lose_disk(bool power_loss, DiskImage instead) {
   last_checkpoint_ = 0;
 }
 
+void Member::move() {
+  node_options.self.peer_address = fmt::format("{}:{}", machine.name(), kPeerPort + ++moves_);
+}
+
 void Member::retire() {
   crash(false);
   spare = true;
@@ -178,8 +182,7 @@ Cluster::Cluster(World& world, bool with_relays)
   log::Options log_options{.directory = "data", .replicas = addresses};
   log_options.zone = with_relays ? "near" : "";
   log_options.retain_bytes = one_of(rng, {256 * kKiB, kMiB, 4 * kMiB});
-  // Of five nodes, the two that are left might be those whose disks may be lost.
-  if (node_count == 3 && rng.chance(0.3)) log_options.drop_absent_after = 1500ms;
+  if (node_count >= 3 && rng.chance(0.3)) log_options.drop_absent_after = 1500ms;
   for (size_t index = 0; index <= addresses.size(); ++index) {
     log_options.address = peer_address(replica_name(index));
     members_.push_back(&replicas_.emplace_back(world, replica_name(index), log_options));

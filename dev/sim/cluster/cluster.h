@@ -18,6 +18,7 @@ class Member {
   void stop();  // cleanly
   void crash(bool power_loss);
   void lose_disk(bool power_loss, DiskImage instead = {});
+  void move();  // a node gets a new peer address for its next start
   void retire();  // it becomes the spare
   void pause();
   void resume();
@@ -58,6 +59,7 @@ class Member {
   World& world_;
   Duration disturbed_{0};
   bool stopping_ = false;
+  int moves_ = 0;
   Position last_checkpoint_ = 0;  // of the last process
 };
 

@@ -40,6 +40,8 @@ Faults::Faults(Cluster& cluster, const Workload& workload)
                           &Faults::flip_bit,
                           &Faults::change_replicas,
                           &Faults::remove_node,
+&Faults::move_node,
+&Faults::thin_out_nodes,
                           &Faults::fail_writes,
                           &Faults::fail_reads,
                           &Faults::flaky_disk,
@@ -351,6 +353,32 @@ void Faults::remove_node() {
   if (member == nullptr || member->is_replica) return;
   told_to_stop_.insert(member);
   reshuffle_.remove_node(*member);
+}
+
+// It restarts on its directory at new addresses. If it lost that too, an operator would have to remove the old address.
+void Faults::move_node() {
+  Member& member = cluster_.node(rng_.below(cluster_.nodes().size()));
+  if (std::ranges::count(forgetful_, &member) > 0 || may_stop(member)) return;
+  const auto serves = [&] { return member.node() != nullptr && member.node()->state() == feed::NodeState::kServing; };
+  for (uint64_t moves = 1 + rng_.below(3); moves > 0 && serves(); --moves) {
+    member.crash(rng_.chance(0.5));
+    member.move();
+    member.start();
+    world_.run_until(serves, a_while());
+  }
+}
+
+// One after the other, nodes stop or die for long enough to be dropped. It may be most of them.
+void Faults::thin_out_nodes() {
+  std::deque<Member>& nodes = cluster_.nodes();
+  for (size_t next = rng_.below(nodes.size()), count = rng_.below(nodes.size()); count > 0; --count) {
+    Member& member = nodes[next++ % nodes.size()];
+    if (member.spare) continue;
+    rng_.chance(0.5) ? member.stop() : member.crash(rng_.chance(0.5));
+    later(world_.between(3s, 8s), [&member] { member.start(); });
+    if (rng_.chance(0.5)) world_.run_for(world_.between(0s, 2500ms));
+  }
+  if (rng_.chance(0.5)) move_node();
 }
 
 // The other nodes join the first. The worst moment to lose power is just as they begin to serve.

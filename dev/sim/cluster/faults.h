@@ -48,6 +48,8 @@ class Faults {
   void change_replicas() { reshuffle_.change_replicas(); }
   void remove_node();
   void grow();
+  void move_node();
+  void thin_out_nodes();
   void fail_writes();
   void fail_reads();
   void flaky_disk();

@@ -40,8 +40,14 @@ void Invariants::observe_replicas() {
       committed_[state->term()] = std::max(committed_[state->term()], commit);
     if (state->log.commit() <= members_as_of_) continue;
     members_as_of_ = state->log.commit();
-    for (Copy& copy : copies_) {
-      copy.member = state->log.committed().find_seat(copy.address) != nullptr;
+    const raft::Membership& members = state->log.committed();
+    for (size_t index = 0; index < copies_.size(); ++index) {
+      Copy& copy = copies_[index];
+      if (const Bytes& address = cluster_.node(index).node_options.self.peer_address; members.seats.contains(address)) {
+        copy.address = address;
+        copy.member = true;
+      }
+      copy.member &= !members.was_removed(copy.address);
       copy.served &= copy.member;
     }
   }

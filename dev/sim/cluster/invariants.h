@@ -14,11 +14,11 @@ class Invariants {
  private:
   // What is known of a node's disk, also while the node is down.
   struct Copy {
-    Bytes address;
+    Bytes address;  // of its last seat
     Position checkpoint = 0;
     uint64_t disks_lost = 0;
     keyspace::Version answered = 0;  // as last noted
-    bool member = false;
+    bool member = false;  // it has joined, and no operator has removed it since. It may be stopped or dropped
     bool served = false;  // since it became a member
     bool lost = false;    // its data, and it has not served since
   };

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "log/feed/lineage.h"
+#include "log/feed/provenance.h"
 
 namespace lockstep::feed {
 namespace {
@@ -19,7 +20,7 @@ Lobby::Lobby(Identity& self, const ClientOptions& options, Listener& listener)
     : self_(self),
       cluster_(options.cluster),
       restored_as_(options.restored_as),
-      description_(serialize(options.self)),
+      description_(describe(options.self, {self.origin, options.rejoins})),
       listener_(listener),
       greet_(self.loop.alarm([this] { greet(); })) {}
 

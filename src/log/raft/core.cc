@@ -285,21 +285,17 @@ void Core::set_shown(Position position) {
   state_.shown = std::max(state_.shown, std::min(position, state_.log.commit()));
 }
 
-void Core::rebuild(uint32_t epoch, std::optional<Base> base, const Rebuild& order) {
+void Core::rebuild(uint32_t epoch, std::optional<Base> base, const Rebuild& order, std::vector<Address> crew) {
   state_.enter({epoch, 0});
   state_.trimmable = state_.shown = 0;
   state_.recover_from = {};
-  std::vector<Address> crew = base ? std::exchange(base->membership.crew, {}) : std::vector<Address>();
   if (base) state_.rebase(std::move(*base));
   const auto append = [&](const Control& control) {
     const Stamp stamp{state_.term(), state_.log.last().position + 1};
     state_.append(make_record(stamp, state_.clock.floor(), state_.rng(), serialize(control), {}));
   };
   append(order);
-  if (!crew.empty()) {  // the order has cleared it
-    crew.emplace_back();
-    append(CountCopies{std::move(crew)});
-  }
+  if (!crew.empty()) append(change_crew(std::move(crew)));
   step_down(0us);
 }
 

@@ -52,8 +52,8 @@ class Core {
   void trim_through(Position position) { state_.log.trim_through(position); }
   // This replica is stopping: it still votes, but stands no more.
   void retire();
-  // On an operator's order: goes on in `epoch` from the end of this log, or else from `base`.
-  void rebuild(uint32_t epoch, std::optional<Base> base, const Rebuild& order);
+  // On an operator's order: goes on in `epoch` from the end of this log, or else from `base`, with a new crew.
+  void rebuild(uint32_t epoch, std::optional<Base> base, const Rebuild& order, std::vector<Address> crew);
 
   const State& state() const { return state_; }
   const Log& log() const { return state_.log; }

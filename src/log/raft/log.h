@@ -14,9 +14,6 @@ class Log {
   explicit Log(Base base);
 
   const Base& base() const { return base_; }
-  // Whether the node is among those of which a majority must checkpoint an entry before it is trimmed. One that is
-  // still fetching a copy is not. But until the first trim every node has one, though it may die before it can say so.
-  bool trims_by(const Seat& seat) const { return seat.holder || (seat.admitted && base_.stamp.position == 0); }
   Stamp last() const { return stamp_at(tail_.end() - 1); }
   UnixMs latest_time() const { return latest_time_; }
   Position commit() const { return commit_; }

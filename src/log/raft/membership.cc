@@ -2,12 +2,14 @@
 
 #include <algorithm>
 
+#include "common/base/hash.h"
+
 namespace lockstep::raft {
 namespace {
 
-constexpr size_t kRemovedMax = 1024;
+constexpr size_t kRemovedMax = 2048;
 
-// It may have taken the place of one that is only away, which then has it again.
+// In the logs of 0.5.0 and before, it may have taken the place of one that is only away, which then has it again.
 void discharge(Membership& membership, const Address& address) {
   if (!membership.in_crew(address)) return;
   membership.set_in_crew(address, false);
@@ -17,6 +19,14 @@ void discharge(Membership& membership, const Address& address) {
 }
 
 }  // namespace
+
+AddressTag tag_of(View address) { return static_cast<AddressTag>(hash64(address) >> 1 | 1); }
+
+CountCopies change_crew(std::vector<Address> entering, const std::vector<Address>& leaving) {
+  entering.emplace_back();
+  entering.insert(entering.end(), leaving.begin(), leaving.end());
+  return {std::move(entering)};
+}
 
 void Membership::apply(Stamp stamp, const Control& control) {
   std::visit(Cases{
@@ -31,6 +41,7 @@ void Membership::apply(Stamp stamp, const Control& control) {
                    seat.incarnation = stamp.position;
                    seat.nonce = join.nonce;
                    seat.description = join.description;
+ std::erase(removed, static_cast<uint64_t>(tag_of(join.address)));
                  },
                  [&](const Admit& admit) {
                    for (auto& [address, seat] : seats) {
@@ -50,9 +61,11 @@ void Membership::apply(Stamp stamp, const Control& control) {
                  },
                  [&](const Remove& remove) {
                    const auto gone = seats.extract(remove.address);
-                   if (remove.by_operator) discharge(*this, remove.address);
-                   if (gone && remove.by_operator) removed.push_back(gone.mapped().nonce);
-                   if (removed.size() > kRemovedMax) removed.erase(removed.begin());
+                   if (!remove.by_operator) return;
+ discharge(*this, remove.address);
+ if (gone) removed.push_back(gone.mapped().nonce);
+ removed.push_back(tag_of(remove.address));
+ while (removed.size() > kRemovedMax) removed.erase(removed.begin());
                  },
                  [&](const Rebuild& rebuild) {
                    replicas = rebuild.replicas;
@@ -66,6 +79,8 @@ void Membership::apply(Stamp stamp, const Control& control) {
 }
 
 bool Membership::has_replica(View address) const { return std::ranges::find(replicas, address) != replicas.end(); }
+
+bool Membership::was_removed(View address) const { return std::ranges::count(removed, static_cast<uint64_t>(tag_of(address))) > 0; }
 
 bool Membership::in_crew(View address) const { return std::ranges::binary_search(crew, address, std::less<>()); }
 

@@ -5,6 +5,9 @@
 
 namespace lockstep::raft {
 
+using AddressTag = int64_t;  // stands for a node's address. It is positive and odd
+AddressTag tag_of(View address);
+
 // A leader's first entry. After a recovery, each of the voters is trusted once it stores this.
 struct Lead {
   // Stands among the voters of a recovery that an operator has ordered. No replica has it, so 0.4.0 passes over it.
@@ -49,6 +52,7 @@ struct CountCopies {
   std::vector<Address> addresses;
   FIELDS(addresses)
 };
+CountCopies change_crew(std::vector<Address> entering, const std::vector<Address>& leaving = {});
 struct Remove {
   Address address;
   bool by_operator = false;
@@ -79,10 +83,10 @@ struct Membership {
   std::vector<Address> replicas;
   std::map<Address, Seat, std::less<>> seats;
   std::vector<Stamp> rebuilds;  // and ordered recoveries: where entries that nodes had seen may have been given up
-  std::vector<uint64_t>
-      removed;  // the nonces of the last nodes that an operator removed. They are stored and sent apart
-  // The nodes that make up the cluster's size, by which no minority may have the only copies. One that is dropped stays
-  // in it until an operator removes it or a newcomer takes its place. It is stored and sent apart too.
+  // Of the last nodes that an operator removed: the nonce, if it had a seat, and the tag of its address, until a node
+  // joins there. They are stored and sent apart.
+  std::vector<uint64_t> removed;
+  // The nodes that count with or without a seat (crew.h). It is stored and sent apart too.
   std::vector<Address> crew;    // sorted
   bool base_is_shared = false;  // a base has no need of this, since only such a one is ever trimmed
   FIELDS(replicas, seats, rebuilds)
@@ -90,6 +94,7 @@ struct Membership {
   void apply(Stamp stamp, const Control& control);
   bool has_replica(View address) const;
   const Seat* find_seat(View address) const;
+  bool was_removed(View address) const;  // by an operator, and no node has joined there since
   bool in_crew(View address) const;
   void set_in_crew(const Address& address, bool in);
   std::vector<Address> dropped() const;  // those of the crew that have no seat

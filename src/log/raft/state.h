@@ -45,7 +45,6 @@ struct Witness {
 };
 using Witnesses = std::map<NodeStart, Witness>;
 
-using AddressTag = int64_t;  // stands for a node's address, and is never 0
 struct Copy {
   Stamp last;             // be it only in a checkpoint from before a restart
   AddressTag origin = 0;  // the member whose directory it is, if it knows

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <set>
 
-#include "common/base/hash.h"
+#include "log/raft/crew.h"
 
 namespace lockstep::raft {
 
@@ -13,8 +13,6 @@ std::optional<Stamp> admitted_loss(const State& state) {
   return kPerhapsOld;
 }
 
-AddressTag tag_of(View address) { return static_cast<AddressTag>(hash64(address) >> 1 | 1); }
-
 bool a_node_is_ahead(const State& state) {
   const std::vector<Stamp>& rebuilds = state.log.latest().rebuilds;
   return std::ranges::any_of(state.copies, [&](const auto& copy) {
@@ -23,34 +21,37 @@ bool a_node_is_ahead(const State& state) {
   });
 }
 
-// Any half of the members includes one of the majority that checkpointed. An empty node tells nothing.
+// Half of the crew, with half of its seated members, includes one of the quorum that checkpointed. An empty node tells
+// nothing.
 std::optional<std::vector<Address>> nodes_to_hear(const State& state) {
   const Log& log = state.log;
+  const Crew crew(log);
   std::map<AddressTag, const Seat*> members;
   std::set<Address> absent;
-  for (const auto& [address, seat] : log.latest().seats) {
-    if (!log.trims_by(seat)) continue;
-    members[tag_of(address)] = &seat;
-    absent.insert(address);
+  for (const auto& [address, seat] : crew.members()) {
+    members[tag_of(address)] = seat;
+    absent.emplace(address);
   }
   const Position left_at = log.node_left_at();
-  std::set<const Seat*> heard;
+  std::set<AddressTag> heard;
   size_t nameless = 0;
   for (const auto& [node, copy] : state.copies) {
     absent.erase(node.address);
     if (copy.last.position == 0 || !log.holds(copy.last)) continue;
     const Seat* here = log.latest().find_seat(node.address);
-    const bool seated = here != nullptr && here->nonce == node.nonce && log.trims_by(*here);
+    const bool seated = here != nullptr && here->nonce == node.nonce && crew.has(node.address);
     const auto member = members.find(seated || copy.origin == 0 ? tag_of(node.address) : copy.origin);
     if (member == members.end()) {
       // An older release left no origin. What has come past the last removal is at least not a removed member's.
       nameless += copy.origin == 0 && copy.last.position >= left_at ? 1 : 0;
-    } else if (const Seat& seat = *member->second;
-               share_directory(seat.nonce, node.nonce) || copy.last.position >= seat.incarnation) {
-      heard.insert(&seat);  // and not a directory that the member has replaced
+    } else if (const Seat* seat = member->second;
+               seat == nullptr || share_directory(seat->nonce, node.nonce) || copy.last.position >= seat->incarnation) {
+      heard.insert(member->first);  // and not a directory that the member has replaced
     }
   }
-  if (!state.copies.empty() && (absent.empty() || 2 * (heard.size() + nameless) >= members.size())) return std::nullopt;
+  const size_t seated = std::ranges::count_if(heard, [&](AddressTag member) { return members.at(member) != nullptr; });
+  const bool enough = heard.size() + nameless >= half_of(crew.size()) && seated + nameless >= half_of(crew.seated());
+  if (!state.copies.empty() && (absent.empty() || enough)) return std::nullopt;
   return std::vector(absent.begin(), absent.end());
 }
 

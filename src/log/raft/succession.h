@@ -13,8 +13,6 @@ constexpr Stamp kPerhapsOld{};
 // `HardState::lost`; or else `kPerhapsOld`, if its command line lists a replica that its log has never named.
 std::optional<Stamp> admitted_loss(const State& state);
 
-AddressTag tag_of(View address);
-
 // A data node in touch, joined or not, has an entry that this log lacks.
 bool a_node_is_ahead(const State& state);
 

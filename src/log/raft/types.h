@@ -63,5 +63,6 @@ struct Now {
 };
 
 constexpr size_t majority_of(size_t count) { return (count / 2) + 1; }
+constexpr size_t half_of(size_t count) { return (count + 1) / 2; }  // the fewest that are no minority
 
 }  // namespace lockstep::raft

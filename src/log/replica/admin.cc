@@ -281,15 +281,6 @@ void Admin::ask_room(std::vector<raft::Address> nodes, Callback<void(std::option
   calls_.emplace_back(*this, node, wire::Service::kRoom, std::move(then)).limit->after(kInquiryPatience + slowest_);
 }
 
-void Admin::tell_all(const AdminRequest& request, Task done) {
-  later_task_ = std::move(done);
-  for (const raft::Address& replica : replicas_) {
-    ask(replica, request, kInquiryPatience, [this](const Result<AdminReply>& /*reply*/) {
-      if (calls_.empty()) later_->this_turn();
-    });
-  }
-}
-
 void Admin::init(Callback<void(Result<ClusterId>)> done) {
   const ClusterId cluster = loop_.entropy() | 1;
   form({.cluster = cluster}, [cluster, done = std::move(done)](const Status& status) mutable {

@@ -38,8 +38,6 @@ class Admin {
   void survey_until(Instant deadline, Judge judge);
   // Asks these data nodes in turn, until one says.
   void ask_room(std::vector<raft::Address> nodes, Callback<void(std::optional<Room>)> done);
-  // Sends each listed replica the request once, and waits briefly for their answers.
-  void tell_all(const AdminRequest& request, Task done);
   // Forms a cluster from empty replicas, and waits for its first leader.
   void init(Callback<void(Result<ClusterId>)> done);
   // As `init`, but the log begins after `base`, in a cluster that has data nodes already.

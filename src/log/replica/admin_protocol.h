@@ -32,11 +32,6 @@ struct Recover {
   raft::Term term;  // as the operator saw it
   FIELDS(cluster, term)
 };
-// From a data node that was told to stop, to every replica, since any may lead when its absence comes to matter.
-struct NodeStops {
-  feed::Incarnation incarnation = 0;
-  FIELDS(incarnation)
-};
 // The rest are for the leader, and are answered once they are committed.
 struct RemoveNode {
   raft::Address address;
@@ -55,7 +50,7 @@ struct MoveLeader {
 // What any other replica says to an order that only the leader takes.
 inline Status not_the_leader() { return absl::UnavailableError("there is no leader"); }
 
-using AdminRequest = std::variant<Inquire, Form, Restart, RemoveNode, ChangeReplica, MoveLeader, Recover, NodeStops>;
+using AdminRequest = std::variant<Inquire, Form, Restart, RemoveNode, ChangeReplica, MoveLeader, Recover>;
 
 // Since this process began.
 struct Counters {
@@ -73,7 +68,7 @@ struct Counters {
 struct NodeStanding {
   feed::Member member;
   bool admitted = false;
-  bool holder = false;                 // as far as trimming goes
+  bool holder = false;                 // it is of the crew
   std::optional<feed::Vitals> vitals;  // its last word
   uint64_t silent_ms = 0;              // since then
   FIELDS(member, admitted, holder, vitals, silent_ms)

@@ -257,7 +257,7 @@ void Driver::trim() {
   }
 }
 
-Status Driver::restart(const Restart& request) {
+Status Driver::restart(const Restart& request, std::vector<raft::Address> crew) {
   if (request.cluster != storage_.cluster() || request.epoch <= core_.state().term().epoch ||
       !core_.leader_address().empty()) {
     return log_has_changed();
@@ -269,7 +269,7 @@ Status Driver::restart(const Restart& request) {
   }
   wake();
   log_warning("rebuilding the log on an operator's order");
-  core_.rebuild(request.epoch, request.base, request.order);
+  core_.rebuild(request.epoch, request.base, request.order, std::move(crew));
   return {};
 }
 
@@ -326,10 +326,11 @@ void Driver::describe(Standing& standing, bool with_nodes) {
   if (!with_nodes) return;
   standing.waiters = node_service_.waiters(standing.cluster);
   standing.rebuilds = state.log.latest().rebuilds;
+  const raft::Crew crew(state.log);
   for (const auto& [address, seat] : state.log.latest().seats) {
     NodeStanding& node =
         standing.nodes.emplace_back(deserialize<feed::Member>(seat.description).value_or(feed::Member{}),
-                                    seat.may_serve(), state.log.trims_by(seat));
+                                    seat.may_serve(), crew.has(address));
     node.member.peer_address = address;
     node.member.incarnation = seat.incarnation;
     if (const Census::Word* word = census_.find(seat)) {

@@ -20,7 +20,6 @@ class Driver final : private NodeService::Host {
          Counters& counters, Instant started, Task damaged);
 
   void on_synced(size_t writes);
-  void on_node_stops(feed::Incarnation node) { census_.hear_of_stop(node, core_.log().latest()); }
   void describe(Standing& standing, bool with_nodes);
   // Each takes the next step, and gives Unavailable until the change is committed; so the asker repeats it.
   Status recover(const Recover& request);
@@ -37,7 +36,7 @@ class Driver final : private NodeService::Host {
   Barrier begin_barrier();                                         // on the leader only
   std::optional<Status> outcome_of(const Barrier& barrier) const;  // once there is one
 
-  Status restart(const Restart& request);
+  Status restart(const Restart& request, std::vector<raft::Address> crew);
   void retire();
   bool still_needed() const;  // by a handover
   bool disk_hangs() const { return disk_hangs_; }

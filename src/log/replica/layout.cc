@@ -33,9 +33,21 @@ size_t record_bytes(const raft::Records& records) {
   return bytes;
 }
 
-std::vector<raft::Address> read_crew(io::Disk& disk, View directory) {
-  const Bytes bytes = io::read_sealed(disk, directory, kCrewName).value_or("");
-  return deserialize<std::vector<raft::Address>>(bytes).value_or(std::vector<raft::Address>());
+// A list that has always been empty has no file.
+template <typename T>
+Status read_list(io::Disk& disk, View directory, View name, std::vector<T>& list) {
+  const Result<Bytes> bytes = io::read_sealed(disk, directory, name);
+  if (!bytes.ok()) return absl::IsNotFound(bytes.status()) ? Status() : bytes.status();
+  auto stored = deserialize<std::vector<T>>(*bytes);
+  if (!stored) return absl::DataLossError(fmt::format("{}/{} is damaged", directory, name));
+  list = std::move(*stored);
+  return {};
+}
+
+template <typename T>
+Status write_list(io::Disk& disk, View directory, View name, const std::vector<T>& list) {
+  if (std::vector<T> stored; read_list(disk, directory, name, stored).ok() && stored == list) return {};
+  return io::write_sealed(disk, directory, name, serialize(list));
 }
 
 }  // namespace
@@ -43,11 +55,8 @@ std::vector<raft::Address> read_crew(io::Disk& disk, View directory) {
 Bytes root_path(View directory) { return fmt::format("{}/{}", directory, kRootName); }
 
 Status write_root(io::Disk& disk, View directory, const Root& root) {
-  const std::vector<uint64_t>& removed = root.base.membership.removed;
-  if (!removed.empty()) RETURN_IF_ERROR(io::write_sealed(disk, directory, kRemovedName, serialize(removed)));
-  const std::vector<raft::Address>& crew = root.base.membership.crew;
-  if (crew != read_crew(disk, directory))
-    RETURN_IF_ERROR(io::write_sealed(disk, directory, kCrewName, serialize(crew)));
+  RETURN_IF_ERROR(write_list(disk, directory, kRemovedName, root.base.membership.removed));
+  RETURN_IF_ERROR(write_list(disk, directory, kCrewName, root.base.membership.crew));
   return io::write_sealed(disk, directory, kRootName, serialize(root));
 }
 
@@ -60,9 +69,8 @@ Result<Root> read_root(io::Disk& disk, View directory) {
   }
   auto root = deserialize<Root>(*bytes);
   if (!root) return absl::DataLossError(fmt::format("{} is damaged", root_path(directory)));
-  const Bytes removed = io::read_sealed(disk, directory, kRemovedName).value_or("");
-  root->base.membership.removed = deserialize<std::vector<uint64_t>>(removed).value_or(std::vector<uint64_t>());
-  root->base.membership.crew = read_crew(disk, directory);
+  RETURN_IF_ERROR(read_list(disk, directory, kRemovedName, root->base.membership.removed));
+  RETURN_IF_ERROR(read_list(disk, directory, kCrewName, root->base.membership.crew));
   return std::move(*root);
 }
 

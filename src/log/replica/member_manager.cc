@@ -3,8 +3,10 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "common/base/logging.h"
+#include "log/feed/provenance.h"
 
 namespace lockstep::log {
 namespace {
@@ -12,7 +14,7 @@ namespace {
 constexpr Duration kReviewInterval = 100ms;
 constexpr Duration kTrimmingPause = 3s;  // the farthest operator asks again within this
 constexpr Duration kRemovalRememberedFor = 5s;
-constexpr Duration kSucceededAfter = 10s;
+constexpr Duration kRestartsWithin = 15s;
 constexpr Duration kLostWithReplicaAfter = 5s;
 constexpr Duration kMembersRejoinWithin = 2s;  // of each other
 constexpr size_t kCopiesMin = 2;
@@ -48,10 +50,24 @@ bool MemberManager::has_held_copy(const raft::Seat& seat) const {
          (vitals != nullptr && (vitals->report.checkpointed > 0 || vitals->report.state == feed::NodeState::kServing));
 }
 
+// One directory may have reported from several seats, one after the other. But one process at a time has it, so starts
+// that have all seen each other join are on as many disks.
+std::map<View, const Census::Word*> MemberManager::reports_of_distinct_disks(const raft::Crew& crew) const {
+  std::map<View, const Census::Word*> reports;
+  feed::Incarnation latest = 0;
+  for (const auto& [address, seat] : crew.members()) {
+    if (seat == nullptr || believed(*seat) == nullptr) continue;
+    reports[address] = census_.find(*seat);
+    latest = std::max(latest, seat->incarnation);
+  }
+  std::erase_if(reports, [&](const auto& report) { return report.second->vitals.seen.position < latest; });
+  return reports;
+}
+
 void MemberManager::enroll(const feed::Register& registration) {
   const raft::Seat* seat = core_.log().latest().find_seat(registration.join.address);
   if (seat != nullptr && (seat->nonce == registration.join.nonce || seat->incarnation != registration.replaces)) return;
-  if (std::ranges::count(core_.log().latest().removed, registration.join.nonce) > 0) return;
+  if (feed::is_of_removed_process(registration.join, core_.log().latest())) return;
   const Position position = leader().append(registration.join);
   if (!core_.log().latest().find_seat(registration.join.address)->may_serve())
     unadmitted_ = std::min(unadmitted_, position);
@@ -91,7 +107,6 @@ void MemberManager::work() {
     watch_base();
     if (core_.log().controls_settled() && !nodes_remember_replicas())
       outlook_.checkpoint_wanted = std::max(outlook_.checkpoint_wanted, core_.log().replicas_changed_at());
-    remove_stopped();
     drop_absent();
     outlook_.members = core_.log().latest().seats.size();
     outlook_.depth_enough = depth_enough();
@@ -140,16 +155,12 @@ void MemberManager::note_holders() {
 void MemberManager::find_trimmable() {
   if (!core_.log().controls_settled()) return;  // the majority is one of committed members
   if (now() < trimming_paused_until_ || base_is_exposed_) return;
+  const raft::Crew crew(core_.log());
   std::vector<Position> checkpoints;
-  for (const auto& [address, seat] : core_.log().latest().seats) {
-    const feed::Vitals* vitals = believed(seat);
-    if (core_.log().trims_by(seat)) checkpoints.push_back(vitals == nullptr ? 0 : vitals->report.checkpointed);
-  }
-  if (checkpoints.empty()) return;
+  for (const auto& [address, word] : reports_of_distinct_disks(crew)) checkpoints.push_back(word->vitals.report.checkpointed);
+  if (checkpoints.size() < crew.quorum()) return;
   std::ranges::sort(checkpoints, std::greater{});
-  const size_t half_of_crew = (core_.log().latest().crew.size() + 1) / 2;
-  const size_t needed = std::clamp(half_of_crew, raft::majority_of(checkpoints.size()), checkpoints.size());
-  core_.set_trimmable(checkpoints[needed - 1]);
+  core_.set_trimmable(checkpoints[crew.quorum() - 1]);
 }
 
 // Writes wait meanwhile, or they would be acknowledged though only a minority of the nodes could ever apply them.
@@ -157,16 +168,15 @@ void MemberManager::watch_base() {
   if (!base_is_exposed_) return;
   const auto& seats = core_.log().latest().seats;
   if (!seats.empty()) all_join_by_ = std::min(all_join_by_, now() + kMembersRejoinWithin);
-  size_t running = 0;
-  size_t copies = 0;
-  for (const auto& [address, seat] : seats) {
-    if (silence_of(seat) > Census::kUnreachableAfter) continue;
-    const feed::Vitals* vitals = believed(seat);
-    ++running;
-    copies += vitals != nullptr && vitals->report.checkpointed >= core_.log().base().stamp.position ? 1 : 0;
-  }
-  base_is_exposed_ =
-      now() < all_join_by_ || copies == 0 || 2 * copies < std::max(running, core_.log().latest().crew.size());
+  const raft::Crew crew(core_.log());
+  // Those that are fetching their first copy are about to be of the crew.
+  const size_t fetching = std::ranges::count_if(seats, [&](const auto& seat) {
+    return !crew.has(seat.first) && silence_of(seat.second) <= Census::kUnreachableAfter;
+  });
+  const size_t copies = std::ranges::count_if(reports_of_distinct_disks(crew), [&](const auto& report) {
+    return now() - report.second->at <= Census::kUnreachableAfter && report.second->vitals.report.checkpointed >= core_.log().base().stamp.position;
+  });
+  base_is_exposed_ = now() < all_join_by_ || copies == 0 || copies < raft::half_of(crew.size() + fetching);
   if (!base_is_exposed_) leader().append(raft::CountCopies{});
 }
 
@@ -199,19 +209,19 @@ Status MemberManager::check_removal(View address, Instant heard_since) {
   const Position trimmed = std::max(core_.state().trimmable, core_.log().base().stamp.position);
   // No minority of those that stay may have every copy. But an operator may let the absent go, however many.
   const bool absent = census_.recent(*leaving, now()) == nullptr;
-  size_t staying = 0;
-  size_t running = 0;
-  size_t copies = 0;
-  for (const auto& [other, seat] : core_.log().latest().seats) {
-    if (other == address || !has_held_copy(seat)) continue;
-    const feed::Vitals* vitals = census_.recent(seat, now());
-    staying += vitals != nullptr || !absent ? 1 : 0;
-    if (vitals == nullptr) continue;
-    ++running;
-    copies += vitals->report.checkpointed >= trimmed && census_.find(seat)->at >= heard_since ? 1 : 0;
-  }
+  const raft::Crew crew(core_.log());
+  const auto stays_and_runs = [&](View other) {
+    const raft::Seat* seat = core_.log().latest().find_seat(other);
+    return other != address && seat != nullptr && census_.recent(*seat, now()) != nullptr;
+  };
+  const size_t running = std::ranges::count_if(crew.members() | std::views::keys, stays_and_runs);
+  const size_t copies = std::ranges::count_if(reports_of_distinct_disks(crew), [&](const auto& report) {
+    const auto& [other, word] = report;
+    return stays_and_runs(other) && has_held_copy(*crew.members().at(other)) && word->vitals.report.checkpointed >= trimmed && word->at >= heard_since;
+  });
   const std::vector<raft::Address> dropped = absent ? std::vector<raft::Address>() : core_.log().latest().dropped();
-  const size_t needed = std::max(kCopiesMin, (staying + dropped.size() + 1) / 2);
+  const size_t staying = crew.size() - (crew.has(address) ? 1 : 0);
+  const size_t needed = std::max(kCopiesMin, raft::half_of(absent ? running : staying));
   if (copies >= needed) return {};
   outlook_.checkpoint_wanted = std::max(outlook_.checkpoint_wanted, trimmed);
   return Status(
@@ -237,7 +247,7 @@ Status MemberManager::prepare_removal(View address) {
 bool MemberManager::nodes_remember_replicas() const {
   const raft::Log& log = core_.log();
   return core_.state().trimmable >= log.replicas_changed_at() ||
-         std::ranges::none_of(log.latest().seats, [&](const auto& seat) { return log.trims_by(seat.second); });
+         raft::Crew(log).size() == 0;
 }
 
 Duration MemberManager::silence_of(const raft::Seat& seat) const {
@@ -254,40 +264,56 @@ void MemberManager::note_silences() {
   unheard_since_ = std::move(unheard);
 }
 
-// A node that returns at a new address looks like a new one. So a newcomer takes the place of one that had fallen
-// silent before it joined, and makes the crew larger only once all the others have seen it join.
+// The addresses from which its directory has come. Nothing while it is too early to tell.
+std::optional<std::vector<raft::Address>> MemberManager::addresses_left_by(const raft::Address& newcomer) const {
+  const raft::Membership& members = core_.log().latest();
+  const raft::Seat& own = *members.find_seat(newcomer);
+  const raft::AddressTag origin = feed::provenance_in(own.description).origin;
+  std::vector<raft::Address> left;
+  if (origin == 0 || origin == raft::tag_of(newcomer)) return left;
+  for (const auto& [address, seat] : members.seats) {
+    if (seat.incarnation >= own.incarnation) continue;
+    const bool has_ended = raft::share_directory(seat.nonce, own.nonce);
+    const bool was_on_its_way = has_ended && feed::provenance_in(seat.description).origin == origin;
+    if (raft::tag_of(address) != origin && !was_on_its_way) continue;
+    // If that node has seen this one join, this one is on a copy of its directory.
+    if (const feed::Vitals* vitals = believed(seat); vitals != nullptr && vitals->seen.position >= own.incarnation) continue;
+    if (!has_ended && silence_of(seat) <= Census::kUnreachableAfter) return std::nullopt;
+    left.push_back(address);
+  }
+  for (const raft::Address& address : members.dropped()) {
+    if (raft::tag_of(address) == origin) left.push_back(address);
+  }
+  // Until its first checkpoint here, the directory still says that it is of the former address.
+  const feed::Vitals* vitals = believed(own);
+  const bool has_arrived = vitals != nullptr && vitals->report.checkpointed >= own.incarnation;
+  if (!left.empty() && !has_arrived && silence_of(own) <= options_.drop_absent_after) return std::nullopt;
+  return left;
+}
+
+// Logs who is of the crew, so that they count even without their seats.
 void MemberManager::muster_crew() {
   const raft::Membership& members = core_.log().latest();
   std::map<feed::Incarnation, raft::Address> newcomers;
   for (const auto& [address, seat] : members.seats) {
-    if (seat.holder && !members.in_crew(address) && (members.crew.empty() || census_.recent(seat, now()) != nullptr))
-      newcomers[seat.incarnation] = address;
+    if (seat.holder && !members.in_crew(address)) newcomers[seat.incarnation] = address;
   }
-  if (newcomers.empty()) return;
-  std::multimap<Position, raft::Address> crew;  // by the last entry that each has seen
-  for (const raft::Address& address : members.crew) {
-    const raft::Seat* seat = members.find_seat(address);
-    const Census::Word* word = seat != nullptr ? census_.find(*seat) : nullptr;
-    crew.emplace(std::max(seat != nullptr ? seat->incarnation : 0, word != nullptr ? word->vitals.seen.position : 0),
-                 address);
-  }
-  raft::CountCopies change;
-  std::vector<raft::Address> leaving{{}};
+  std::vector<raft::Address> added;
   for (const auto& [joined, address] : newcomers) {
-    const auto saw_it = crew.lower_bound(joined);
-    const auto gone = std::find_if(crew.begin(), saw_it, [&](const auto& other) {
-      const raft::Seat* seat = members.find_seat(other.second);
-      return seat == nullptr || silence_of(*seat) > Census::kUnreachableAfter;
-    });
-    if (gone == saw_it && saw_it != crew.begin()) break;
-    change.addresses.push_back(address);
-    if (gone == saw_it) continue;
-    leaving.push_back(crew.extract(gone).mapped());
-    break;  // the next may be this one's successor
+    const std::optional<std::vector<raft::Address>> left = addresses_left_by(address);
+    if (!left) continue;
+    if (left->empty()) {
+      added.push_back(address);
+      continue;
+    }
+    if (!added.empty()) break;  // it may have come from one of those
+    for (const raft::Address& former : *left) {
+      log_info("the data node {} has moved to {}", former, address);
+      if (members.find_seat(former) != nullptr) leader().append(raft::Remove{former});
+    }
+    leader().append(raft::change_crew({address}, *left));
   }
-  if (change.addresses.empty()) return;
-  change.addresses.insert(change.addresses.end(), leaving.begin(), leaving.end());
-  leader().append(change);
+  if (!added.empty()) leader().append(raft::change_crew(std::move(added)));
 }
 
 bool MemberManager::a_replica_is_lost() const {
@@ -296,61 +322,30 @@ bool MemberManager::a_replica_is_lost() const {
   });
 }
 
-// Whoever stops a node and leaves it stopped has made the cluster smaller, as by `remove-node`. Until that is plain it
-// may only be restarting, so it goes sooner only if the log would fill for lack of it.
-void MemberManager::remove_stopped() {
-  const raft::Membership& members = core_.log().latest();
-  size_t awaited = 0;
-  size_t running = 0;
-  std::multimap<Duration, raft::Address, std::greater<>> stopped;  // by their silence
-  for (const auto& [address, seat] : members.seats) {
-    if (!core_.log().trims_by(seat)) continue;
-    const bool runs = census_.recent(seat, now()) != nullptr;
-    ++awaited;
-    running += runs ? 1 : 0;
-    if (!runs && census_.was_stopped(address, seat)) stopped.emplace(silence_of(seat), address);
-  }
-  // After a stop of all nodes, the others get their time again from when the first ones are back.
-  if (running < kCopiesMin) too_few_ran_at_ = now();
-  for (const auto& [silence, address] : stopped) {
-    const bool holds_up_trimming = running < raft::majority_of(awaited) || 2 * running < members.crew.size();
-    const Duration absence = std::min(silence, now() - too_few_ran_at_);
-    const Duration patience =
-        holds_up_trimming && is_half_full_ ? Census::kUnreachableAfter : options_.drop_absent_after;
-    if (absence <= patience || !check_removal(address).ok()) return;
-    log_info("removing the data node {}, which was stopped and has not come back", address);
-    leader().append(raft::Remove{address, true});
-    --awaited;
-  }
-}
-
-// One of the crew goes only while half run, or the log would trim on the checkpoints of a minority, whose disks may be
-// lost. The seats of those who have been succeeded go early if they keep the running nodes from being a majority.
+// A node that is dropped still counts, so one of the crew goes only while half run: fewer could not trim without it.
+// It goes early if the log would fill because of its seat.
 //
 // While a replica is lost, as with its whole zone, a recovery needs every member as a witness. So silent ones go within
 // seconds then, or the restart of one more replica would stop the log.
 void MemberManager::drop_absent() {
   const raft::Membership& members = core_.log().latest();
-  size_t holders = 0;
+  const raft::Crew crew(core_.log());
   size_t running = 0;
   size_t serving = 0;
-  for (const auto& [address, seat] : members.seats) {
-    if (!has_held_copy(seat)) continue;
-    const feed::Vitals* vitals = census_.recent(seat, now());
-    ++holders;
+  for (const auto& [address, seat] : crew.members()) {
+    const feed::Vitals* vitals = seat != nullptr ? census_.recent(*seat, now()) : nullptr;
     running += vitals != nullptr ? 1 : 0;
     serving += vitals != nullptr && vitals->report.state == feed::NodeState::kServing ? 1 : 0;
   }
-  const size_t crew = std::max(holders, members.crew.size());
-  const bool urgent = a_replica_is_lost() && 2 * serving >= crew;
-  const Duration patience = std::min(options_.drop_absent_after, urgent ? kLostWithReplicaAfter : Duration::max());
+  const size_t half = raft::half_of(crew.size());
+  const bool urgent = a_replica_is_lost() && serving >= half;
+  Duration patience = options_.drop_absent_after;
+  if (is_half_full_ && running >= half && running < crew.quorum()) patience = std::min(patience, kRestartsWithin);
+  if (urgent) patience = std::min(patience, kLostWithReplicaAfter);
   std::vector<raft::Address> absent;
   for (const auto& [address, seat] : members.seats) {
-    const bool succeeded = seat.holder && !members.in_crew(address);
-    const bool may_go = succeeded || !has_held_copy(seat) || 2 * running >= crew;
-    const bool early = succeeded && 2 * running < holders && silence_of(seat) > kSucceededAfter;
-    const bool will_be_removed = !urgent && core_.log().trims_by(seat) && census_.was_stopped(address, seat);
-    if (early || (may_go && !will_be_removed && silence_of(seat) > patience)) absent.push_back(address);
+    const bool may_go = !seat.holder || (members.in_crew(address) && running >= half);
+    if (may_go && silence_of(seat) > patience) absent.push_back(address);
   }
   for (const raft::Address& address : absent) {
     if (!check_removal(address).ok()) break;

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "log/raft/core.h"
+#include "log/raft/crew.h"
 #include "log/replica/census.h"
 #include "log/replica/options.h"
 #include "log/replica/storage.h"
@@ -43,13 +44,14 @@ class MemberManager {
   Instant now() const { return core_.state().now.steady; }
   const feed::Vitals* believed(const raft::Seat& seat) const;
   bool has_held_copy(const raft::Seat& seat) const;
+  std::map<View, const Census::Word*> reports_of_distinct_disks(const raft::Crew& crew) const;
   void admit();
   void note_holders();
   Duration silence_of(const raft::Seat& seat) const;
   void note_silences();
+  std::optional<std::vector<raft::Address>> addresses_left_by(const raft::Address& newcomer) const;
   void muster_crew();
   bool a_replica_is_lost() const;
-  void remove_stopped();
   void drop_absent();
   void find_trimmable();
   void watch_base();
@@ -63,7 +65,6 @@ class MemberManager {
   Instant began_;
   Instant review_at_;
   Instant trimming_paused_until_;
-  Instant too_few_ran_at_;     // to let any node go
   bool is_half_full_ = false;  // of entries that cannot be trimmed
   struct Asked {
     Instant first;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "log/feed/provenance.h"
+
 namespace lockstep::log {
 namespace {
 
@@ -48,9 +50,7 @@ void NodeService::Guest::on_message(View head, raft::Slice /*bulk*/) {
   if (!request) return service.drop(*this);
   std::visit(Cases{
                  [&](feed::Hello& hello) { service.on_hello(*this, std::move(hello)); },
-                 [&](const feed::Register& registration) {
-                   if (feed::Upward* upward = service.host_.upward()) upward->enroll(registration);
-                 },
+                 [&](const feed::Register& registration) { service.on_register(*this, registration); },
                  [&](const feed::Testimony& testimony) {
                    service.host_.wake();
                    if (in_lobby) service.core_.on_testimony(caller.start(), testimony.candidate, testimony.witness);
@@ -80,6 +80,16 @@ void NodeService::on_hello(Guest& guest, feed::Hello hello) {
   }
   offer(guest);
   settle_membership(guest);
+}
+
+void NodeService::on_register(Guest& guest, const feed::Register& registration) {
+  feed::Upward* upward = host_.upward();
+  if (upward == nullptr) return;
+  const raft::Log& log = core_.log();
+  const bool current = !core_.lagging() && log.commit() >= guest.caller.bookmark.stamp.position;
+  if (current && feed::is_of_removed_process(registration.join, log.committed()))
+    return guest.send(feed::Dismissed{feed::Dismissed::Cause::kRemoved});
+  upward->enroll(registration);
 }
 
 // One from before a rebuild, or one whose copy is not of this history.

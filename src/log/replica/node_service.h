@@ -55,6 +55,7 @@ class NodeService {
   };
 
   void on_hello(Guest& guest, feed::Hello hello);
+  void on_register(Guest& guest, const feed::Register& registration);
   bool dismiss_stranger(Guest& guest);
   void offer(Guest& guest);
   Position readable(const Guest& guest) const;

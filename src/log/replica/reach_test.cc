@@ -12,17 +12,6 @@ class Reach : public lockstep::testing::LogStory {
       world().network().set_delay(other.name(), name, {one_way, one_way});
     }
   }
-  size_t members() { return cluster().standing(leader(), true)->nodes.size(); }
-  void stop_cleanly(size_t node) {
-    const Bytes address = fmt::format("node{}:7000", node);
-    const std::vector<NodeStanding> nodes = cluster().standing(leader(), true)->nodes;
-    const auto found = std::ranges::find(nodes, address, [](const auto& each) { return each.member.peer_address; });
-    ASSERT_NE(found, nodes.end());
-    cluster().administer<bool>([&](Admin& admin, auto done) {
-      admin.tell_all(NodeStops{found->member.incarnation}, [done = std::move(done)]() mutable { done(true); });
-    });
-    cluster().node_machine(node).kill();
-  }
   bool one_is_cut_off() {
     return std::ranges::any_of(std::array{0, 1, 2}, [&](size_t i) { return !cluster().node(i)->serving(); });
   }
@@ -82,50 +71,6 @@ TEST_P(Reach, NorDoesAMajorityGoInSteps) {
   EXPECT_EQ(cluster().standing(leader(), true)->nodes.size(), 2);
 }
 
-TEST_P(Reach, StoppedNodesAreRemovedAsTheLogNeedsAndTheRestInTime) {
-  begin({.nodes = 7, .drop_absent_after = 40s});
-  world().run_for(1s);
-  for (const size_t i : {3, 4, 5, 6}) stop_cleanly(i);
-  replica(leader()).restart();
-  world().run_for(10s);
-  EXPECT_EQ(members(), 7);
-  for (int round = 0; round < 60; ++round) {
-    write_megabytes(1);
-    ASSERT_FALSE(cluster().standing(leader())->full);
-  }
-  EXPECT_EQ(members(), 5);
-  world().run_for(30s);
-  EXPECT_EQ(members(), 3);
-  EXPECT_THAT(*cluster().standing(leader(), true)->dropped, ::testing::IsEmpty());
-}
-
-TEST_P(Reach, NodesThatAreAllStoppedAndReturnOneByOneStayMembers) {
-  begin({.nodes = 5, .drop_absent_after = 20s});
-  world().run_for(1s);
-  for (size_t i = 0; i < 5; ++i) stop_cleanly(i);
-  world().run_for(30s);
-  for (size_t i = 0; i < 5; ++i) {
-    cluster().node_machine(i).start();
-    world().run_for(4s);
-    EXPECT_EQ(members(), 5);
-  }
-
-  // Their stops say nothing of a later absence.
-  for (const size_t i : {2, 3, 4}) cluster().node_machine(i).kill();
-  write_megabytes(20);
-  world().run_for(30s);
-  EXPECT_EQ(members(), 5);
-}
-
-TEST_P(Reach, NoStopLeavesTheDataWithOneNode) {
-  begin({.nodes = 3, .drop_absent_after = 5s});
-  world().run_for(1s);
-  for (const size_t i : {1, 2}) stop_cleanly(i);
-  write_megabytes(30);
-  world().run_for(10s);
-  EXPECT_EQ(members(), 3);
-}
-
 TEST_P(Reach, ARunningNodeIsNotRemovedIfTheDroppedOnesWouldThenBeMost) {
   begin({.nodes = 6, .drop_absent_after = 5s});
   world().run_for(1s);
@@ -155,10 +100,9 @@ TEST_P(Reach, ANewcomerThatHasBeenRemovedStandsInForNobody) {
 
 TEST_P(Reach, SeatsThatWereLeftForNewAddressesAreDroppedByALaterLeader) {
   begin({.drop_absent_after = 30s});
-  for (size_t moving = 2; moving < 7; ++moving) {
+  for (int moves = 0; moves < 5; ++moves) {
     world().run_for(500ms);
-    cluster().node_machine(moving).kill();
-    cluster().add_node();
+    cluster().move_node(2);
     ASSERT_TRUE(cluster().settles_within(5s));
   }
   replica(leader()).restart();
@@ -172,10 +116,9 @@ TEST_P(Reach, SeatsThatWereLeftForNewAddressesAreDroppedByALaterLeader) {
 
 TEST_P(Reach, TheSeatsThatNodesLeaveForNewAddressesAreDroppedHoweverMany) {
   begin({.drop_absent_after = 30s});
-  for (size_t moving = 2; moving < 7; ++moving) {
+  for (int moves = 0; moves < 5; ++moves) {
     world().run_for(500ms);
-    cluster().node_machine(moving).kill();
-    cluster().add_node();
+    cluster().move_node(2);
     ASSERT_TRUE(cluster().settles_within(5s));
   }
   world().run_for(33s);

@@ -166,11 +166,12 @@ class LogReplica final : public Replica {
       if (request.base && caller.waiter && caller.waiter->cluster == request.cluster)
         request.base->time = std::max(request.base->time, caller.time);
     }
+    std::set<raft::Address> crew;
     for (const Waiter& node : standing(true).waiters) {
-      if (request.base && node.cluster == request.cluster) request.base->membership.set_in_crew(node.address, true);
+      if (node.cluster == request.cluster) crew.insert(node.address);
     }
     if (!driver_) RETURN_IF_ERROR(form({request.cluster}));
-    return driver_->restart(request);
+    return driver_->restart(request, {crew.begin(), crew.end()});
   }
 
   void answer_as_leader(Caller& caller, const Status& status) {
@@ -197,10 +198,6 @@ class LogReplica final : public Replica {
                    [&](const Restart& order) { answer(restart(order)); },
                    [&](const Recover& order) {
                      answer(driver_ ? driver_->recover(order) : absl::UnavailableError("this replica is empty"));
-                   },
-                   [&](const NodeStops& news) {
-                     if (driver_) driver_->on_node_stops(news.incarnation);
-                     answer({});
                    },
                    [&](const RemoveNode& order) {
                      answer_as_leader(caller, driver_ ? driver_->remove_node(order) : not_the_leader());

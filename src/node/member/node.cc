@@ -84,15 +84,7 @@ Status Node::start() {
   return {};
 }
 
-// The log lets a node go that was stopped and stays away, but must go on counting one that has only fallen silent.
 void Node::stop(Task done) {
-  if (!log_ || incarnation_ == 0) return save_and_stop(std::move(done));
-  stop_notice_.emplace(env_.loop, endpoint_, log_->replicas());
-  stop_notice_->tell_all(log::NodeStops{incarnation_},
-                         [this, done = std::move(done)]() mutable { save_and_stop(std::move(done)); });
-}
-
-void Node::save_and_stop(Task done) {
   on_stopped_ = std::move(done);
   if (!usable()) return finish_stopping();
   copy_->machine().checkpoint([this](const auto& /*snapshot*/) { finish_stopping(); });
@@ -172,7 +164,8 @@ void Node::join() {
                               .cluster = cluster_,
                               .memory_bytes = options_.memory_bytes,
                               .directory_id = options_.directory_id,
-                              .origin = origin_};
+                              .origin = origin_,
+ .rejoins = expelled_at_.has_value()};
   if (usable()) options.bookmark = copy_->machine().state().roster.bookmark();
   const bool as_restored = usable() && applied() > 0 && options.bookmark.stamp.position == 0;
   if (as_restored) options.restored_as = std::exchange(options.cluster, 0);

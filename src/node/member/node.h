@@ -156,7 +156,6 @@ class Node final : public machine::Backend,
   store::Options store_options() const;
   Status adopt_copy(std::shared_ptr<Gate> gate, FileJobs::Opened store);
   void abandon_dump(View cause);
-  void save_and_stop(Task done);
   void finish_stopping();
   void work_on_files(Callback<Status()> job, Task done);
   void join();
@@ -243,7 +242,6 @@ class Node final : public machine::Backend,
   bool owes_size_check_ = false;      // as the last copy did when it was closed
   bool offered_as_newcomer_ = false;  // by the last checkpoint that a peer offered
   std::optional<Resignation> resignation_;
-  std::optional<log::Admin> stop_notice_;
   std::unique_ptr<io::Worker> tail_worker_ = env_.loop.worker("tail", io::Urgency::kPrompt);
   size_t tails_leaving_ = 0;           // whose files are still there
   std::optional<catchup::Tail> tail_;  // while it exists, entries go through it

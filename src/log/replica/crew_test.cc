@@ -1,0 +1,165 @@
+// Stories of which nodes' disks count (raft/crew.h).
+#include "log/replica/layout.h"
+#include "testing/log_story.h"
+
+namespace lockstep::log {
+namespace {
+
+using ::testing::HasSubstr;
+using ::testing::IsEmpty;
+
+class Crew : public lockstep::testing::LogStory {
+ protected:
+  Standing standing() { return cluster().standing(leader(), true).value(); }
+  // Returns a position past all that they have.
+  Position kill(std::initializer_list<size_t> nodes) {
+    world().run_for(1s);
+    for (const size_t i : nodes) cluster().node_machine(i).kill();
+    return standing().commit + 1;
+  }
+  void move(size_t node) {
+    cluster().move_node(node);
+    ASSERT_TRUE(cluster().settles_within(5s));
+    world().run_for(1s);
+  }
+  // Two of five nodes are dropped, of which a follower knows only by its file. It leads when a third node dies.
+  void expect_no_trim_after(Visitor<void(sim::Disk&, const Bytes& path)> harm) {
+    begin({.nodes = 5, .drop_absent_after = 5s});
+    kill({3, 4});
+    world().run_for(7s);
+    write_megabytes(20);
+    world().run_for(1s);
+    const size_t follower = (leader() + 1) % 3;
+    replica(follower).kill();
+    sim::Machine& other = world().add_machine("workshop");
+    other.disk().restore(replica(follower).disk().copy());
+    harm(other.disk(), "/log/crew");
+    replica(follower).disk().restore(other.disk().copy());
+    replica(follower).start();
+    ASSERT_EQ(cluster().command(MoveLeader{cluster().addresses()[follower]}), Status());
+    const Position lacked = kill({2});
+    write_megabytes(40);
+    EXPECT_LE(standing().first, lacked);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, Crew, ::testing::Range<uint64_t>(1, 4));
+
+TEST_P(Crew, ADirectoryCountsOnceHoweverManyAddressesItHasHad) {
+  for (const bool labelled : {true, false}) {
+    begin({.labelled = labelled});
+    const Position lacked = kill({1, 2});
+    write_megabytes(30);
+    for (int moves = 0; moves < 3; ++moves) move(0);
+    EXPECT_LE(standing().first, lacked);
+  }
+}
+
+TEST_P(Crew, NodesThatMoveTakeTheirPlacesAlong) {
+  begin();
+  for (size_t i = 0; i < 3; ++i) move(i);
+  EXPECT_EQ(standing().nodes.size(), 3);
+  EXPECT_THAT(standing().dropped.value(), IsEmpty());
+  const Position lacked = kill({0});
+  write_megabytes(20);
+  EXPECT_GT(standing().first, lacked);
+}
+
+TEST_P(Crew, SoDoesOneThatWasDropped) {
+  begin({.drop_absent_after = 5s});
+  kill({2});
+  world().run_for(7s);
+  move(2);
+  EXPECT_EQ(standing().nodes.size(), 3);
+  EXPECT_THAT(standing().dropped.value(), IsEmpty());
+}
+
+TEST_P(Crew, ACopyOfARunningNodesDirectoryMakesItLarger) {
+  begin();
+  world().run_for(1s);
+  sim::Machine& clone = cluster().add_node();
+  clone.kill();
+  clone.disk().restore(cluster().node_machine(0).disk().copy());
+  clone.start();
+  world().run_for(5s);
+  EXPECT_EQ(standing().nodes.size(), 4);
+  EXPECT_EQ(cluster().ledger().expulsions, 0);
+}
+
+TEST_P(Crew, NewNodesDoNotTakeThePlacesOfSilentOnes) {
+  begin({.drop_absent_after = 5s});
+  kill({1, 2});
+  world().run_for(3s);
+  for (int added = 0; added < 2; ++added) cluster().add_node();
+  ASSERT_TRUE(cluster().settles_within(5s));
+  const Position lacked = kill({0});
+  world().run_for(20s);
+  write_megabytes(20);
+  EXPECT_LE(standing().first, lacked);
+}
+
+TEST_P(Crew, AnAbsentHalfHoldsUpAFillingLogOnlyForAsLongAsARestartTakes) {
+  begin({.nodes = 4});
+  const Position lacked = kill({2, 3});
+  world().run_for(20s);
+  EXPECT_EQ(standing().nodes.size(), 4);
+  write_megabytes(20);
+  EXPECT_GT(standing().first, lacked);
+  EXPECT_EQ(standing().dropped.value().size(), 2);
+}
+
+TEST_P(Crew, ADamagedListOfItIsNotTakenForAnEmptyOne) {
+  expect_no_trim_after([](sim::Disk& disk, const Bytes& path) {
+    disk.flip_bit(path, 20, 0);
+    EXPECT_TRUE(absl::IsDataLoss(read_root(disk, "/log").status()));
+  });
+}
+
+TEST_P(Crew, NorIsAMissingOne) {
+  expect_no_trim_after([](sim::Disk& disk, const Bytes& path) {
+    ASSERT_EQ(disk.remove(path), Status());
+    ASSERT_EQ(disk.sync_directory("/log"), Status());
+  });
+}
+
+TEST_P(Crew, ANodeThatIsDroppedAndThenRemovedStaysOutUntilItIsStartedAgain) {
+  begin();
+  world().run_for(1s);
+  const std::array zone{&replica(leader() + 1), &cluster().node_machine(2)};
+  for (sim::Machine* machine : zone) machine->pause();
+  world().run_for(7s);
+  ASSERT_EQ(standing().nodes.size(), 2);
+  ASSERT_EQ(cluster().command(RemoveNode{"node2:7000"}), Status());
+  for (sim::Machine* machine : zone) machine->resume();
+  world().run_for(5s);
+  EXPECT_THAT(cluster().node(2)->refusal().message(), HasSubstr("an operator has removed"));
+  EXPECT_EQ(standing().nodes.size(), 2);
+
+  cluster().node_machine(2).restart();
+  EXPECT_TRUE(cluster().settles_within(5s));
+  for (sim::Machine* machine : zone) machine->pause();
+  world().run_for(7s);
+  for (sim::Machine* machine : zone) machine->resume();
+  EXPECT_TRUE(cluster().settles_within(5s));
+}
+
+TEST_P(Crew, TheNodesInTouchAtARebuildCountThoughALogIsKept) {
+  begin();
+  world().run_for(1s);
+  for (size_t i = 0; i < 3; ++i) {
+    replica(i).kill();
+    if (i != 0) replica(i).disk().wipe();
+    replica(i).start();
+    cluster().node_machine(i).restart();
+  }
+  // They hang just before the order is given.
+  world().after(7500ms, [this] {
+    for (const size_t i : {1, 2}) cluster().node_machine(i).pause();
+  });
+  ASSERT_THAT(cluster().rebuild().value_or(""), HasSubstr("The log of"));
+  ASSERT_TRUE(cluster().settles_within(5s));
+  write_megabytes(30);
+  EXPECT_EQ(standing().first, 1);
+}
+
+}  // namespace
+}  // namespace lockstep::log
