@@ -4,6 +4,7 @@
 #include "common/base/logging.h"
 #include "log/feed/origin.h"
 #include "log/replica/rebuild.h"
+#include "log/replica/recover.h"
 
 namespace lockstep::testing {
 namespace {
@@ -132,6 +133,13 @@ log::Survey LogCluster::survey() {
 Status LogCluster::command(const log::AdminRequest& request) {
   return administer<Status>(
       [&](log::Admin& admin, auto done) { admin.command(request, [](View) {}, std::move(done)); });
+}
+
+Status LogCluster::recover() {
+  const auto plan = administer<Result<log::RecoveryPlan>>(
+      [&](log::Admin& admin, auto done) { plan_recovery(admin_machine_.loop(), admin, std::move(done)); });
+  RETURN_IF_ERROR(plan.status());
+  return administer<Status>([&](log::Admin& admin, auto done) { admin.found(plan->replica, plan->order, std::move(done)); });
 }
 
 Result<Bytes> LogCluster::rebuild() {

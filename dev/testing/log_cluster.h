@@ -65,6 +65,7 @@ class LogCluster {
   Status init();
   log::Survey survey();
   Status command(const log::AdminRequest& request);
+  Status recover();
   Result<Bytes> rebuild();  // gives its account
   template <typename T>
   T administer(Visitor<void(log::Admin&, Callback<void(T)>)> start) {

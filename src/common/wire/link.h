@@ -10,9 +10,9 @@ namespace lockstep::wire {
 
 constexpr size_t kMessageBytesMax = 24 * kMiB;
 
-// Which additions to messages a program understands. Release 0.4.0 has dialect 1. Earlier ones name none, and are
-// refused.
-constexpr uint8_t kDialect = 2;
+// Which additions to messages a program understands. Release 0.4.0 has dialect 1, and 0.5.0 has 2. Earlier ones
+// name none, and are refused.
+constexpr uint8_t kDialect = 3;
 
 // What a connection is for. One listening port serves several.
 enum class Service : uint8_t { kRaft = 1, kFeed, kAdmin, kSnapshot, kNodes, kShare, kRing, kRoom };

@@ -7,6 +7,14 @@ namespace {
 
 constexpr size_t kDeliverBytesMax = 1 * kMiB;  // in one turn
 
+// A term begins with an entry that says so. Any other that comes right after an earlier term's is of another history.
+bool can_follow(raft::Stamp last, const raft::LogRecord& record) {
+  if (record.stamp.term <= last.term || record.position() > last.position + 1) return true;
+  const auto control = deserialize<raft::Control>(record.control);
+  return record.position() > last.position && control &&
+         (std::holds_alternative<raft::Lead>(*control) || std::holds_alternative<raft::Rebuild>(*control));
+}
+
 }  // namespace
 
 Status dismissal(const Dismissed& dismissed, View address) {
@@ -61,7 +69,8 @@ void Inbox::check_membership(const raft::LogRecord& record) {
 }
 
 bool Inbox::receive(uint32_t epoch, raft::Records records) {
-  if (!self_.witness(epoch, records.back().stamp)) return false;
+  const auto fits = [&](const raft::LogRecord& record) { return can_follow(self_.caller.seen, record); };
+  if (!std::ranges::all_of(records, fits) || !self_.witness(epoch, records.back().stamp)) return false;
   if (std::exchange(epoch_, epoch) != epoch) ring_.restart(ring_.end());
   for (raft::LogRecord& record : records) {
     if (record.position() < ring_.end()) continue;

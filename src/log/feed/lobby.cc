@@ -71,16 +71,14 @@ void Lobby::on_hung_up(ServiceCall& call, const Status& cause) {
   listener_.on_offers();
 }
 
-// A list may name a stranger. So a node without a cluster joins the one that half of its list belongs to.
+// A list may name a stranger. So a node without a cluster joins the one that over half of its list belongs to.
 bool Lobby::is_own_cluster(ClusterId cluster, const std::vector<Address>& its_replicas) {
   if (cluster_ != 0) return cluster == cluster_;
   size_t own = 0;
-  size_t foreign = 0;
   for (const auto& [replica, line] : lines_) {
     own += line.cluster == cluster || (line.cluster == 0 && std::ranges::count(its_replicas, replica) > 0) ? 1 : 0;
-    foreign += line.cluster != cluster && line.cluster != 0 ? 1 : 0;
   }
-  const bool meant = 2 * own > lines_.size() || (2 * own == lines_.size() && foreign == 0 && has_heard_enough());
+  const bool meant = 2 * own > lines_.size();
   if (meant && restored_as_ != 0 && !descends_from(cluster, restored_as_)) {
     listener_.on_denied(absl::PermissionDeniedError(fmt::format(
         "the log belongs to cluster {:016x}, which `lockstep init --from` did not form on this restored data",

@@ -107,6 +107,23 @@ bool PreVoter::may_be_former_set() const {
   return damaged >= state_.majority();
 }
 
+bool PreVoter::is_outvoted() const {
+  const Log& log = state_.log;
+  const std::vector<Stamp>& own = log.latest().rebuilds;
+  const Stamp base = log.base().stamp;
+  const size_t others = std::ranges::count_if(state_.replicas(), [&](const Address& replica) {
+    const Opinion* opinion = opinion_of(replica);
+    if (opinion == nullptr || opinion->rebuilds.empty() || opinion->last >= log.last()) return false;
+    const Stamp order = opinion->rebuilds.back();
+    if (std::ranges::binary_search(own, order)) return false;
+    if (order.position >= base.position) return !log.holds(order);
+    // Below the base it may only have been forgotten, unless a trimmed entry shows another history.
+    const auto is_unknown_there = [&](Stamp trimmed) { return trimmed.position <= base.position && !std::ranges::binary_search(opinion->rebuilds, trimmed); };
+    return order.term > base.term || std::ranges::any_of(own, is_unknown_there);
+  });
+  return others >= state_.majority();
+}
+
 std::optional<PreVoter::Plan> PreVoter::plan() {
   const Instant could_since = std::exchange(could_stand_since_, std::nullopt).value_or(state_.now.steady);
   if (!state_.log.latest().has_replica(state_.self)) return std::nullopt;
@@ -163,7 +180,7 @@ std::optional<PreVoter::Plan> PreVoter::plan() {
   uint32_t epoch = term.epoch;
   for (const auto& [node, witness] : state_.in_touch) epoch = std::max(epoch, witness.epoch);
   if (disks_are_vouched_for(state_, willing, damaged))
-    return Plan{{epoch_after_order(epoch, state_.log.latest_time(), state_.now.wall), 0}, willing, true};
+    return Plan{{epoch_after_order(epoch, state_.now.wall), 0}, willing, true};
   return Plan{{epoch + 1, 0}, willing};
 }
 

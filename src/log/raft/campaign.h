@@ -25,6 +25,8 @@ class PreVoter {
     bool ordered = false;  // by an operator
   };
   std::optional<Plan> plan();
+  // A majority has gone on by an operator's order that this log lacks, and yet this log would win against theirs.
+  bool is_outvoted() const;
 
   // Whom a recovery would have to wait for, for an operator. Either list, once emptied, is enough. When every
   // replica answers, some of the nodes are.

@@ -175,6 +175,8 @@ void Core::receive(const Address& from, Message message, Records records) {
     }
   }
   const bool replaced = message.extra && state_.roll.supersedes(from, message.extra->admitted);
+  std::vector<Stamp> rebuilds;
+  if (message.extra) rebuilds = std::move(message.extra->rebuilds).value_or(rebuilds);
   const auto follow_sender = [&] {
     Follower* follower = follow(from, message.wall);
     if (follower != nullptr && message.extra) follower->on_roll(message.extra->roll);
@@ -185,7 +187,8 @@ void Core::receive(const Address& from, Message message, Records records) {
                  [&](Opinion& opinion) {
                    opinion.trusted &= !replaced;
                    if (message.extra && !replaced) opinion.vouched = message.extra->vouched;
-                   if (pre_voter_) pre_voter_->on_opinion(from, opinion);
+opinion.rebuilds = std::move(rebuilds);
+ if (pre_voter_) pre_voter_->on_opinion(from, opinion);
                    if (candidate_ && message.term == state_.term()) candidate_->on_vote_syncing(from);
                  },
                  [&](const VoteRequest& request) { on_vote_request(from, incarnation, request); },
@@ -194,11 +197,13 @@ void Core::receive(const Address& from, Message message, Records records) {
                    if (candidate_ && !replaced) candidate_->on_vote(from, incarnation, vote);
                  },
                  [&](const Beat& beat) {
+ if (follower_) state_.log.recall_rebuilds(rebuilds, follower_->matched());
                    if (Follower* follower = follow(from, message.wall)) follower->on_beat(from, incarnation, beat);
                  },
                  [&](const Append& append) {
                    check_base(append.previous);
                    for (const LogRecord& record : records) check_base(record.stamp);
+ if (state_.log.holds(append.previous)) state_.log.recall_rebuilds(rebuilds, append.previous.position);
                    if (Follower* follower = follow_sender())
                      follower->on_append(from, incarnation, append, std::move(records));
                  },
@@ -211,6 +216,7 @@ void Core::receive(const Address& from, Message message, Records records) {
                  },
                  [&](Ack& ack) {
                    ack.trusted &= !replaced;
+ if (leader_) state_.log.recall_rebuilds(rebuilds, ack.stored);
                    if (leader_) leader_->on_ack(from, incarnation, ack);
                    if (leader_ && message.extra) leader_->on_room(from, message.extra->room.value_or(UINT64_MAX));
                  },
@@ -247,6 +253,10 @@ void Core::advance() {
     follower_->flush();
     if (!pre_voter_ && state_.now.steady >= pre_vote_at_) pre_voter_.emplace(state_, candidacies_ > 0);
   }
+  if (pre_voter_ && pre_voter_->is_outvoted()) {
+ state_.discard_log();
+ step_down(kElectionPatience);
+}
   if (pre_voter_) {
     pre_voter_->flush();
     if (const auto plan = pre_voter_->plan()) stand(*plan);
@@ -287,7 +297,6 @@ void Core::set_shown(Position position) {
 
 void Core::rebuild(uint32_t epoch, std::optional<Base> base, const Rebuild& order, std::vector<Address> crew) {
   state_.enter({epoch, 0});
-  state_.trimmable = state_.shown = 0;
   state_.recover_from = {};
   if (base) state_.rebase(std::move(*base));
   const auto append = [&](const Control& control) {

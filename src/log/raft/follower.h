@@ -10,6 +10,7 @@ class Follower {
   explicit Follower(State& state) : state_(state) {}
 
   const Address& leader() const { return leader_; }  // empty until one is heard
+  Position matched() const { return matched_; }
 
   // It has all that the leader had committed a moment ago.
   bool current() const;

@@ -146,6 +146,16 @@ void Log::forget_commit() {
   committed_ = base_.membership;
 }
 
+void Log::recall_rebuilds(std::span<const Stamp> rebuilds, Position through) {
+  for (const Stamp rebuild : rebuilds) {
+    if (rebuild.position > std::min(through, base_.stamp.position) || rebuild.term > base_.stamp.term) continue;
+    for (Membership* membership : {&base_.membership, &committed_, &latest_}) {
+      std::vector<Stamp>& known = membership->rebuilds;
+      if (!std::ranges::binary_search(known, rebuild)) known.insert(std::ranges::lower_bound(known, rebuild), rebuild);
+    }
+  }
+}
+
 void Log::trim_through(Position position) {
   CHECK(position >= base_.stamp.position && position <= commit_);
   base_ = {stamp_at(position), latest_time_, membership_at(position)};

@@ -49,6 +49,8 @@ class Log {
   void drop_from(Position position);
   void commit_through(Position position);
   void forget_commit();
+  // Those of another replica whose log is this one's that far. Release 0.4.0 trimmed an order without a trace.
+  void recall_rebuilds(std::span<const Stamp> rebuilds, Position through);
   void trim_through(Position position);
   void evict(size_t bytes_max, Position through) { tail_.shrink(bytes_max, through); }
 

@@ -15,6 +15,7 @@ struct Opinion {
   Stamp last;
   std::optional<Stamp> lost;
   std::optional<Stamp> vouched;  // it travels as an `Extra`
+  std::vector<Stamp> rebuilds;  // likewise
   FIELDS(led, trusted, last, lost)
 };
 
@@ -77,7 +78,8 @@ struct Extra {
   std::optional<uint64_t> room;   // for entries on its disk, once that has been full
   std::optional<Stamp> vouched;
   std::vector<Address> crew;  // of the base's membership
-  FIELDS(admitted, roll, removed, no_later_than, room, vouched, crew)
+  Added<std::vector<Stamp>> rebuilds;  // of the sender's log, if it has any. Not for a replica before dialect 3
+  FIELDS(admitted, roll, removed, no_later_than, room, vouched, crew, rebuilds)
 };
 
 struct Message {

@@ -25,6 +25,7 @@ void State::enter(Term later) {
     trusted = false;
     roll = {};
     log.forget_commit();
+    trimmable = shown = 0;  // they may be positions of a history that an operator has given up
   }
   hard_state.term = later;
   hard_state.vote = 0;
@@ -100,6 +101,7 @@ void State::on_synced(size_t writes) {
 void State::send(const Address& to, Message::Body body, Incarnation asker, Records records) {
   Extra extra{.admitted = admitted, .vouched = vouched};
   if (room != UINT64_MAX) extra.room = room;
+  if (!log.latest().rebuilds.empty()) extra.rebuilds = log.latest().rebuilds;
   if (clock.no_later_than() < now.wall) extra.no_later_than = clock.no_later_than();
   const auto is_control = [](const LogRecord& record) { return !record.control.empty(); };
   if (std::holds_alternative<Rebase>(body) || std::ranges::any_of(records, is_control)) extra.roll = roll;

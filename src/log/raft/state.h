@@ -71,7 +71,7 @@ struct State {
   Instant disks_vouched_until;   // by an operator, so that a recovery needs no witness
   Position synced;               // the log is on this disk up to here
   Position trimmable = 0;        // a majority of data nodes has checkpointed this far
-  Position shown = 0;            // a serving data node has seen this far, so no recovery will drop it
+  Position shown = 0;            // no recovery will drop this: a data node has seen it, or every replica has it
   Witnesses in_touch;            // the data nodes that could be asked now
   Copies copies;                 // of all data nodes in touch
   std::vector<Address> listed;   // the replicas as its command line has them
@@ -87,7 +87,8 @@ struct State {
   // To a majority, or to the leader. If it becomes far, it may win once more while another replica restarts.
   void note_nearness() { ways_to_make = 2; }
 
-  // Takes a later term. A new epoch also means a new incarnation, untrusted and with no commit position.
+  // Takes a later term. A new epoch also means a new incarnation, untrusted and with no knowledge of how far
+  // the log is committed, shown or trimmable.
   void enter(Term later);
   void trust(Stamp admission);
   // It is trusted, and its disk no longer says that it has lost entries.

@@ -18,13 +18,15 @@ struct Term {
   FIELDS(epoch, round)
 };
 
-// The epoch in which a log goes on after an operator's order. Absent members may know later epochs than `known`, and
-// the new one must pass those, or their entries would be taken for its own. They may have had an order too, so the step
-// grows with the time since the last entry that is kept.
-constexpr uint32_t epoch_after_order(uint32_t known, UnixMs last_entry, UnixMs now) {
-  constexpr uint32_t kMargin = 100;
-  constexpr UnixMs kSecondsMax = 1'000'000;  // so that a wrong clock cannot use up the epochs
-  return known + kMargin + static_cast<uint32_t>(std::clamp<UnixMs>((now - last_entry) / 1000, 0, kSecondsMax));
+// The epoch in which a log goes on after an operator's order. Absent members may know later epochs than `known`, even
+// from orders of their own, and the new one must pass those. Only the time is common to both sides, so this is the
+// half-seconds since 2020, which come faster than recoveries can. A clock that is behind at least gives a step that no
+// other order is likely to have taken, and `PreVoter::is_outvoted` then decides.
+constexpr uint32_t epoch_after_order(uint32_t known, UnixMs now) {
+  constexpr UnixMs kYear2020 = 1'577'836'800'000;
+  constexpr int64_t kDatedMax = 0xf000'0000;  // so that a wrong clock cannot use up the epochs
+  const auto dated = static_cast<uint32_t>(std::clamp<int64_t>((now - kYear2020) / 500, 0, kDatedMax));
+  return dated > known ? dated : known + 100 + static_cast<uint32_t>(static_cast<uint64_t>(now) % 100'000);
 }
 
 // Names one entry, and so all before it. Of two logs, the one whose last stamp is greater is the better.

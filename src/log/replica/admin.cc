@@ -66,15 +66,14 @@ Status check_is_meant(ClusterId cluster, const Survey& listed) {
   }
   const auto is_named = [&](const raft::Address& address) { return named.contains(address); };
   size_t own = 0;
-  size_t foreign = 0;
   for (const auto& [address, standing] : listed) {
     if (standing.ok() && standing->cluster != 0) {
-      ++(standing->cluster == cluster ? own : foreign);
+      own += standing->cluster == cluster ? 1 : 0;
     } else if (is_named(address) || (standing.ok() && std::ranges::any_of(standing->replicas, is_named))) {
       ++own;
     }
   }
-  if (2 * own > listed.size() || (2 * own == listed.size() && foreign == 0)) return {};
+  if (2 * own > listed.size()) return {};
   return absl::OutOfRangeError(fmt::format(
       "only {} of the {} addresses in --log belong to cluster {:016x}. If that is the one meant, give --log {}", own,
       listed.size(), cluster, fmt::join(named, ",")));
@@ -195,6 +194,7 @@ Admin::Call::Call(Admin& owner, const raft::Address& to, wire::Service service, 
 
 void Admin::Call::on_message(View head, raft::Slice /*bulk*/) {
   auto reply = deserialize<AdminReply>(head);
+  if (auto* standing = reply ? std::get_if<Standing>(&*reply) : nullptr) standing->dialect = channel.link().peer_dialect();
   finish(reply ? Result<AdminReply>(std::move(*reply)) : feed::garbled());
 }
 

@@ -25,6 +25,8 @@ struct Restart {
   raft::Rebuild order;
   FIELDS(cluster, epoch, base, order)
 };
+// A running node gets in touch with a replica within this of there being a way: it repeats a lost dial, from far away.
+constexpr Duration kNodesCallWithin = 3s;
 // Says that the members in touch are on the directories on which they last ran. So this replica may lead a recovery
 // without the absent ones, and as the leader may admit the nodes whose machines have restarted.
 struct Recover {
@@ -116,6 +118,7 @@ struct Standing {
          clocks_disagree, dropped)
 
   UnixMs backed_up_to = 0;  // the latest that it has been told. It is only for this replica's metrics
+  uint8_t dialect = 0;  // of its greeting. It is only for the one who asks
 
   bool leads() const { return cluster != 0 && leader == address; }
 };

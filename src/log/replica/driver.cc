@@ -279,6 +279,7 @@ Status Driver::recover(const Recover& request) {
   const bool follows = core_.leader() == nullptr && !core_.leader_address().empty();
   if (request.cluster != storage_.cluster() || request.term != state.term() || follows) return log_has_changed();
   log_warning("recovering without the absent members, on an operator's order");
+  if (core_.leader() == nullptr) core_.recover_no_sooner_than(std::max(state.recover_from, nodes_heard_by_));
   const Instant until = std::max(state.now.steady, state.recover_from) + kRecoveryOrderLasts;
   if (core_.leader() == nullptr) core_.vouch_for_disks_until(until);
   nodes_vouched_until_ = until + kNodesRegisterWithin;

@@ -84,6 +84,7 @@ class Driver final : private NodeService::Host {
   Position checked_through_ = 0;
   Position unread_through_;
   Instant timer_at_;
+  const Instant nodes_heard_by_ = env_.loop.now() + kNodesCallWithin;
   Instant nodes_vouched_until_;  // by an operator, as being on their own directories
   Instant worked_at_;
   Instant running_since_;  // without a pause

@@ -256,5 +256,18 @@ TEST_P(Addresses, ANewNodeAndAnAdminIgnoreAStrangerInTheirList) {
   EXPECT_EQ(stranger.replica->standing(true).nodes.size(), 0);
 }
 
+TEST_P(Addresses, NorDoTheyBelieveAStrangerThatIsHalfOfIt) {
+  begin({.replicas = 1, .nodes = 1});
+  cluster().add_replica().kill();  // the one that they mean
+  cluster().add_node();
+  run_for(5s);
+  EXPECT_EQ(cluster().standing(0, true)->nodes.size(), 1);
+  const auto survey = cluster().administer<Survey>([](Admin& admin, auto done) {
+    admin.beware_of_strangers();
+    admin.survey(std::move(done));
+  });
+  EXPECT_TRUE(is_of_stranger(survey[0].second));
+}
+
 }  // namespace
 }  // namespace lockstep::log

@@ -1,6 +1,5 @@
 // Three zones that are 30 to 80 ms apart, of which one is lost under load. The seed picks which, and how.
 // LOCKSTEP_SEEDS=FIRST:COUNT runs other seeds.
-#include "log/replica/recover.h"
 #include "testing/log_story.h"
 #include "testing/seeds.h"
 
@@ -71,13 +70,7 @@ class LostZone : public lockstep::testing::LogStory {
     };
     return cluster().poll_until([&] { return std::ranges::all_of(awaited, serves); }, limit - 200ms);
   }
-  Status recover() {
-    const auto plan = cluster().administer<Result<RecoveryPlan>>(
-        [&](Admin& admin, auto done) { plan_recovery(world().machine("admin").loop(), admin, std::move(done)); });
-    if (!plan.ok()) return plan.status();
-    return cluster().administer<Status>(
-        [&](Admin& admin, auto done) { admin.found(plan->replica, plan->order, std::move(done)); });
-  }
+  Status recover() { return cluster().recover(); }
   void expect_all_to_serve_again() {
     bring_back(lost);
     EXPECT_TRUE(cluster().settles_within(15s)) << report();

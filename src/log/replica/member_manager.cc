@@ -100,6 +100,7 @@ void MemberManager::work() {
       unheard_since_.clear();
     }
     review_at_ = now() + kReviewInterval;
+    core_.set_shown(leader().stored_everywhere());
     note_holders();
     find_trimmable();
     note_silences();

@@ -22,6 +22,12 @@ bool can_give(const feed::Report& report, Position commit) {
          (report.state == feed::NodeState::kCatchingUp && report.applied >= commit);
 }
 
+// For a member that has lost its seat. `seat` is the one that its address has now, if any.
+feed::Dismissed dismissal_of(const feed::Caller& caller, const raft::Seat* seat) {
+  const bool replaced = seat != nullptr && seat->nonce != caller.nonce && seat->incarnation > caller.incarnation;
+  return {replaced ? feed::Dismissed::Cause::kReplaced : feed::Dismissed::Cause::kDropped};
+}
+
 }  // namespace
 
 NodeService::NodeService(io::Loop& loop, wire::Endpoint& endpoint, raft::Core& core, const feed::Branches& branches,
@@ -68,6 +74,7 @@ void NodeService::Guest::on_message(View head, raft::Slice /*bulk*/) {
 
 void NodeService::on_hello(Guest& guest, feed::Hello hello) {
   guest.caller = std::move(hello.caller);
+  guest.lacks_copy = hello.vitals.report.checkpointed == 0;
   if (dismiss_stranger(guest)) return;
   guest.in_lobby = true;
   guest.checkpointed = hello.vitals.report.checkpointed;
@@ -99,16 +106,19 @@ bool NodeService::dismiss_stranger(Guest& guest) {
   const auto& rebuilds = log.latest().rebuilds;
   const raft::Seat* seat = log.latest().find_seat(caller.address);
   const bool has_kept_seat = seat != nullptr && seat->incarnation == caller.incarnation && seat->nonce == caller.nonce;
-  if (caller.incarnation != 0 && !has_kept_seat && !rebuilds.empty() && caller.seen.term < rebuilds.back().term) {
-    guest.send(feed::Dismissed{});
+  // A member without a copy has answered nothing, whatever entries it was keeping for one.
+  const bool may_join_again = log.holds(caller.bookmark.stamp) || guest.lacks_copy;
+  if (caller.incarnation != 0 && !has_kept_seat && !rebuilds.empty() && caller.seen.term < rebuilds.back().term && may_join_again) {
+    guest.send(dismissal_of(caller, seat));
     return true;
   }
   // The log holds every entry that was ever shown in a term before that of its last committed entry, and a leader's all
   // of its own term.
-  const raft::Stamp claim = caller.claim();
-  const bool must_hold =
-      claim.term < log.stamp_at(log.commit()).term || (core_.leader() != nullptr && claim.term == core_.state().term());
-  if ((!must_hold || log.holds(claim)) && !log.contradicts(caller.bookmark.stamp, caller.bookmark.time)) return false;
+  const auto is_lost = [&](raft::Stamp shown) {
+    const bool must_hold = shown.term < log.stamp_at(log.commit()).term || (core_.leader() != nullptr && shown.term == core_.state().term());
+    return must_hold && !log.holds(shown);
+  };
+  if (!is_lost(caller.claim()) && !is_lost(caller.bookmark.stamp) && !log.contradicts(caller.bookmark.stamp, caller.bookmark.time)) return false;
   guest.send(feed::Dismissed{feed::Dismissed::Cause::kForked});
   return true;
 }
@@ -187,12 +197,11 @@ bool NodeService::settle_membership(Guest& guest) {
   }
   if (!log.holds(caller.claim())) return false;
   if (seat != nullptr && seat->incarnation == caller.incarnation) return true;
-  const bool replaced = seat != nullptr && seat->nonce != caller.nonce;
-  guest.send(feed::Dismissed{replaced ? feed::Dismissed::Cause::kReplaced : feed::Dismissed::Cause::kDropped});
+  guest.send(dismissal_of(caller, seat));
   return false;
 }
 
-// A member is a witness of what it reads. Anyone else gets only what some member has seen.
+// A member is a witness of what it reads. Anyone else gets only what no recovery will drop.
 Position NodeService::readable(const Guest& guest) const {
   const raft::Log& log = core_.log();
   if (!guest.caller.address.empty()) return log.commit();

@@ -48,6 +48,7 @@ class NodeService {
     feed::Caller caller;
     size_t backlog_before = 0;  // at the last sweep: a slow reader is not a dead one
     bool in_lobby = false;
+    bool lacks_copy = false;  // by its own word
     Position checkpointed = 0;
     std::optional<Position> wants;  // a read that has not begun
     std::optional<uint64_t> wants_bytes;

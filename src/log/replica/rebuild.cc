@@ -10,7 +10,6 @@
 namespace lockstep::log {
 namespace {
 
-constexpr Duration kNodesCallWithin = 2s;
 constexpr Duration kPatience = 15s;
 
 struct Evidence {
@@ -93,7 +92,7 @@ Result<RebuildPlan> plan_from(const Survey& survey, const Evidence& found) {
   const Standing& best = *found.best_log->second;
   const Waiter& furthest = *found.furthest;
   const Position position = furthest.bookmark.stamp.position;
-  const uint32_t epoch = raft::epoch_after_order(found.epoch, furthest.bookmark.time, best.wall_time);
+  const uint32_t epoch = raft::epoch_after_order(found.epoch, best.wall_time);
   RebuildPlan plan{found.best_log->first, {.cluster = *found.clusters.begin(), .epoch = epoch}};
   for (const auto& [address, standing] : survey) plan.order.order.replicas.push_back(standing->address);
 

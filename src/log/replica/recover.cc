@@ -25,6 +25,17 @@ Result<RecoveryPlan> plan_admission(const Standing& leader) {
                                   fmt::join(waiting, ", "), kNodesCondition)};
 }
 
+// One that has entries which `best` lacks. It may be in touch only with another replica.
+const Waiter* node_ahead_of(const Standing& best, const Survey& survey) {
+  for (const auto& [address, standing] : survey) {
+    if (!standing.ok()) continue;
+    for (const Waiter& node : standing->waiters) {
+      if (&*standing == &best ? !node.held : node.cluster == best.cluster && node.bookmark.stamp > best.last) return &node;
+    }
+  }
+  return nullptr;
+}
+
 Result<RecoveryPlan> plan_from(const Survey& survey) {
   if (const Standing* leader = leader_in(survey)) return plan_admission(*leader);
   const Survey::value_type* chosen = nullptr;
@@ -40,7 +51,11 @@ Result<RecoveryPlan> plan_from(const Survey& survey) {
     return absl::UnavailableError(
         "this helps only while a replica is absent, and a majority runs with whole logs; see `lockstep status`");
   }
-  if (const auto ahead = std::ranges::find(best.waiters, false, &Waiter::held); ahead != best.waiters.end()) {
+  for (const auto& [address, standing] : survey) {
+    if (standing.ok() && standing->cluster == best.cluster && standing->dialect < 2)
+      return failure("{} runs release 0.4.0, which would keep no record of this order. Upgrade it first", address);
+  }
+  if (const Waiter* ahead = node_ahead_of(best, survey)) {
     return failure(
         "the data node {} has entries that the running replicas lack, so a disk has gone back in time. Start {}, or "
         "see `lockstep rebuild --help`",
@@ -58,8 +73,11 @@ Result<RecoveryPlan> plan_from(const Survey& survey) {
 }  // namespace
 
 void plan_recovery(io::Loop& loop, Admin& admin, Callback<void(Result<RecoveryPlan>)> done) {
-  admin.survey_until(loop.now() + kPatience, [done = std::move(done)](const Survey& survey, bool last) mutable {
+  admin.survey_until(loop.now() + kPatience, [&loop, settled_at = Instant::max(), done = std::move(done)](const Survey& survey, bool last) mutable {
     Result<RecoveryPlan> plan = plan_from(survey);
+    // The replicas may only just have come within the nodes' reach.
+    settled_at = plan.ok() ? std::min(settled_at, loop.now() + kNodesCallWithin) : Instant::max();
+    if (plan.ok() && leader_in(survey) == nullptr && loop.now() < settled_at) return false;
     if (absl::IsUnavailable(plan.status()) && !last) return false;
     done(std::move(plan));
     return true;

@@ -12,7 +12,7 @@ struct RecoveryPlan {
   Bytes account;  // for the operator: who is left out, and what could be lost
 };
 
-// It waits a little for replicas that have only just started.
+// It waits a little for replicas that have only just started, and then for every running node to get in touch.
 void plan_recovery(io::Loop& loop, Admin& admin, Callback<void(Result<RecoveryPlan>)> done);
 
 }  // namespace lockstep::log

@@ -609,13 +609,29 @@ TEST_P(Story, ALostReplicaThatTurnsUpAfterARebuildGivesUpWhatItHadTrimmed) {
   EXPECT_LT(cluster().standing(0)->last.position, kept + 100);
 }
 
-TEST_P(Story, AReaderFollowsTheLogThroughAFailover) {
-  struct Copy : feed::Reader::Listener {
+struct Transcript : feed::Reader::Listener {
     void on_entry(feed::Entry entry) override { EXPECT_EQ(entry.position, ++last); }
     void on_trimmed(Position /*first*/) override { ADD_FAILURE(); }
     void on_refused(const Status& /*cause*/) override { ADD_FAILURE(); }
     Position last = 0;
-  } copy;
+};
+
+TEST_P(Story, AReaderGetsTheLastWritesOfNodesThatDiedBeforeTheyCouldReport) {
+  begin();
+  cluster().load(2ms, 10);
+  world().run_for(1s);
+  for (size_t i = 0; i < 3; ++i) cluster().node_machine(i).kill();
+  Transcript copy;
+  io::Env& env = world().add_machine("backup").env();
+  const auto endpoint = wire::make_endpoint(env.loop, env.network);
+  feed::Reader reader(env.loop, *endpoint, cluster().addresses(), copy);
+  reader.read_from(1);
+  world().run_for(1s);
+  EXPECT_GE(copy.last, cluster().ledger().history.size() - 1);
+}
+
+TEST_P(Story, AReaderFollowsTheLogThroughAFailover) {
+  Transcript copy;
   begin({.retain_bytes = 64 * kMiB});
   io::Env& env = world().add_machine("backup").env();
   const auto endpoint = wire::make_endpoint(env.loop, env.network);

@@ -1,0 +1,145 @@
+// Stories of a history that an operator's order gives up, and of members that return from it.
+#include "testing/log_story.h"
+
+namespace lockstep::log {
+namespace {
+
+using ::testing::HasSubstr;
+
+class GivenUp : public lockstep::testing::LogStory {
+ protected:
+  sim::Machine& node(size_t i) { return cluster().node_machine(i); }
+  void write_entries(Duration length) {
+    cluster().load(5ms, 10);
+    world().run_for(length);
+    cluster().load(0ms, 0);
+    world().run_for(100ms);
+  }
+  // Replica 0 and those nodes see nothing of what follows, and a snapshot is taken of replica 1.
+  void branch_off(std::initializer_list<size_t> nodes) {
+    begin();
+    world().run_for(1s);
+    for (const size_t i : nodes) node(i).kill();
+    common_ = cluster().ledger().history.size();
+    snapshot_ = replica(1).disk().copy();
+    replica(0).kill();
+    ASSERT_TRUE(cluster().settles_within(2s));
+  }
+  void forget_the_branch() {
+    cluster().ledger().history.resize(common_);
+    cluster().ledger().promised.clear();
+  }
+  void start_from_the_snapshot() {
+    replica(1).kill();
+    replica(1).disk().restore(snapshot_);
+    forget_the_branch();
+    for (const size_t i : {0, 1}) {
+      replica(i).start();
+      node(i).start();
+    }
+  }
+  // The branch goes on by two orders of its own, before one gives it up. Then its replica returns.
+  void expect_the_last_order_to_stand(Duration clock_error, size_t megabytes) {
+    branch_off({0, 1});
+    for (int orders = 0; orders < 2; ++orders) {
+      replica(1).restart();
+      world().run_for(1s);
+      ASSERT_EQ(cluster().recover(), Status());
+      ASSERT_TRUE(cluster().settles_within(2s));
+    }
+    for (const View gone : {"node0:7000", "node1:7000"}) ASSERT_EQ(cluster().command(RemoveNode{Bytes(gone), true}), Status());
+    write_megabytes(megabytes);
+    const raft::Term forgotten = cluster().standing(2)->term;
+    replica(2).kill();
+    node(2).kill();
+    for (size_t i = 0; i < 3; ++i) replica(i).loop().step_wall_clock(clock_error);
+    start_from_the_snapshot();
+    ASSERT_EQ(cluster().recover(), Status());
+    EXPECT_EQ(cluster().standing(leader())->term > forgotten, clock_error == 0s);
+    write_entries(1s);
+    replica(2).start();
+    world().run_for(3s);
+    EXPECT_TRUE(trusted_within(2, 10s));
+    EXPECT_TRUE(cluster().settles_within(5s)) << report();
+  }
+
+ private:
+  size_t common_ = 0;
+  sim::DiskImage snapshot_;
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, GivenUp, ::testing::Range<uint64_t>(1, 4));
+
+TEST_P(GivenUp, AnOrderPassesTheEpochsOfForgottenOnes) { expect_the_last_order_to_stand(0s, 0); }
+
+TEST_P(GivenUp, AMajoritysOrderStandsThoughItsClocksWereBehind) {
+  for (const size_t megabytes : {0, 30}) expect_the_last_order_to_stand(-1h, megabytes);
+}
+
+TEST_P(GivenUp, AReplicaThatReturnsDoesNotTrimByItsCheckpoints) {
+  branch_off({0});
+  write_entries(2s);
+  for (const size_t i : {1, 2}) cluster().node(i)->checkpoint();
+  world().run_for(1s);
+  replica(2).pause();
+  for (const size_t i : {1, 2}) {
+    node(i).kill();
+    node(i).disk().wipe();
+  }
+  start_from_the_snapshot();
+  ASSERT_EQ(cluster().recover(), Status());
+  replica(2).resume();
+  ASSERT_TRUE(cluster().settles_within(5s));
+  ASSERT_EQ(cluster().command(MoveLeader{cluster().addresses()[2]}), Status());
+  write_megabytes(6);
+  for (size_t i = 0; i < 3; ++i) node(i).restart();
+  EXPECT_TRUE(cluster().settles_within(5s)) << report();
+}
+
+TEST_P(GivenUp, NothingIsThatARunningNodeHasThoughItCallsLateOrOnlyOneReplica) {
+  for (const Duration late : {2s, 60s}) {
+    branch_off({0, 1});
+    replica(2).kill();
+    start_from_the_snapshot();
+    world().network().stall("node2", "log0", late);
+    world().network().stall("node2", "log1", 2s);
+    EXPECT_THAT(cluster().recover().message(), HasSubstr("node2:7000 has entries that the running replicas lack"));
+  }
+}
+
+TEST_P(GivenUp, ANodeThatSleptThroughARebuildIsRefusedThoughItHadSavedNoneOfIt) {
+  branch_off({0, 1});
+  write_entries(200ms);
+  node(2).pause();
+  forget_the_branch();
+  for (size_t i = 0; i < 3; ++i) {
+    replica(i).kill();
+    replica(i).disk().wipe();
+    replica(i).start();
+  }
+  for (const size_t i : {0, 1}) node(i).start();
+  ASSERT_EQ(cluster().rebuild().status(), Status());
+  ASSERT_TRUE(cluster().settles_within(5s));
+  node(2).resume();
+  world().run_for(5s);
+  EXPECT_THAT(cluster().node(2)->refusal().message(), HasSubstr("entries that the log does not have"));
+}
+
+TEST_P(GivenUp, ARemovalIsNotByALaterOrder) {
+  begin();
+  world().run_for(1s);
+  node(2).pause();
+  world().run_for(3s);
+  for (size_t i = 0; i < 3; ++i) world().network().reset("node2", replica(i).name());
+  ASSERT_EQ(cluster().command(RemoveNode{"node2:7000"}), Status());
+  replica(2).kill();
+  replica(1).restart();
+  node(1).restart();
+  world().run_for(1s);
+  ASSERT_EQ(cluster().recover(), Status());
+  node(2).resume();
+  world().run_for(5s);
+  EXPECT_THAT(cluster().node(2)->refusal().message(), HasSubstr("an operator has removed"));
+}
+
+}  // namespace
+}  // namespace lockstep::log
