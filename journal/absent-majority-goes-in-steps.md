@@ -25,4 +25,4 @@ A removed successor at the *same* address was looked at too. Its predecessor, if
 **Cost.** Whoever shrinks a cluster by shutting nodes down must run `remove-node` for them. Otherwise the log fills once more than half of the former size is away: after three new nodes are started and three old ones stopped, one more absence does it. Nothing tells that from six nodes of which four are paused.
 `status` names the dropped ones at all times. At first it did so only once the log was full, as a tester (a model) found. A replica of an earlier release that leads goes by the old rule.
 
-Nodes that are stopped cleanly [now leave by themselves](scaling-down-by-a-signal.md).
+A newcomer [no longer takes a silent node's place](which-disks-count.md), unless it is on that node's directory.

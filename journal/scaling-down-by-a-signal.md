@@ -1,5 +1,7 @@
 # Scaling down by a signal
 
+This lost data, and [has been taken out](clean-stops-shrink-the-cluster.md) with its tests.
+
 ## The problem
 
 An autoscaler takes seven nodes down to three by sending four of them `SIGTERM`. The log trims only once most nodes have checkpointed, so it filled, and all writes stopped until somebody ran `remove-node`.

@@ -6,6 +6,7 @@ import pytest
 
 from harness import lockstep, wait_until
 from harness.counting import Counting
+from harness.releases import release, set_program
 
 
 def states(cluster, kind):
@@ -149,6 +150,17 @@ def test_a_node_with_writes_that_recover_gave_up_is_refused_even_once_the_log_is
         wait_until(lambda: all(cluster.client().ask("SET", "filler", value) == "OK" for _ in range(20)))
     lost.start()
     assert lost.wait() == 3
+
+
+def test_recover_refuses_beside_a_replica_that_would_forget_the_order(make_cluster):
+    cluster = make_cluster(nodes=1)
+    for member in (cluster.logs[1], cluster.logs[2], cluster.nodes[0]):
+        member.kill()
+    set_program(release("0.4.0"), cluster.logs[1])
+    cluster.logs[1].start()
+    wait_until(lambda: "run `lockstep recover`" in lockstep("status", *cluster.admin_flags).stdout)
+    refused = lockstep("recover", "--yes", *cluster.admin_flags)
+    assert refused.returncode == 1 and f"{cluster.logs[1].address} runs release 0.4.0" in refused.stderr
 
 
 def test_status_does_not_advise_removing_a_node_that_waits_for_a_leader(make_cluster):

@@ -48,6 +48,7 @@ using Witnesses = std::map<NodeStart, Witness>;
 struct Copy {
   Stamp last;             // be it only in a checkpoint from before a restart
   AddressTag origin = 0;  // the member whose directory it is, if it knows
+  Position checkpointed = 0;
 };
 using Copies = std::map<NodeStart, Copy>;
 

@@ -70,7 +70,7 @@ struct Counters {
 struct NodeStanding {
   feed::Member member;
   bool admitted = false;
-  bool holder = false;                 // it is of the crew
+  bool holder = false;                 // it has a seat in the crew
   std::optional<feed::Vitals> vitals;  // its last word
   uint64_t silent_ms = 0;              // since then
   FIELDS(member, admitted, holder, vitals, silent_ms)

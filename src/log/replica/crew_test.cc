@@ -97,6 +97,17 @@ TEST_P(Crew, NewNodesDoNotTakeThePlacesOfSilentOnes) {
   EXPECT_LE(standing().first, lacked);
 }
 
+TEST_P(Crew, TheDroppedStillCountOnceAnotherNodeIsRemoved) {
+  begin({.nodes = 6, .drop_absent_after = 5s});
+  kill({3, 4, 5});
+  world().run_for(7s);
+  const Position lacked = kill({2});
+  world().run_for(3s);
+  ASSERT_EQ(cluster().command(RemoveNode{"node2:7000"}), Status());
+  write_megabytes(20);
+  EXPECT_LE(standing().first, lacked);
+}
+
 TEST_P(Crew, AnAbsentHalfHoldsUpAFillingLogOnlyForAsLongAsARestartTakes) {
   begin({.nodes = 4});
   const Position lacked = kill({2, 3});
@@ -149,8 +160,8 @@ TEST_P(Crew, TheNodesInTouchAtARebuildCountThoughALogIsKept) {
     replica(i).kill();
     if (i != 0) replica(i).disk().wipe();
     replica(i).start();
-    cluster().node_machine(i).restart();
   }
+  cluster().node_machine(2).restart();  // so that it cannot bear witness
   // They hang just before the order is given.
   world().after(7500ms, [this] {
     for (const size_t i : {1, 2}) cluster().node_machine(i).pause();

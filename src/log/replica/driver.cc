@@ -331,7 +331,7 @@ void Driver::describe(Standing& standing, bool with_nodes) {
   for (const auto& [address, seat] : state.log.latest().seats) {
     NodeStanding& node =
         standing.nodes.emplace_back(deserialize<feed::Member>(seat.description).value_or(feed::Member{}),
-                                    seat.may_serve(), crew.has(address));
+                                    seat.may_serve(), crew.has(address) && crew.members().at(address) != nullptr);
     node.member.peer_address = address;
     node.member.incarnation = seat.incarnation;
     if (const Census::Word* word = census_.find(seat)) {

@@ -1,4 +1,5 @@
 // Stories of a history that an operator's order gives up, and of members that return from it.
+#include "log/replica/layout.h"
 #include "testing/log_story.h"
 
 namespace lockstep::log {
@@ -19,7 +20,10 @@ class GivenUp : public lockstep::testing::LogStory {
   void branch_off(std::initializer_list<size_t> nodes) {
     begin();
     world().run_for(1s);
-    for (const size_t i : nodes) node(i).kill();
+    for (const size_t i : nodes) {
+ cluster().node(i)->checkpoint();
+ node(i).kill();
+}
     common_ = cluster().ledger().history.size();
     snapshot_ = replica(1).disk().copy();
     replica(0).kill();
@@ -121,6 +125,33 @@ TEST_P(GivenUp, ANodeThatSleptThroughARebuildIsRefusedThoughItHadSavedNoneOfIt) 
   ASSERT_TRUE(cluster().settles_within(5s));
   node(2).resume();
   world().run_for(5s);
+  EXPECT_THAT(cluster().node(2)->refusal().message(), HasSubstr("entries that the log does not have"));
+}
+
+// Release 0.4.0 left it out of the base.
+TEST_P(GivenUp, AReplicaThatHasForgottenAnOrderLearnsItFromTheOthers) {
+  branch_off({0, 1});
+  cluster().node(2)->checkpoint();
+  replica(2).kill();
+  node(2).kill();
+  start_from_the_snapshot();
+  ASSERT_EQ(cluster().recover(), Status());
+  replica(2).start();
+  ASSERT_TRUE(cluster().settles_within(5s));
+  write_megabytes(20);
+  world().run_for(1s);
+
+  for (size_t i = 0; i < 3; ++i) replica(i).kill();
+  sim::Disk& disk = world().add_machine("workshop").disk();
+  disk.restore(replica(GetParam()).disk().copy());
+  Root root = read_root(disk, "/log").value();
+  ASSERT_EQ(std::exchange(root.base.membership.rebuilds, {}).size(), 1);
+  ASSERT_EQ(write_root(disk, "/log", root), Status());
+  replica(GetParam()).disk().restore(disk.copy());
+  for (size_t i = 0; i < 3; ++i) replica(i).start();
+  ASSERT_TRUE(cluster().settles_within(5s));
+  node(2).start();
+  world().run_for(3s);
   EXPECT_THAT(cluster().node(2)->refusal().message(), HasSubstr("entries that the log does not have"));
 }
 

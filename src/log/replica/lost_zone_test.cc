@@ -203,6 +203,22 @@ TEST_P(LostZone, OneOrderAlsoAdmitsNodesWhoseMachinesHaveAllRestarted) {
   expect_all_to_serve_again();
 }
 
+TEST_P(LostZone, OneAlsoAdmitsNodesThatWereDroppedAndReturnAsTheOthersDie) {
+  begin({.nodes = 4});
+  world().run_for(1s);
+  const size_t stays = leader();
+  replica(stays + 1).kill();
+  for (const size_t i : {0, 1}) cluster().node_machine(i).kill();
+  world().run_for(7s);
+  replica(stays + 2).kill();
+  for (const size_t i : {2, 3}) cluster().node_machine(i).kill();
+  replica(stays + 1).start();
+  for (const size_t i : {0, 1}) GetParam() % 2 == 0 ? cluster().node_machine(i).start() : cluster().move_node(i);
+  ASSERT_FALSE(cluster().settles_within(5s));
+  EXPECT_EQ(recover(), Status());
+  EXPECT_TRUE(cluster().settles_within(5s)) << report();
+}
+
 TEST_P(LostZone, NoOrderMakesAnEmptyDiskCount) {
   spread();
   lose(lost);

@@ -52,16 +52,31 @@ bool MemberManager::has_held_copy(const raft::Seat& seat) const {
 
 // One directory may have reported from several seats, one after the other. But one process at a time has it, so starts
 // that have all seen each other join are on as many disks.
-std::map<View, const Census::Word*> MemberManager::reports_of_distinct_disks(const raft::Crew& crew) const {
-  std::map<View, const Census::Word*> reports;
+//
+// A start that waits to be admitted has seen nothing, and counts if its directory is of its own address. Its admission
+// may hang on a replica whose disk has no room until the log is trimmed.
+std::map<View, Position> MemberManager::checkpoints_on_distinct_disks(const raft::Crew& crew) const {
+  const raft::Copies& in_touch = core_.state().copies;
+  std::map<View, Position> checkpoints;
+  std::map<View, const feed::Vitals*> reports;
   feed::Incarnation latest = 0;
   for (const auto& [address, seat] : crew.members()) {
-    if (seat == nullptr || believed(*seat) == nullptr) continue;
-    reports[address] = census_.find(*seat);
+    if (seat == nullptr) continue;
+    if (const feed::Vitals* vitals = believed(*seat)) {
+      reports[address] = vitals;
+    } else {
+      const auto waiting = seat->may_serve() ? in_touch.end() : in_touch.find({raft::Address(address), seat->nonce});
+      if (waiting == in_touch.end()) continue;
+      const raft::Copy& copy = waiting->second;
+      if (copy.origin != raft::tag_of(address) || !core_.log().holds(copy.last)) continue;
+      checkpoints[address] = std::min(copy.checkpointed, copy.last.position);
+    }
     latest = std::max(latest, seat->incarnation);
   }
-  std::erase_if(reports, [&](const auto& report) { return report.second->vitals.seen.position < latest; });
-  return reports;
+  for (const auto& [address, vitals] : reports) {
+    if (vitals->seen.position >= latest) checkpoints[address] = vitals->report.checkpointed;
+  }
+  return checkpoints;
 }
 
 void MemberManager::enroll(const feed::Register& registration) {
@@ -119,7 +134,9 @@ void MemberManager::work() {
 void MemberManager::vouch_for_restarts() {
   if (unadmitted_ == UINT64_MAX) return;
   for (const auto& [address, seat] : core_.log().committed().seats) {
-    if (seat.usurper) last_vouched_start_ = std::max(last_vouched_start_, seat.incarnation);
+    const auto copy = core_.state().copies.find({address, seat.nonce});
+    const bool has_copy = copy != core_.state().copies.end() && copy->second.last.position > 0;
+    if (seat.usurper || (!seat.admitted && has_copy)) last_vouched_start_ = std::max(last_vouched_start_, seat.incarnation);
   }
 }
 
@@ -158,7 +175,7 @@ void MemberManager::find_trimmable() {
   if (now() < trimming_paused_until_ || base_is_exposed_) return;
   const raft::Crew crew(core_.log());
   std::vector<Position> checkpoints;
-  for (const auto& [address, word] : reports_of_distinct_disks(crew)) checkpoints.push_back(word->vitals.report.checkpointed);
+  for (const auto& [address, checkpoint] : checkpoints_on_distinct_disks(crew)) checkpoints.push_back(checkpoint);
   if (checkpoints.size() < crew.quorum()) return;
   std::ranges::sort(checkpoints, std::greater{});
   core_.set_trimmable(checkpoints[crew.quorum() - 1]);
@@ -174,8 +191,8 @@ void MemberManager::watch_base() {
   const size_t fetching = std::ranges::count_if(seats, [&](const auto& seat) {
     return !crew.has(seat.first) && silence_of(seat.second) <= Census::kUnreachableAfter;
   });
-  const size_t copies = std::ranges::count_if(reports_of_distinct_disks(crew), [&](const auto& report) {
-    return now() - report.second->at <= Census::kUnreachableAfter && report.second->vitals.report.checkpointed >= core_.log().base().stamp.position;
+  const size_t copies = std::ranges::count_if(checkpoints_on_distinct_disks(crew), [&](const auto& copy) {
+    return copy.second >= core_.log().base().stamp.position && census_.recent(*crew.members().at(copy.first), now()) != nullptr;
   });
   base_is_exposed_ = now() < all_join_by_ || copies == 0 || copies < raft::half_of(crew.size() + fetching);
   if (!base_is_exposed_) leader().append(raft::CountCopies{});
@@ -216,9 +233,9 @@ Status MemberManager::check_removal(View address, Instant heard_since) {
     return other != address && seat != nullptr && census_.recent(*seat, now()) != nullptr;
   };
   const size_t running = std::ranges::count_if(crew.members() | std::views::keys, stays_and_runs);
-  const size_t copies = std::ranges::count_if(reports_of_distinct_disks(crew), [&](const auto& report) {
-    const auto& [other, word] = report;
-    return stays_and_runs(other) && has_held_copy(*crew.members().at(other)) && word->vitals.report.checkpointed >= trimmed && word->at >= heard_since;
+  const size_t copies = std::ranges::count_if(checkpoints_on_distinct_disks(crew), [&](const auto& copy) {
+    const raft::Seat& seat = *crew.members().at(copy.first);
+    return stays_and_runs(copy.first) && has_held_copy(seat) && copy.second >= trimmed && census_.find(seat)->at >= heard_since;
   });
   const std::vector<raft::Address> dropped = absent ? std::vector<raft::Address>() : core_.log().latest().dropped();
   const size_t staying = crew.size() - (crew.has(address) ? 1 : 0);

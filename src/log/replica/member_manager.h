@@ -22,7 +22,8 @@ class MemberManager {
   // (feed/trim_gate.h). This cuts a confirmation down to the rounds of which that is true.
   raft::Confirmation vouch_for(raft::Confirmation confirmed);
   // An operator says that the members which have started again are on their own directories. Their earlier starts have
-  // then ended, and can bear witness for no log that lacks the new ones.
+  // then ended, and can bear witness for no log that lacks the new ones. For nodes that were dropped, the word is
+  // that the absent members have ended too.
   void vouch_for_restarts();
   void work();
   const feed::Outlook& outlook() const { return outlook_; }
@@ -44,7 +45,7 @@ class MemberManager {
   Instant now() const { return core_.state().now.steady; }
   const feed::Vitals* believed(const raft::Seat& seat) const;
   bool has_held_copy(const raft::Seat& seat) const;
-  std::map<View, const Census::Word*> reports_of_distinct_disks(const raft::Crew& crew) const;
+  std::map<View, Position> checkpoints_on_distinct_disks(const raft::Crew& crew) const;
   void admit();
   void note_holders();
   Duration silence_of(const raft::Seat& seat) const;

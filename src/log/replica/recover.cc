@@ -11,12 +11,16 @@ constexpr Duration kPatience = 3s;
 
 constexpr View kNodesCondition =
     "Data nodes that have restarted must be on the directories on which they last ran, not on copies whose originals "
-    "may still be running.\n";
+    "may still be running. If all of them had been dropped, the absent data nodes must have ended, and not be merely "
+"cut off or paused. Otherwise, replacing a replica's disk before all are back could lose later writes.\n";
 
 Result<RecoveryPlan> plan_admission(const Standing& leader) {
   std::vector<raft::Address> waiting;
   for (const NodeStanding& node : leader.nodes) {
-    if (node.holder && !node.admitted) waiting.push_back(node.member.peer_address);
+    const bool has_copy = std::ranges::any_of(leader.waiters, [&](const Waiter& waiter) {
+      return waiter.address == node.member.peer_address && waiter.bookmark.stamp.position > 0;
+    });
+    if (!node.admitted && (node.holder || has_copy)) waiting.push_back(node.member.peer_address);
   }
   if (waiting.empty()) return failure("the log has a leader, so there is nothing to recover");
   return RecoveryPlan{leader.address,

@@ -617,7 +617,7 @@ struct Transcript : feed::Reader::Listener {
 };
 
 TEST_P(Story, AReaderGetsTheLastWritesOfNodesThatDiedBeforeTheyCouldReport) {
-  begin();
+  begin({.retain_bytes = 64 * kMiB});
   cluster().load(2ms, 10);
   world().run_for(1s);
   for (size_t i = 0; i < 3; ++i) cluster().node_machine(i).kill();
