@@ -37,4 +37,7 @@ The test is `Reach.AFarLeaderIsSoonReplacedThoughAFollowerRestartsAsItStepsDown`
 **Later: 240 ms.** The leader judged its distance by the age of the oldest unanswered round. Just after an answer that is up to a beat of 50 ms short of the round trip, and each dip under 200 ms began the 3 s anew.
 It now takes the age of the newest answered round. `Reach.ALeaderMakesWayFromARoundTripOf200MsOn` failed at 210 and 240 ms; now those leaders go within 5 s, and one at 190 stays.
 
+**Later: five elections again.** An unrelated change to the log's entries shifted the draws, and one story of that test took 10 s, at 266 ms each way. The root was still there: a first candidacy lasts 150 to 300 ms, so a far replica gave up before any vote could arrive.
+A candidate now also waits for as long as its voters took to answer the pre-vote, up to 600 ms. Near replicas notice nothing.
+
 **What is left.** A replica that has been far ever since it started stays if it wins, and so does a leader under 200 ms away. Writes are then slow, and within their deadline.

@@ -139,7 +139,8 @@ Status LogCluster::recover() {
   const auto plan = administer<Result<log::RecoveryPlan>>(
       [&](log::Admin& admin, auto done) { plan_recovery(admin_machine_.loop(), admin, std::move(done)); });
   RETURN_IF_ERROR(plan.status());
-  return administer<Status>([&](log::Admin& admin, auto done) { admin.found(plan->replica, plan->order, std::move(done)); });
+  return administer<Status>(
+      [&](log::Admin& admin, auto done) { admin.found(plan->replica, plan->order, std::move(done)); });
 }
 
 Result<Bytes> LogCluster::rebuild() {

@@ -142,9 +142,7 @@ void Member::lose_disk(bool power_loss, DiskImage instead) {
   last_checkpoint_ = 0;
 }
 
-void Member::move() {
-  node_options.self.peer_address = fmt::format("{}:{}", machine.name(), kPeerPort + ++moves_);
-}
+void Member::move() { node_options.self.peer_address = fmt::format("{}:{}", machine.name(), kPeerPort + ++moves_); }
 
 void Member::retire() {
   crash(false);

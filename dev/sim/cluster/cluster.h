@@ -18,7 +18,7 @@ class Member {
   void stop();  // cleanly
   void crash(bool power_loss);
   void lose_disk(bool power_loss, DiskImage instead = {});
-  void move();  // a node gets a new peer address for its next start
+  void move();    // a node gets a new peer address for its next start
   void retire();  // it becomes the spare
   void pause();
   void resume();

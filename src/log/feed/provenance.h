@@ -22,7 +22,8 @@ inline Provenance provenance_in(View description) {
   return {static_cast<raft::AddressTag>(bits >> 1), (bits & 1) != 0};
 }
 
-// Whether an operator has removed the process that asks to join. It may not have heard of that, if it was dropped first.
+// Whether an operator has removed the process that asks to join. It may not have heard of that, if it was dropped
+// first.
 inline bool is_of_removed_process(const raft::Join& join, const raft::Membership& membership) {
   return std::ranges::count(membership.removed, join.nonce) > 0 ||
          (provenance_in(join.description).rejoins && membership.was_removed(join.address));

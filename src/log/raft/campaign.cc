@@ -69,7 +69,9 @@ const std::vector<Address>& consulted(const State& state) {
 }  // namespace
 
 void PreVoter::on_opinion(const Address& from, const Opinion& opinion) {
-  opinions_[from] = {opinion, state_.now.steady};
+  Heard& heard = opinions_.try_emplace(from, Heard{.first_after = state_.now.steady - began_}).first->second;
+  heard.opinion = opinion;
+  heard.at = state_.now.steady;
 }
 
 const Opinion* PreVoter::opinion_of(const Address& replica) const {
@@ -118,7 +120,9 @@ bool PreVoter::is_outvoted() const {
     if (std::ranges::binary_search(own, order)) return false;
     if (order.position >= base.position) return !log.holds(order);
     // Below the base it may only have been forgotten, unless a trimmed entry shows another history.
-    const auto is_unknown_there = [&](Stamp trimmed) { return trimmed.position <= base.position && !std::ranges::binary_search(opinion->rebuilds, trimmed); };
+    const auto is_unknown_there = [&](Stamp trimmed) {
+      return trimmed.position <= base.position && !std::ranges::binary_search(opinion->rebuilds, trimmed);
+    };
     return order.term > base.term || std::ranges::any_of(own, is_unknown_there);
   });
   return others >= state_.majority();
@@ -140,6 +144,7 @@ std::optional<PreVoter::Plan> PreVoter::plan() {
   bool outranked = false;
   bool outranked_by_trusted = false;
   bool leader_heard = false;
+  Duration round_trip{};
   for (const Address& replica : state_.replicas()) {
     const Opinion* opinion = opinion_of(replica);
     if (opinion == nullptr) continue;
@@ -152,6 +157,7 @@ std::optional<PreVoter::Plan> PreVoter::plan() {
     if (opinion->last > last) continue;
     ++willing;
     trusted_willing += opinion->trusted ? 1 : 0;
+    if (opinion->trusted) round_trip = std::max(round_trip, opinions_.at(replica).first_after);
     damaged += opinion->lost > last ? 1 : 0;
   }
   const Duration waited = state_.now.steady - began_;
@@ -160,7 +166,9 @@ std::optional<PreVoter::Plan> PreVoter::plan() {
     could_stand_since_ = could_since;
     const bool defers = has_lost_ ? state_.now.steady - could_since < kDeferAfterLossFor : waited < kDeferToBetterFor;
     if (outranked_by_trusted && defers) return std::nullopt;
-    return Plan{{term.epoch, term.round + 1}, trusted_willing};
+    return Plan{.term = {term.epoch, term.round + 1},
+                .voters = trusted_willing,
+                .round_trip = std::min(round_trip, kQuorumLostAfter)};
   }
   const bool election_likely = trusted >= state_.majority() && waited < (outranked ? 2 : 1) * kStalemateAfter;
   if (leader_heard || election_likely || willing < state_.majority()) return std::nullopt;

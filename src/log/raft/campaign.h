@@ -21,8 +21,9 @@ class PreVoter {
 
   struct Plan {
     Term term;
-    size_t voters = 0;     // how many are expected
-    bool ordered = false;  // by an operator
+    size_t voters = 0;      // how many are expected
+    bool ordered = false;   // by an operator
+    Duration round_trip{};  // to the farthest voter, about
   };
   std::optional<Plan> plan();
   // A majority has gone on by an operator's order that this log lacks, and yet this log would win against theirs.
@@ -48,6 +49,7 @@ class PreVoter {
   struct Heard {
     Opinion opinion;
     Instant at;
+    Duration first_after{};  // the start of this pre-vote
   };
 
   const Opinion* opinion_of(const Address& replica) const;

@@ -187,8 +187,8 @@ void Core::receive(const Address& from, Message message, Records records) {
                  [&](Opinion& opinion) {
                    opinion.trusted &= !replaced;
                    if (message.extra && !replaced) opinion.vouched = message.extra->vouched;
-opinion.rebuilds = std::move(rebuilds);
- if (pre_voter_) pre_voter_->on_opinion(from, opinion);
+                   opinion.rebuilds = std::move(rebuilds);
+                   if (pre_voter_) pre_voter_->on_opinion(from, opinion);
                    if (candidate_ && message.term == state_.term()) candidate_->on_vote_syncing(from);
                  },
                  [&](const VoteRequest& request) { on_vote_request(from, incarnation, request); },
@@ -197,13 +197,14 @@ opinion.rebuilds = std::move(rebuilds);
                    if (candidate_ && !replaced) candidate_->on_vote(from, incarnation, vote);
                  },
                  [&](const Beat& beat) {
- if (follower_) state_.log.recall_rebuilds(rebuilds, follower_->matched());
+                   if (follower_) state_.log.recall_rebuilds(rebuilds, follower_->matched());
                    if (Follower* follower = follow(from, message.wall)) follower->on_beat(from, incarnation, beat);
                  },
                  [&](const Append& append) {
                    check_base(append.previous);
                    for (const LogRecord& record : records) check_base(record.stamp);
- if (state_.log.holds(append.previous)) state_.log.recall_rebuilds(rebuilds, append.previous.position);
+                   if (state_.log.holds(append.previous))
+                     state_.log.recall_rebuilds(rebuilds, append.previous.position);
                    if (Follower* follower = follow_sender())
                      follower->on_append(from, incarnation, append, std::move(records));
                  },
@@ -216,7 +217,7 @@ opinion.rebuilds = std::move(rebuilds);
                  },
                  [&](Ack& ack) {
                    ack.trusted &= !replaced;
- if (leader_) state_.log.recall_rebuilds(rebuilds, ack.stored);
+                   if (leader_) state_.log.recall_rebuilds(rebuilds, ack.stored);
                    if (leader_) leader_->on_ack(from, incarnation, ack);
                    if (leader_ && message.extra) leader_->on_room(from, message.extra->room.value_or(UINT64_MAX));
                  },
@@ -236,7 +237,7 @@ void Core::stand(PreVoter::Plan plan) {
   // Each failure doubles the patience, so that slow disks can finish an election too.
   const Duration least = plan.term.round == 0 ? kRecoveryPatience : kElectionPatience;
   const Duration patience = std::min(least * (1 << std::min(candidacies_++, 8)), kCandidacyMax);
-  candidate_.emplace(state_, plan, patience + state_.jitter(patience));
+  candidate_.emplace(state_, plan, plan.round_trip + patience + state_.jitter(patience));
 }
 
 void Core::retire() {
@@ -254,9 +255,9 @@ void Core::advance() {
     if (!pre_voter_ && state_.now.steady >= pre_vote_at_) pre_voter_.emplace(state_, candidacies_ > 0);
   }
   if (pre_voter_ && pre_voter_->is_outvoted()) {
- state_.discard_log();
- step_down(kElectionPatience);
-}
+    state_.discard_log();
+    step_down(kElectionPatience);
+  }
   if (pre_voter_) {
     pre_voter_->flush();
     if (const auto plan = pre_voter_->plan()) stand(*plan);

@@ -41,7 +41,7 @@ void Membership::apply(Stamp stamp, const Control& control) {
                    seat.incarnation = stamp.position;
                    seat.nonce = join.nonce;
                    seat.description = join.description;
- std::erase(removed, static_cast<uint64_t>(tag_of(join.address)));
+                   std::erase(removed, static_cast<uint64_t>(tag_of(join.address)));
                  },
                  [&](const Admit& admit) {
                    for (auto& [address, seat] : seats) {
@@ -62,10 +62,10 @@ void Membership::apply(Stamp stamp, const Control& control) {
                  [&](const Remove& remove) {
                    const auto gone = seats.extract(remove.address);
                    if (!remove.by_operator) return;
- discharge(*this, remove.address);
- if (gone) removed.push_back(gone.mapped().nonce);
- removed.push_back(tag_of(remove.address));
- while (removed.size() > kRemovedMax) removed.erase(removed.begin());
+                   discharge(*this, remove.address);
+                   if (gone) removed.push_back(gone.mapped().nonce);
+                   removed.push_back(tag_of(remove.address));
+                   while (removed.size() > kRemovedMax) removed.erase(removed.begin());
                  },
                  [&](const Rebuild& rebuild) {
                    replicas = rebuild.replicas;
@@ -80,7 +80,9 @@ void Membership::apply(Stamp stamp, const Control& control) {
 
 bool Membership::has_replica(View address) const { return std::ranges::find(replicas, address) != replicas.end(); }
 
-bool Membership::was_removed(View address) const { return std::ranges::count(removed, static_cast<uint64_t>(tag_of(address))) > 0; }
+bool Membership::was_removed(View address) const {
+  return std::ranges::count(removed, static_cast<uint64_t>(tag_of(address))) > 0;
+}
 
 bool Membership::in_crew(View address) const { return std::ranges::binary_search(crew, address, std::less<>()); }
 

@@ -15,7 +15,7 @@ struct Opinion {
   Stamp last;
   std::optional<Stamp> lost;
   std::optional<Stamp> vouched;  // it travels as an `Extra`
-  std::vector<Stamp> rebuilds;  // likewise
+  std::vector<Stamp> rebuilds;   // likewise
   FIELDS(led, trusted, last, lost)
 };
 
@@ -77,7 +77,7 @@ struct Extra {
   std::vector<uint64_t> removed;  // of the base's membership
   std::optional<uint64_t> room;   // for entries on its disk, once that has been full
   std::optional<Stamp> vouched;
-  std::vector<Address> crew;  // of the base's membership
+  std::vector<Address> crew;           // of the base's membership
   Added<std::vector<Stamp>> rebuilds;  // of the sender's log, if it has any. Not for a replica before dialect 3
   FIELDS(admitted, roll, removed, no_later_than, room, vouched, crew, rebuilds)
 };

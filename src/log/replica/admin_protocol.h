@@ -118,7 +118,7 @@ struct Standing {
          clocks_disagree, dropped)
 
   UnixMs backed_up_to = 0;  // the latest that it has been told. It is only for this replica's metrics
-  uint8_t dialect = 0;  // of its greeting. It is only for the one who asks
+  uint8_t dialect = 0;      // of its greeting. It is only for the one who asks
 
   bool leads() const { return cluster != 0 && leader == address; }
 };

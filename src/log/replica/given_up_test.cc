@@ -21,9 +21,9 @@ class GivenUp : public lockstep::testing::LogStory {
     begin();
     world().run_for(1s);
     for (const size_t i : nodes) {
- cluster().node(i)->checkpoint();
- node(i).kill();
-}
+      cluster().node(i)->checkpoint();
+      node(i).kill();
+    }
     common_ = cluster().ledger().history.size();
     snapshot_ = replica(1).disk().copy();
     replica(0).kill();
@@ -51,7 +51,8 @@ class GivenUp : public lockstep::testing::LogStory {
       ASSERT_EQ(cluster().recover(), Status());
       ASSERT_TRUE(cluster().settles_within(2s));
     }
-    for (const View gone : {"node0:7000", "node1:7000"}) ASSERT_EQ(cluster().command(RemoveNode{Bytes(gone), true}), Status());
+    for (const View gone : {"node0:7000", "node1:7000"})
+      ASSERT_EQ(cluster().command(RemoveNode{Bytes(gone), true}), Status());
     write_megabytes(megabytes);
     const raft::Term forgotten = cluster().standing(2)->term;
     replica(2).kill();

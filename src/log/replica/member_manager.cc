@@ -136,7 +136,8 @@ void MemberManager::vouch_for_restarts() {
   for (const auto& [address, seat] : core_.log().committed().seats) {
     const auto copy = core_.state().copies.find({address, seat.nonce});
     const bool has_copy = copy != core_.state().copies.end() && copy->second.last.position > 0;
-    if (seat.usurper || (!seat.admitted && has_copy)) last_vouched_start_ = std::max(last_vouched_start_, seat.incarnation);
+    if (seat.usurper || (!seat.admitted && has_copy))
+      last_vouched_start_ = std::max(last_vouched_start_, seat.incarnation);
   }
 }
 
@@ -192,7 +193,8 @@ void MemberManager::watch_base() {
     return !crew.has(seat.first) && silence_of(seat.second) <= Census::kUnreachableAfter;
   });
   const size_t copies = std::ranges::count_if(checkpoints_on_distinct_disks(crew), [&](const auto& copy) {
-    return copy.second >= core_.log().base().stamp.position && census_.recent(*crew.members().at(copy.first), now()) != nullptr;
+    return copy.second >= core_.log().base().stamp.position &&
+           census_.recent(*crew.members().at(copy.first), now()) != nullptr;
   });
   base_is_exposed_ = now() < all_join_by_ || copies == 0 || copies < raft::half_of(crew.size() + fetching);
   if (!base_is_exposed_) leader().append(raft::CountCopies{});
@@ -235,7 +237,8 @@ Status MemberManager::check_removal(View address, Instant heard_since) {
   const size_t running = std::ranges::count_if(crew.members() | std::views::keys, stays_and_runs);
   const size_t copies = std::ranges::count_if(checkpoints_on_distinct_disks(crew), [&](const auto& copy) {
     const raft::Seat& seat = *crew.members().at(copy.first);
-    return stays_and_runs(copy.first) && has_held_copy(seat) && copy.second >= trimmed && census_.find(seat)->at >= heard_since;
+    return stays_and_runs(copy.first) && has_held_copy(seat) && copy.second >= trimmed &&
+           census_.find(seat)->at >= heard_since;
   });
   const std::vector<raft::Address> dropped = absent ? std::vector<raft::Address>() : core_.log().latest().dropped();
   const size_t staying = crew.size() - (crew.has(address) ? 1 : 0);
@@ -264,8 +267,7 @@ Status MemberManager::prepare_removal(View address) {
 
 bool MemberManager::nodes_remember_replicas() const {
   const raft::Log& log = core_.log();
-  return core_.state().trimmable >= log.replicas_changed_at() ||
-         raft::Crew(log).size() == 0;
+  return core_.state().trimmable >= log.replicas_changed_at() || raft::Crew(log).size() == 0;
 }
 
 Duration MemberManager::silence_of(const raft::Seat& seat) const {
@@ -295,7 +297,8 @@ std::optional<std::vector<raft::Address>> MemberManager::addresses_left_by(const
     const bool was_on_its_way = has_ended && feed::provenance_in(seat.description).origin == origin;
     if (raft::tag_of(address) != origin && !was_on_its_way) continue;
     // If that node has seen this one join, this one is on a copy of its directory.
-    if (const feed::Vitals* vitals = believed(seat); vitals != nullptr && vitals->seen.position >= own.incarnation) continue;
+    if (const feed::Vitals* vitals = believed(seat); vitals != nullptr && vitals->seen.position >= own.incarnation)
+      continue;
     if (!has_ended && silence_of(seat) <= Census::kUnreachableAfter) return std::nullopt;
     left.push_back(address);
   }

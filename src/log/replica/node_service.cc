@@ -108,17 +108,21 @@ bool NodeService::dismiss_stranger(Guest& guest) {
   const bool has_kept_seat = seat != nullptr && seat->incarnation == caller.incarnation && seat->nonce == caller.nonce;
   // A member without a copy has answered nothing, whatever entries it was keeping for one.
   const bool may_join_again = log.holds(caller.bookmark.stamp) || guest.lacks_copy;
-  if (caller.incarnation != 0 && !has_kept_seat && !rebuilds.empty() && caller.seen.term < rebuilds.back().term && may_join_again) {
+  if (caller.incarnation != 0 && !has_kept_seat && !rebuilds.empty() && caller.seen.term < rebuilds.back().term &&
+      may_join_again) {
     guest.send(dismissal_of(caller, seat));
     return true;
   }
   // The log holds every entry that was ever shown in a term before that of its last committed entry, and a leader's all
   // of its own term.
   const auto is_lost = [&](raft::Stamp shown) {
-    const bool must_hold = shown.term < log.stamp_at(log.commit()).term || (core_.leader() != nullptr && shown.term == core_.state().term());
+    const bool must_hold = shown.term < log.stamp_at(log.commit()).term ||
+                           (core_.leader() != nullptr && shown.term == core_.state().term());
     return must_hold && !log.holds(shown);
   };
-  if (!is_lost(caller.claim()) && !is_lost(caller.bookmark.stamp) && !log.contradicts(caller.bookmark.stamp, caller.bookmark.time)) return false;
+  if (!is_lost(caller.claim()) && !is_lost(caller.bookmark.stamp) &&
+      !log.contradicts(caller.bookmark.stamp, caller.bookmark.time))
+    return false;
   guest.send(feed::Dismissed{feed::Dismissed::Cause::kForked});
   return true;
 }

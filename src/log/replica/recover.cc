@@ -12,7 +12,7 @@ constexpr Duration kPatience = 3s;
 constexpr View kNodesCondition =
     "Data nodes that have restarted must be on the directories on which they last ran, not on copies whose originals "
     "may still be running. If all of them had been dropped, the absent data nodes must have ended, and not be merely "
-"cut off or paused. Otherwise, replacing a replica's disk before all are back could lose later writes.\n";
+    "cut off or paused. Otherwise, replacing a replica's disk before all are back could lose later writes.\n";
 
 Result<RecoveryPlan> plan_admission(const Standing& leader) {
   std::vector<raft::Address> waiting;
@@ -34,7 +34,8 @@ const Waiter* node_ahead_of(const Standing& best, const Survey& survey) {
   for (const auto& [address, standing] : survey) {
     if (!standing.ok()) continue;
     for (const Waiter& node : standing->waiters) {
-      if (&*standing == &best ? !node.held : node.cluster == best.cluster && node.bookmark.stamp > best.last) return &node;
+      if (&*standing == &best ? !node.held : node.cluster == best.cluster && node.bookmark.stamp > best.last)
+        return &node;
     }
   }
   return nullptr;
@@ -77,7 +78,8 @@ Result<RecoveryPlan> plan_from(const Survey& survey) {
 }  // namespace
 
 void plan_recovery(io::Loop& loop, Admin& admin, Callback<void(Result<RecoveryPlan>)> done) {
-  admin.survey_until(loop.now() + kPatience, [&loop, settled_at = Instant::max(), done = std::move(done)](const Survey& survey, bool last) mutable {
+  admin.survey_until(loop.now() + kPatience, [&loop, settled_at = Instant::max(), done = std::move(done)](
+                                                 const Survey& survey, bool last) mutable {
     Result<RecoveryPlan> plan = plan_from(survey);
     // The replicas may only just have come within the nodes' reach.
     settled_at = plan.ok() ? std::min(settled_at, loop.now() + kNodesCallWithin) : Instant::max();

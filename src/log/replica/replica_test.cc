@@ -610,10 +610,10 @@ TEST_P(Story, ALostReplicaThatTurnsUpAfterARebuildGivesUpWhatItHadTrimmed) {
 }
 
 struct Transcript : feed::Reader::Listener {
-    void on_entry(feed::Entry entry) override { EXPECT_EQ(entry.position, ++last); }
-    void on_trimmed(Position /*first*/) override { ADD_FAILURE(); }
-    void on_refused(const Status& /*cause*/) override { ADD_FAILURE(); }
-    Position last = 0;
+  void on_entry(feed::Entry entry) override { EXPECT_EQ(entry.position, ++last); }
+  void on_trimmed(Position /*first*/) override { ADD_FAILURE(); }
+  void on_refused(const Status& /*cause*/) override { ADD_FAILURE(); }
+  Position last = 0;
 };
 
 TEST_P(Story, AReaderGetsTheLastWritesOfNodesThatDiedBeforeTheyCouldReport) {

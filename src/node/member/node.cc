@@ -165,7 +165,7 @@ void Node::join() {
                               .memory_bytes = options_.memory_bytes,
                               .directory_id = options_.directory_id,
                               .origin = origin_,
- .rejoins = expelled_at_.has_value()};
+                              .rejoins = expelled_at_.has_value()};
   if (usable()) options.bookmark = copy_->machine().state().roster.bookmark();
   const bool as_restored = usable() && applied() > 0 && options.bookmark.stamp.position == 0;
   if (as_restored) options.restored_as = std::exchange(options.cluster, 0);
