@@ -7,7 +7,8 @@ Found by: a reading of this journal (by a model), where it stood as [left over](
 **Cause.** Exactly half was enough if no other cluster answered. That took a silence for evidence.
 
 **Fix.** It takes over half. A silent address still counts for a cluster that names it, so replicas that are down cost nothing.
+That alone broke two system tests, which move every replica and keep the old ones in their list. So exactly half is still enough if the cluster names the other half as former replicas, from its log or its own `--log`.
 
-**Cost.** A list of which half has been removed must be corrected before a new node or a command can use it. The message gives the right one.
+**Cost.** Once the cluster has forgotten them, such a list must be corrected before a new node or a command can use it. The message gives the right one.
 
 **Test.** `Addresses.NorDoTheyBelieveAStrangerThatIsHalfOfIt`.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "log/feed/belonging.h"
 #include "log/feed/lineage.h"
 #include "log/feed/provenance.h"
 
@@ -71,14 +72,16 @@ void Lobby::on_hung_up(ServiceCall& call, const Status& cause) {
   listener_.on_offers();
 }
 
-// A list may name a stranger. So a node without a cluster joins the one that over half of its list belongs to.
-bool Lobby::is_own_cluster(ClusterId cluster, const std::vector<Address>& its_replicas) {
+bool Lobby::is_own_cluster(ClusterId cluster, const Offer& offer) {
   if (cluster_ != 0) return cluster == cluster_;
-  size_t own = 0;
+  Belonging belonging{.listed = lines_.size()};
   for (const auto& [replica, line] : lines_) {
-    own += line.cluster == cluster || (line.cluster == 0 && std::ranges::count(its_replicas, replica) > 0) ? 1 : 0;
+    belonging.own +=
+        line.cluster == cluster || (line.cluster == 0 && std::ranges::count(offer.replicas, replica) > 0) ? 1 : 0;
+    const bool is_silent = line.cluster == 0 && has_heard_enough();
+    belonging.former += is_silent && offer.former && std::ranges::count(*offer.former, replica) > 0 ? 1 : 0;
   }
-  const bool meant = 2 * own > lines_.size();
+  const bool meant = belonging.is_meant();
   if (meant && restored_as_ != 0 && !descends_from(cluster, restored_as_)) {
     listener_.on_denied(absl::PermissionDeniedError(fmt::format(
         "the log belongs to cluster {:016x}, which `lockstep init --from` did not form on this restored data",
@@ -87,8 +90,8 @@ bool Lobby::is_own_cluster(ClusterId cluster, const std::vector<Address>& its_re
     self_.endpoint.set_cluster(cluster_ = cluster);
   } else if (has_heard_enough()) {
     warning_.warn(self_.loop.now(),
-                  "not joining cluster {:016x}: only {} of the {} addresses in --log are its replicas", cluster, own,
-                  lines_.size());
+                  "not joining cluster {:016x}: only {} of the {} addresses in --log are its replicas", cluster,
+                  belonging.own, lines_.size());
   }
   return cluster_ != 0;
 }
@@ -119,7 +122,7 @@ void Lobby::on_offer(ServiceCall& call, Offer offer) {
   // A node that knows the replicas by other names than their own need not call each twice.
   const bool informative =
       offer.replicas.size() > self_.replicas.size() || std::ranges::count(offer.replicas, replica) > 0;
-  if (!offer.routed || !known || !is_own_cluster(line.cluster, offer.replicas)) {
+  if (!offer.routed || !known || !is_own_cluster(line.cluster, offer)) {
     offers_.erase(replica);
     if (informative) learn_if_leaderless(call, offer);
     return listener_.on_offers();

@@ -44,7 +44,7 @@ class Lobby final : private ServiceCall::Listener {
   void on_offer(ServiceCall& call, Offer offer);
   void on_registered(ServiceCall& call, const Registered& registered);
   void on_forked(const Address& replica);
-  bool is_own_cluster(ClusterId cluster, const std::vector<Address>& its_replicas);
+  bool is_own_cluster(ClusterId cluster, const Offer& offer);
   bool has_heard_enough() const;
   void testify(ServiceCall& call, const Summon& summon);
   void greet();

@@ -165,8 +165,9 @@ struct Offer {
   uint32_t room = 0;     // for children like this caller
   Incarnation seat = 0;  // who holds the caller's address
   std::vector<Address> replicas;
-  Added<bool> limps;  // so it is the last choice. Not for a node of dialect 1
-  FIELDS(routed, leader, zone, room, seat, replicas, limps)
+  Added<bool> limps;                   // so it is the last choice. Not for a node of dialect 1
+  Added<std::vector<Address>> former;  // replicas. Only for a node of dialect 3 that has yet to join
+  FIELDS(routed, leader, zone, room, seat, replicas, limps, former)
 };
 struct Registered {
   Incarnation incarnation = 0;

@@ -74,12 +74,14 @@ Membership Log::membership_at(Position position) const {
   return membership;
 }
 
-bool Log::has_named(View replica) const {
-  return latest_.has_replica(replica) || base_.membership.has_replica(replica) ||
-         std::ranges::any_of(controls_, [&](const auto& control) {
-           const auto* change = std::get_if<SetReplicas>(&control.second);
-           return change != nullptr && std::ranges::count(change->replicas, replica) > 0;
-         });
+std::set<Address> Log::replicas_named() const {
+  std::set<Address> named(latest_.replicas.begin(), latest_.replicas.end());
+  named.insert(base_.membership.replicas.begin(), base_.membership.replicas.end());
+  for (const auto& [position, control] : controls_) {
+    if (const auto* change = std::get_if<SetReplicas>(&control))
+      named.insert(change->replicas.begin(), change->replicas.end());
+  }
+  return named;
 }
 
 Position Log::last_control(bool (*wanted)(const Control&), Position otherwise) const {

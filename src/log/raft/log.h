@@ -2,6 +2,8 @@
 // base, and the newest records.
 #pragma once
 
+#include <set>
+
 #include "log/raft/membership.h"
 #include "log/raft/record.h"
 
@@ -33,8 +35,8 @@ class Log {
   bool controls_settled() const { return controls_.empty() || controls_.rbegin()->first <= commit_; }
   uint64_t controls_committed() const { return controls_committed_; }  // changes whenever `committed` may have
   Membership membership_at(Position position) const;
-  bool has_named(View replica) const;    // it was one at some time since the base
-  Position replicas_changed_at() const;  // or 0, if not since the base
+  std::set<Address> replicas_named() const;  // at any time since the base
+  Position replicas_changed_at() const;      // or 0, if not since the base
   // Each is the last such entry, or the base if there was none since.
   Stamp replica_admitted_at() const;
   Position node_left_at() const;

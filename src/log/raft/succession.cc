@@ -8,9 +8,18 @@
 namespace lockstep::raft {
 
 std::optional<Stamp> admitted_loss(const State& state) {
-  const auto known = [&](const Address& replica) { return state.log.has_named(replica); };
+  const auto known = [&](const Address& replica) {
+    return state.log.latest().has_replica(replica) || state.log.replicas_named().contains(replica);
+  };
   if (state.hard_state.lost || std::ranges::all_of(state.listed, known)) return state.hard_state.lost;
   return kPerhapsOld;
+}
+
+std::vector<Address> former_replicas(const State& state) {
+  std::set<Address> known = state.log.replicas_named();
+  known.insert(state.listed.begin(), state.listed.end());
+  for (const Address& replica : state.replicas()) known.erase(replica);
+  return {known.begin(), known.end()};
 }
 
 bool a_node_is_ahead(const State& state) {

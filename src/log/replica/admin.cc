@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <set>
 
+#include "log/feed/belonging.h"
+
 namespace lockstep::log {
 namespace {
 
@@ -60,23 +62,27 @@ ClusterId cluster_in(const Survey& survey) {
 // The rule by which a new node joins. An empty replica whose own list names the cluster is waiting to be of it.
 Status check_is_meant(ClusterId cluster, const Survey& listed) {
   std::set<raft::Address> named;
+  std::set<raft::Address> former;
   for (const auto& [address, standing] : listed) {
-    if (standing.ok() && standing->cluster == cluster)
-      named.insert(standing->replicas.begin(), standing->replicas.end());
+    if (!standing.ok() || standing->cluster != cluster) continue;
+    named.insert(standing->replicas.begin(), standing->replicas.end());
+    if (standing->former) former.insert(standing->former->begin(), standing->former->end());
   }
   const auto is_named = [&](const raft::Address& address) { return named.contains(address); };
-  size_t own = 0;
+  feed::Belonging belonging{.listed = listed.size()};
   for (const auto& [address, standing] : listed) {
     if (standing.ok() && standing->cluster != 0) {
-      own += standing->cluster == cluster ? 1 : 0;
+      belonging.own += standing->cluster == cluster ? 1 : 0;
     } else if (is_named(address) || (standing.ok() && std::ranges::any_of(standing->replicas, is_named))) {
-      ++own;
+      ++belonging.own;
+    } else if (former.contains(address)) {
+      ++belonging.former;
     }
   }
-  if (2 * own > listed.size()) return {};
+  if (belonging.is_meant()) return {};
   return absl::OutOfRangeError(fmt::format(
-      "only {} of the {} addresses in --log belong to cluster {:016x}. If that is the one meant, give --log {}", own,
-      listed.size(), cluster, fmt::join(named, ",")));
+      "only {} of the {} addresses in --log belong to cluster {:016x}. If that is the one meant, give --log {}",
+      belonging.own, listed.size(), cluster, fmt::join(named, ",")));
 }
 
 // Returns whether a cluster is left.

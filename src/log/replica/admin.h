@@ -25,7 +25,7 @@ class Admin {
   Admin(io::Loop& loop, wire::Endpoint& endpoint, std::vector<raft::Address> replicas);
 
   // For one that does not know its cluster yet. A list may name a stranger, so a cluster's answers then count as
-  // failures until half of the list belongs to it.
+  // failures until the list is seen to mean it (feed/belonging.h).
   void beware_of_strangers() { wary_ = true; }
 
   // With each survey, which a replica of 0.4.0 then leaves unanswered.

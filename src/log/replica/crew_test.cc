@@ -73,6 +73,18 @@ TEST_P(Crew, SoDoesOneThatWasDropped) {
   EXPECT_THAT(standing().dropped.value(), IsEmpty());
 }
 
+TEST_P(Crew, SoDoesOneThatStartsAgainBeforeItsMoveIsLogged) {
+  begin();
+  world().run_for(1s);
+  for (Duration lived = 0ms; lived < 40ms; lived += 1ms) {
+    cluster().move_node(2);
+    world().run_for(lived);
+    world().rng().chance(0.5) ? cluster().move_node(2) : cluster().node_machine(2).restart();
+    world().run_for(1s);
+    ASSERT_EQ(standing().nodes.size(), 3) << lived / 1ms;
+  }
+}
+
 TEST_P(Crew, ACopyOfARunningNodesDirectoryMakesItLarger) {
   begin();
   world().run_for(1s);

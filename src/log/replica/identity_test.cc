@@ -258,7 +258,7 @@ TEST_P(Addresses, ANewNodeAndAnAdminIgnoreAStrangerInTheirList) {
 
 TEST_P(Addresses, NorDoTheyBelieveAStrangerThatIsHalfOfIt) {
   begin({.replicas = 1, .nodes = 1});
-  cluster().add_replica().kill();  // the one that they mean
+  cluster().add_replica().kill();  // the one that they mean, of which the first knows nothing
   cluster().add_node();
   run_for(5s);
   EXPECT_EQ(cluster().standing(0, true)->nodes.size(), 1);
@@ -267,6 +267,16 @@ TEST_P(Addresses, NorDoTheyBelieveAStrangerThatIsHalfOfIt) {
     admin.survey(std::move(done));
   });
   EXPECT_TRUE(is_of_stranger(survey[0].second));
+}
+
+TEST_P(Addresses, ButHalfIsEnoughIfTheRestAreRemovedReplicas) {
+  begin({.replicas = 1, .nodes = 1});
+  cluster().add_replica();
+  ASSERT_EQ(cluster().command(ChangeReplica{cluster().addresses()[1], true}), Status());
+  ASSERT_EQ(cluster().command(ChangeReplica{cluster().addresses()[0], false}), Status());
+  cluster().replica_machine(0).kill();
+  cluster().add_node();
+  EXPECT_TRUE(cluster().settles_within(5s));
 }
 
 }  // namespace

@@ -83,7 +83,15 @@ void MemberManager::enroll(const feed::Register& registration) {
   const raft::Seat* seat = core_.log().latest().find_seat(registration.join.address);
   if (seat != nullptr && (seat->nonce == registration.join.nonce || seat->incarnation != registration.replaces)) return;
   if (feed::is_of_removed_process(registration.join, core_.log().latest())) return;
-  const Position position = leader().append(registration.join);
+  raft::Join join = registration.join;
+  // A move that has yet to be logged must outlast a restart, though the directory no longer tells of it.
+  if (feed::Provenance provenance = feed::provenance_in(join.description);
+      seat != nullptr && provenance.origin == raft::tag_of(join.address) &&
+      !core_.log().latest().in_crew(join.address)) {
+    provenance.origin = feed::provenance_in(seat->description).origin;
+    join.description = feed::describe(deserialize<feed::Member>(join.description).value_or(feed::Member{}), provenance);
+  }
+  const Position position = leader().append(join);
   if (!core_.log().latest().find_seat(registration.join.address)->may_serve())
     unadmitted_ = std::min(unadmitted_, position);
 }
@@ -291,24 +299,33 @@ std::optional<std::vector<raft::Address>> MemberManager::addresses_left_by(const
   const raft::AddressTag origin = feed::provenance_in(own.description).origin;
   std::vector<raft::Address> left;
   if (origin == 0 || origin == raft::tag_of(newcomer)) return left;
+  // Until its first checkpoint here, the directory still says that it is of the former address.
+  const feed::Vitals* report = believed(own);
+  const bool has_arrived = report != nullptr && report->report.checkpointed >= own.incarnation;
+  if (!has_arrived && silence_of(own) <= options_.drop_absent_after) return std::nullopt;
+  std::map<feed::Incarnation, View, std::greater<>> earlier;
   for (const auto& [address, seat] : members.seats) {
-    if (seat.incarnation >= own.incarnation) continue;
+    if (seat.incarnation < own.incarnation) earlier[seat.incarnation] = address;
+  }
+  std::set origins{origin};
+  for (const auto& [joined, address] : earlier) {
+    const raft::Seat& seat = *members.find_seat(address);
     const bool has_ended = raft::share_directory(seat.nonce, own.nonce);
-    const bool was_on_its_way = has_ended && feed::provenance_in(seat.description).origin == origin;
-    if (raft::tag_of(address) != origin && !was_on_its_way) continue;
+    const bool was_on_its_way = has_ended && origins.contains(feed::provenance_in(seat.description).origin);
+    if (!origins.contains(raft::tag_of(address)) && !was_on_its_way) continue;
     // If that node has seen this one join, this one is on a copy of its directory.
     if (const feed::Vitals* vitals = believed(seat); vitals != nullptr && vitals->seen.position >= own.incarnation)
       continue;
     if (!has_ended && silence_of(seat) <= Census::kUnreachableAfter) return std::nullopt;
-    left.push_back(address);
+    left.emplace_back(address);
+    // It may have moved on before its last move was logged.
+    if (const raft::AddressTag before = feed::provenance_in(seat.description).origin;
+        before != 0 && !members.in_crew(address))
+      origins.insert(before);
   }
   for (const raft::Address& address : members.dropped()) {
-    if (raft::tag_of(address) == origin) left.push_back(address);
+    if (origins.contains(raft::tag_of(address))) left.push_back(address);
   }
-  // Until its first checkpoint here, the directory still says that it is of the former address.
-  const feed::Vitals* vitals = believed(own);
-  const bool has_arrived = vitals != nullptr && vitals->report.checkpointed >= own.incarnation;
-  if (!left.empty() && !has_arrived && silence_of(own) <= options_.drop_absent_after) return std::nullopt;
   return left;
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "log/feed/provenance.h"
+#include "log/raft/succession.h"
 
 namespace lockstep::log {
 namespace {
@@ -147,15 +148,16 @@ void NodeService::offer(Guest& guest) {
   // registering.
   const bool believed = term.epoch >= caller.epoch &&
                         (caller.incarnation == 0 || caller.claim().term < term || core_.log().holds(caller.claim()));
-  guest.send(feed::Offer{.routed = believed && host_.upward() != nullptr && !core_.lagging(),
-                         .leader = core_.leader() != nullptr,
-                         .zone = options_.zone,
-                         .room = branches_.is_limping_relay() ? 0 : branches_.room_for(guest.caller.zone),
-                         .seat = seat == nullptr ? 0 : seat->incarnation,
-                         .replicas = membership.replicas,
-                         .limps = branches_.is_limping_relay() && guest.channel.link().peer_dialect() >= 2
-                                      ? Added<bool>(true)
-                                      : std::nullopt});
+  feed::Offer offer{.routed = believed && host_.upward() != nullptr && !core_.lagging(),
+                    .leader = core_.leader() != nullptr,
+                    .zone = options_.zone,
+                    .room = branches_.is_limping_relay() ? 0 : branches_.room_for(guest.caller.zone),
+                    .seat = seat == nullptr ? 0 : seat->incarnation,
+                    .replicas = membership.replicas};
+  const uint8_t dialect = guest.channel.link().peer_dialect();
+  if (dialect >= 3 && caller.incarnation == 0) offer.former = raft::former_replicas(core_.state());
+  if (offer.former || (dialect >= 2 && branches_.is_limping_relay())) offer.limps = branches_.is_limping_relay();
+  guest.send(offer);
 }
 
 void NodeService::offer_to_all() {

@@ -192,7 +192,9 @@ class LogReplica final : public Replica {
                    [&](const Inquire& inquire) {
                      if (driver_ && driver_->disk_hangs()) return answer(absl::UnavailableError("its disk hangs"));
                      backed_up_to_ = std::max(backed_up_to_, inquire.backed_up_to.value_or(0));
-                     caller.channel.send(AdminReply(standing(inquire.with_nodes)));
+                     Standing own = standing(inquire.with_nodes);
+                     if (caller.channel.link().peer_dialect() < 3) own.former.reset();
+                     caller.channel.send(AdminReply(std::move(own)));
                    },
                    [&](const Form& order) { answer(form(order, true)); },
                    [&](const Restart& order) { answer(restart(order)); },
