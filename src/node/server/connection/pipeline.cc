@@ -15,6 +15,7 @@ namespace {
 using machine::Refusal;
 
 constexpr uint32_t kConnectionNumbers = 2'000'000;  // short in the log. Two that share one only wait for each other
+constexpr Duration kGivenUpAfter = 3s;
 constexpr View kBarred = "an earlier command on this connection was refused; send this one again";
 constexpr View kBarredWhileWatching =
     "an earlier command on this connection was refused; end the transaction by EXEC or UNWATCH, and begin it again";
@@ -213,10 +214,14 @@ Flow Pipeline::refuse(Refusal cause, View text) {
   if (cause != Refusal::kTryAgain && !require_loop()) return Flow::kLater;  // only the loop knows the node's state
   // Some libraries ask a sentinel or the map for another node only when they lose their connection. But on a new one,
   // they would go on with a transaction that has lost its WATCH, unless they are just beginning it again.
-  const Transaction* transaction = session_.transaction.get();
-  const bool has_watch = session_.is_watching() || (transaction != nullptr && transaction->unguarded);
-  const bool can_move =
-      has_watch ? transaction->was_turned_down && session_.last_command->name == "watch" : refusals_.bars_writes();
+  // A program that sends other commands seconds after a refusal has given that transaction up.
+  Transaction* transaction = session_.transaction.get();
+  bool can_move = refusals_.bars_writes();
+  if (cause != Refusal::kTryAgain && transaction != nullptr && (transaction->bound || transaction->unguarded)) {
+    if (!transaction->refused_at) transaction->refused_at = now();
+    can_move = (transaction->was_turned_down && session_.last_command->name == "watch") ||
+               (!transaction->open && now() - *transaction->refused_at >= kGivenUpAfter);
+  }
   if (cause != Refusal::kTryAgain && is_routed(session_.port) && can_move && !refusals_.covering(inbox_.offset()) &&
       refusals_.may_close(clients_.sweeps()) && unanswered_.empty() &&
       clients_.backend.state() != feed::NodeState::kServing) {

@@ -14,7 +14,17 @@ using machine::Refusal;
 
 // Input that follows a refusal without a break is refused with it for this long, so that a pipeline has no holes.
 constexpr Duration kRefusalSpan = 250ms;
-constexpr uint8_t kOverlapsMax = 8;
+
+// A node keeps up with a slow link, and a packet may end just where a command does. So a burst of several requests may
+// be a part of a pipeline, if it is as long as a packet or has come in many pieces.
+constexpr uint64_t kPacketBytesMin = 512;
+constexpr uint64_t kManyArrivals = 5;
+constexpr Duration kGapMax = 250ms;
+constexpr Duration kGapAfterRefusalMax = 1s;
+constexpr uint64_t kLoneBurstsMax = 4;
+// A client that sends one short pipeline after another looks the same, and has to leave a node that does not serve.
+constexpr Duration kShortBurstMax = 100ms;
+constexpr Duration kMoveAfter = 8s;
 
 struct Wording {
   View prefix;
@@ -40,23 +50,40 @@ bool is_refusal(View reply) {
                              [&](View code) { return reply.starts_with(code); });
 }
 
-void Refusals::on_input(uint64_t from, size_t bytes, bool idle, bool overlaps, bool filled_buffer,
-                        Visitor<Instant()> now) {
-  if (overlaps && overlaps_ < kOverlapsMax) ++overlaps_;
-  if (idle && !more_expected_) {
-    // Refusals keep up with a slow link, and now and then a packet ends just where a command does.
-    const bool goes_on =
-        overlaps_ > kOverlapsMax / 2 && refused_until_ == from && now() - last_refused_at_ < kRefusalSpan;
-    overlaps_ = goes_on ? overlaps_ - 1 : 0;
-    if (!goes_on) burst_writes_ = 0;
-  } else if (refused_until_ == from && now() - refused_at_ < kRefusalSpan) {
-    refused_until_ += bytes;
+void Refusals::on_input(const Input& input, Instant now) {
+  if (input.finds_idle && !more_expected_) {
+    burst_ = {input.from, now, sequel_of_burst(input, now)};
+    if (burst_.sequel != Sequel::kToRefusal) lone_bursts_left_ = 0;
+  } else if (refused_until_ == input.from) {
+    if (now - refused_at_ < kRefusalSpan) {
+      refused_until_ += input.bytes;
+    } else if (input.continues && !more_expected_) {
+      refused_until_ = *input.continues;  // or each refusal would take in the head of the next request, without end
+    }
   }
-  more_expected_ = filled_buffer;
+  ++burst_.arrivals;
+  active_at_ = now;
+  more_expected_ = input.filled_buffer;
+}
+
+Refusals::Sequel Refusals::sequel_of_burst(const Input& next, Instant now) {
+  const bool is_refused = refused_until_ == next.from;
+  const bool has_writes = burst_.writes > 0 || burst_.sequel != Sequel::kNone;
+  if (!has_writes || now - active_at_ >= (is_refused ? kGapAfterRefusalMax : kGapMax)) return Sequel::kNone;
+  const bool goes_on = burst_.sequel == Sequel::kToRefusal;
+  const bool may_be_part = burst_.requests > 1 &&
+                           (goes_on || next.from - burst_.start >= kPacketBytesMin || burst_.arrivals >= kManyArrivals);
+  if (!is_refused) return may_be_part ? Sequel::kToWrites : Sequel::kNone;
+  if (!goes_on || active_at_ - burst_.began > kShortBurstMax) streamed_at_ = now;
+  if (next.may_move && now - streamed_at_ >= kMoveAfter) return Sequel::kNone;
+  if (may_be_part) lone_bursts_left_ = std::clamp<uint64_t>(burst_.requests - 1, lone_bursts_left_, kLoneBurstsMax);
+  if (lone_bursts_left_ == 0) return Sequel::kNone;
+  --lone_bursts_left_;
+  return Sequel::kToRefusal;
 }
 
 void Refusals::on_write_logged(uint64_t sweeps) {
-  ++burst_writes_;
+  ++burst_.writes;
   closable_at_ = sweeps + kPipelineSweeps;
 }
 
@@ -67,12 +94,13 @@ void Refusals::cover(Refusal cause, uint64_t received) {
 
 Bytes Refusals::refuse(Refusal cause, View reason, Resend resend, uint64_t offset, uint64_t received, Instant now) {
   if (offset >= refused_until_) refused_at_ = now;
-  last_refused_at_ = now;
+  active_at_ = now;
   refused_until_ = received;
   cause_ = cause;
   const Wording wording = wording_of(cause);
   if (reason.empty()) reason = wording.reason;
-  if (follows_write()) return fmt::format("NOTRUN {}; other writes of this pipeline may have run", reason);
+  if (burst_.writes > 0 || burst_.sequel != Sequel::kNone)
+    return fmt::format("NOTRUN {}; other writes of this pipeline may have run", reason);
   if (resend == Resend::kNothing) return fmt::format("NOTRUN {}", reason);
   invited_resend_ = true;
   return fmt::format("{} {}", wording.prefix, reason);

@@ -2,6 +2,8 @@
 //
 // Libraries resend a whole pipeline whose first reply is LOADING, CLUSTERDOWN or TRYAGAIN. A server cannot see where a
 // pipeline ends: its tail may be any later bytes. So a connection that has given one of those never runs a write again.
+// It is closed instead, on which they resend too. So where input looks like the rest of a pipeline whose head has run,
+// the refusal is NOTRUN, which needs no close.
 #pragma once
 
 #include "node/machine/backend.h"
@@ -12,11 +14,19 @@ bool is_refusal(View reply);  // so its command has had no effect, and never wil
 
 class Refusals {
  public:
-  // Offsets count the connection's input from its start. `idle`: all before `from` has been answered.
-  // `overlaps`: some of it has not even been run, or has come only in part.
-  void on_input(uint64_t from, size_t bytes, bool idle, bool overlaps, bool filled_buffer, Visitor<Instant()> now);
+  // Offsets count the connection's input from its start.
+  struct Input {
+    uint64_t from = 0;
+    size_t bytes = 0;
+    bool finds_idle = false;            // all before it has been answered, so it begins a *burst*
+    std::optional<uint64_t> continues;  // the start of a request that has come in part, if nothing else waits to run
+    bool filled_buffer = false;
+    bool may_move = false;  // a close would lead its client to another node
+  };
+  void on_input(const Input& input, Instant now);
+  void on_request() { ++burst_.requests; }  // a transaction is one
   void on_write_logged(uint64_t sweeps);
-  void on_write_without_effect() { --burst_writes_; }
+  void on_write_without_effect() { --burst_.writes; }
   void cover(machine::Refusal cause, uint64_t received);  // all up to there is to be refused
 
   // What a library may be led to send again.
@@ -30,7 +40,8 @@ class Refusals {
     return offset < refused_until_ ? std::optional(cause_) : std::nullopt;
   }
 
-  bool follows_write() const { return burst_writes_ > 0; }  // of the same pipeline, which may have run
+  // Of the same pipeline, which may have run.
+  bool follows_write() const { return burst_.writes > 0 || burst_.sequel == Sequel::kToRefusal; }
   bool in_pipeline() const { return more_expected_; }
   bool bars_writes() const { return invited_resend_; }
   // Then closing is how a client is moved to a connection that can write. But libraries resend on that as well, so it
@@ -39,14 +50,27 @@ class Refusals {
   bool may_close(uint64_t sweeps) const { return sweeps >= closable_at_; }
 
  private:
+  enum class Sequel : uint8_t { kNone, kToWrites, kToRefusal };  // the last is of a refusal behind writes
+  struct Burst {
+    uint64_t start = 0;
+    Instant began;
+    Sequel sequel = Sequel::kNone;
+    uint64_t arrivals = 0;
+    uint64_t requests = 0;
+    uint64_t writes = 0;
+  };
+
+  Sequel sequel_of_burst(const Input& next, Instant now);
+
   machine::Refusal cause_ = machine::Refusal::kTryAgain;
   bool invited_resend_ = false;
-  bool more_expected_ = false;  // the last input filled the buffer, so the socket probably holds more
-  uint8_t overlaps_ = 0;        // lately, in this burst
-  uint32_t burst_writes_ = 0;   // since the connection was last idle
+  bool more_expected_ = false;    // the last input filled the buffer, so the socket probably holds more
+  uint8_t lone_bursts_left_ = 0;  // of one request each, before a refused pipeline is taken to be over
+  Burst burst_;
   uint64_t refused_until_ = 0;
   Instant refused_at_;
-  Instant last_refused_at_;
+  Instant active_at_;    // its last input or refusal
+  Instant streamed_at_;  // the start of this pipeline's refusals, or the end of its last long burst
   uint64_t closable_at_ = 0;
 };
 

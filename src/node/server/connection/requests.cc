@@ -23,8 +23,14 @@ void Pipeline::receive(View bytes, bool filled_buffer) {
   note_if_settled();
   home_->counters.input_bytes += bytes.size();
   session_.last_active = clients_.coarse_now();
-  refusals_.on_input(inbox_.received(), bytes.size(), unanswered_.empty() && inbox_.rest().empty(),
-                     !inbox_.rest().empty(), filled_buffer, [this] { return now(); });
+  const bool is_mid_request = wait_ == Wait::kInput && !inbox_.rest().empty();
+  refusals_.on_input({.from = inbox_.received(),
+                      .bytes = bytes.size(),
+                      .finds_idle = unanswered_.empty() && inbox_.rest().empty(),
+                      .continues = is_mid_request ? std::optional(inbox_.offset()) : std::nullopt,
+                      .filled_buffer = filled_buffer,
+                      .may_move = is_routed(session_.port)},
+                     now());
   clock_.on_input(inbox_.received(), wait_ == Wait::kInput, filled_buffer, now());
   inbox_.add(bytes, parser_.awaited_bytes());
 }
@@ -160,6 +166,7 @@ void Pipeline::finish_request() {
   if (!first_.set_back && unanswered_.empty() && !session_.in_multi()) note_headway(now());
   inbox_.take(std::exchange(first_.bytes, 0));
   ++session_.commands;
+  if (!session_.in_multi()) refusals_.on_request();
   ++home_->counters.commands;
   clients_.memory.end_upload(connection_);
   replies_.drop_draft();

@@ -33,6 +33,7 @@ class Transaction {
   bool was_turned_down = false;  // likewise, but it stays as it is while the next WATCH runs
   bool bound = false;            // by a plain WATCH, whose guard no other connection would have
   bool strict = false;
+  std::optional<Instant> refused_at;  // a command, first, because its node did not serve
   // These are for WatchKeeper.
   std::optional<uint64_t> logged_watch;
   std::optional<keyspace::Version> newest_awaited_watch;

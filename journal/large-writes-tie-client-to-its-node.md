@@ -1,0 +1,9 @@
+# A client that wrote large values never left a node that was cut off
+
+Found by: a tester of the clients (a model). ioredis saved 100 KB every 50 ms, and got `NOTRUN` for as long as the cut lasted.
+
+**Cause.** Each command came in two reads, which passed for the sign of a long pipeline.
+
+**Fix.** [Bursts](pipeline-in-whole-commands-is-closed.md) are judged by their number of requests. Four of one request each end a pipeline.
+
+**Test.** `LostLog.MovesAClientWhoseCommandsEachComeInPieces`.

@@ -1,0 +1,83 @@
+// How refusals end: which connections are closed, and which are served again.
+#include <gmock/gmock.h>
+
+#include "testing/front.h"
+
+namespace lockstep::server {
+namespace {
+
+using feed::NodeState;
+using ::testing::StartsWith;
+
+const Bytes kIncrement = "*2\r\n$4\r\nINCR\r\n$1\r\nn\r\n";
+
+class LostLog : public ::testing::Test {
+ protected:
+  void set_cut_off(bool is_cut_off) { front_.node().condition = is_cut_off ? NodeState::kCutOff : NodeState::kServing; }
+  // Again and again, with 10 ms after each.
+  void send_for(Duration length, const std::vector<Bytes>& packets) {
+    for (const auto until = front_.world.now() + length; front_.world.now() < until;) {
+      for (const Bytes& packet : packets) {
+        if (!client_.closed) client_.send_raw(packet);
+        front_.world.run_for(10ms);
+      }
+    }
+  }
+  static Bytes increments(int count) {
+    Bytes bytes;
+    for (; count > 0; --count) bytes += kIncrement;
+    return bytes;
+  }
+
+  testing::Front front_;
+  testing::Front::Client& client_ = front_.connect(0, Port::kStrict);
+};
+
+TEST_F(LostLog, DoesNotCloseASlowPipelineWhosePacketsAllEndWithACommand) {
+  for (const bool is_cut_off : {false, true, false}) {
+    set_cut_off(is_cut_off);
+    send_for(is_cut_off ? 3000ms : 100ms, {increments(40)});
+  }
+  EXPECT_FALSE(client_.closed);
+  EXPECT_THAT(client_.replies, ::testing::Each(::testing::AnyOf(StartsWith("-NOTRUN"), Not(StartsWith("-")))));
+  EXPECT_EQ(client_.replies.back(), ":800\r\n");
+}
+
+TEST_F(LostLog, MovesAClientThatSendsOnePipelineAfterAnother) {
+  send_for(100ms, {increments(40)});
+  set_cut_off(true);
+  send_for(9s, {increments(40)});
+  EXPECT_TRUE(client_.closed);
+}
+
+TEST_F(LostLog, MovesAClientWhoseCommandsEachComeInPieces) {
+  std::vector<Bytes> pieces;
+  for (size_t start = 0; start < kIncrement.size(); start += 3) pieces.push_back(kIncrement.substr(start, 3));
+  front_.stall_log();
+  send_for(500ms, pieces);
+  set_cut_off(true);
+  send_for(4s, pieces);
+  EXPECT_TRUE(client_.closed);
+}
+
+TEST_F(LostLog, MovesAClientThatHasGivenUpARefusedWatch) {
+  set_cut_off(true);
+  EXPECT_THAT(client_("WATCH gold"), StartsWith("-CLUSTERDOWN"));
+  send_for(2s, {kIncrement});
+  EXPECT_FALSE(client_.closed);
+  send_for(2s, {kIncrement});
+  EXPECT_TRUE(client_.closed);
+}
+
+TEST_F(LostLog, EndsForAConnectionWhosePacketsNeverEndWithACommand) {
+  client_.send_raw(kIncrement.substr(0, 10));
+  for (const bool is_cut_off : {false, true, false}) {
+    set_cut_off(is_cut_off);
+    send_for(500ms, {kIncrement.substr(10) + kIncrement.substr(0, 10)});
+    EXPECT_EQ(client_.replies.back().starts_with("-NOTRUN"), is_cut_off);
+  }
+  EXPECT_FALSE(client_.closed);
+}
+
+}  // namespace
+}  // namespace lockstep::server
