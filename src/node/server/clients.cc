@@ -287,11 +287,13 @@ Instant Clients::renewed_expiry(uint64_t ticket) {
 void Clients::on_barrier(uint64_t number) {
   pass_barrier(number);
   threads.on_barrier(number);
+  waiters.on_barrier(number);
   if (locator.on_barrier(number)) on_progress();
 }
 
 // As with Redis, a subscriber then knows that it misses messages only while it is not connected.
 void Clients::on_gap() {
+  waiters.on_gap();
   census.on_gap();
   liveness.on_gap();
   watch_keeper.announced.on_gap();
@@ -344,6 +346,8 @@ void Clients::on_note(uint64_t origin, View note, const machine::Outcome& outcom
   std::visit(
       Cases{[&](const Attempt& attempt) { waiters.on_attempt(origin, attempt, outcome); },
             [&](const Departure& departure) { waiters.on_departure(origin, departure); },
+            [&](const KnownWaiters& known) { waiters.on_known(origin, known); },
+            [&](const RoundTrip& trip) { waiters.on_round_trip(origin, trip); },
             [&](const Author& author) { tracker.set_author(origin == backend.incarnation() ? author.client : 0); },
             [&](const Probe& probe) { liveness.on_probe(origin, probe); },
             [&](const Up& up) { liveness.on_up(origin, up); },
@@ -357,13 +361,17 @@ void Clients::on_note(uint64_t origin, View note, const machine::Outcome& outcom
             [&](const NamesWanted&) { named_clients.roll_call.on_question(origin); },
             [&](const Names& names) { named_clients.on_names(origin, names); },
             [&](const Subscriptions& counts) { census.on_subscriptions(origin, counts, outcome); },
-            [&](const ListWanted& wanted) { census.on_list_wanted(origin, wanted, outcome.time); },
+            [&](const ListWanted& wanted) {
+              census.on_list_wanted(origin, wanted, outcome.time);
+              if (wanted.nodes.empty()) waiters.on_wanted(origin);
+            },
             []<int Kind>(const Retired<Kind>&) {}},
       *parsed);
 }
 
 void Clients::on_stall(uint64_t origin, const machine::Request& request, const machine::Outcome& outcome,
                        Duration length) {
+  waiters.on_stall(length);
   if (!diagnostics.is_slow(length) || request.steps.empty()) return;
   const std::vector<feed::Member> members = backend.members();
   const auto member = std::ranges::find(members, origin, &feed::Member::incarnation);

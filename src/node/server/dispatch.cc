@@ -82,18 +82,52 @@ std::optional<Bytes> objection(const Call& call, const Handler& handler) {
   return session.denial(*call.command, call.args);
 }
 
+// So that an entry outlasts the round of the log in which it is claimed, at most half of MAXLEN may be in flight.
+bool trims_recent_entries(const Call& call) {
+  const resp::Args options = call.args.subspan(2, std::min<size_t>(call.args.size() - 4, 3));
+  const auto word = std::ranges::find_if(options, [](View arg) { return commands::is_word(arg, "maxlen"); });
+  if (word == options.end()) return false;
+  const resp::Args rest = call.args.subspan(3 + (word - options.begin()));
+  const std::optional<int64_t> length = parse_integer(rest[rest[0] == "=" || rest[0] == "~" ? 1 : 0]);
+  return length && std::cmp_less_equal(*length / 2, call.connection.in_flight());
+}
+
+bool takes_elements(const Call& call) {
+  const commands::Command& command = *call.command;
+  if (command.name == "xadd") return trims_recent_entries(call);
+  return command.has(commands::kWrite) && command.name != "xack" &&
+         (command.has(commands::kRemoves) || command.has(commands::kBlocking));
+}
+
+// Nobody claims an element until its push has been applied, so what would remove it waits for the push's reply first.
+bool would_undo_own_push(Call& call) {
+  const Waiters& waiters = call.clients.waiters;
+  if (!waiters.any_awaited()) return false;
+  uint64_t& pushes = call.session.pushes_to_waiters;
+  if (call.connection.in_flight() == 0) pushes = 0;
+  if (!call.command->has(commands::kWrite) || call.command->has(commands::kHidden)) return false;
+  uint64_t keys = 0;
+  commands::for_each_key(*call.command, call.args, [&](size_t index) {
+    if (const uint64_t hash = hash64(call.args[index]); waiters.may_be_awaited(hash)) keys |= uint64_t{1} << hash % 64;
+  });
+  if ((keys & pushes) != 0 && takes_elements(call)) return true;
+  if (call.command->has(commands::kGrows)) pushes |= keys;
+  return false;
+}
+
 // In Redis a push serves the waiters before anything else runs. Here their claims take a round of the log, so what
 // would see or take the element meanwhile waits a little. Pushes and scripts do not: they are what keeps a queue
 // moving.
 bool would_overtake_waiter(Call& call) {
   const Waiters& waiters = call.clients.waiters;
   if (!waiters.handing_over(call.clients.coarse_now()) || call.connection.has_job()) return false;
-  const bool pushes = call.command->has(commands::kGrows) && !call.command->has(commands::kBlocking);
+  const bool pushes = call.command->has(commands::kGrows) && !takes_elements(call);
   if (pushes || call.command->has(commands::kHidden)) return false;
   bool any = false;
   commands::for_each_key(*call.command, call.args, [&](size_t index) {
     any = any || (waiters.may_hand_over(call.args[index], call.clients.coarse_now()) &&
-                  (!call.connection.home().is_loop() || waiters.handing_over(call.session.database, call.args[index])));
+                  (!call.connection.home().is_loop() ||
+                   waiters.handing_over(call.session.database, call.args[index], takes_elements(call))));
   });
   return any && call.connection.waited() < kHandOverWaitMax;
 }
@@ -151,6 +185,7 @@ Flow route(Call& call, const commands::Command* command) {
     if (call.monitored) call.clients.diagnostics.show(call, handler.has(kSecret));
   }
   if (call.session.in_multi() && !handler.has(kControl)) return queue_in_transaction(call, handler);
+  if (would_undo_own_push(call)) return call.connection.wait(Wait::kReplies);
   if (!call.command->has(commands::kLocal) && would_overtake_waiter(call)) return call.connection.wait(Wait::kProgress);
   if (!handler.exists()) return call.pass_on();
   if (call.connection.in_flight() > 0 && !handler.has(kEager)) return call.connection.wait(Wait::kReplies);

@@ -26,6 +26,24 @@ struct Departure {
   FIELDS(waiters)
 };
 
+// Some of the sender's own, for a node that has skipped operations, and so wants all lists.
+struct KnownWaiters {
+  struct Waiter {
+    Attempt attempt;
+    keyspace::Version since = 0;  // its first try
+    uint32_t database = 0;
+    std::vector<Bytes> keys;
+    FIELDS(attempt, since, database, keys)
+  };
+  std::vector<Waiter> waiters;
+  FIELDS(waiters)
+};
+
+struct RoundTrip {
+  uint32_t ms = 0;  // from the sender to the log and back
+  FIELDS(ms)
+};
+
 // Goes with the writes of a client that does not want to be told of its own changes. Only its own node heeds it.
 struct Author {
   uint64_t client = 0;
@@ -139,7 +157,7 @@ struct Retired {};
 
 using Note = std::variant<Attempt, Departure, Retired<2>, Retired<3>, Author, Retired<5>, Ping, Pong, NamesWanted,
                           Names, Subscriptions, ListWanted, Retired<12>, Retired<13>, Retired<14>, Watching,
-                          Retired<16>, WatchesWanted, KnownWatches, Probe, Up, Down, Handover>;
+                          Retired<16>, WatchesWanted, KnownWatches, Probe, Up, Down, Handover, KnownWaiters, RoundTrip>;
 static_assert(std::is_same_v<std::variant_alternative_t<Subscriptions::kNoteKind, Note>, Subscriptions>);
 
 // Sends the notes that go with no client's request.

@@ -1,6 +1,9 @@
 #include "node/server/waiters.h"
 
+#include <bitset>
+
 #include "common/base/hash.h"
+#include "common/base/numbers.h"
 #include "node/server/connection/connection.h"
 
 namespace lockstep::server {
@@ -8,6 +11,12 @@ namespace {
 
 constexpr size_t kFreeBytes = 2 * kKiB;  // one of this node's waiters may take this much, whatever the others do
 constexpr int64_t kGracesMax = 4;        // however many nodes ahead have died together
+constexpr Duration kLagMax = 2s;         // of a node that serves
+constexpr size_t kLongLine = 16;
+constexpr Duration kLookPeriod = Waiters::kGrace / 5;
+constexpr Duration kOverdueAfter = 1s;
+constexpr Duration kOvertimeMax = 5s;  // for one that gets an element only if another ahead of it takes none
+constexpr size_t kNoteBytes = 64 * kKiB;
 
 // A place counts the job's own copy of the key and its ID, and a queue the entry of its key.
 size_t place_bytes(View key) { return 176 + 2 * key.size(); }
@@ -34,11 +43,13 @@ Waiters::Local::Local(Waiters& waiters, Connection& connection, keyspace::EventC
                       const std::optional<machine::Once>& once)
     : waiters_(waiters), connection_(connection), attempt_{++waiters.last_number_, kind, Bytes(group)} {
   waiters_.locals_.emplace(attempt_.waiter, this);
+  waiters_.round_trips_.measure();
   if (once) waiters_.by_once_.emplace(once_.emplace(hash_of(*once)), attempt_.waiter);
 }
 
 Waiters::Local::~Local() {
   waiters_.locals_.erase(attempt_.waiter);
+  if (is_overdue_) --waiters_.overdue_;
   if (once_) waiters_.by_once_.erase({*once_, attempt_.waiter});
   const auto found = waiters_.waiters_.find({kHere, attempt_.waiter});
   if (found == waiters_.waiters_.end()) return;
@@ -47,15 +58,19 @@ Waiters::Local::~Local() {
 }
 
 void Waiters::Local::listen(int database, const std::vector<Bytes>& keys) {
-  lacks_room_ = !waiters_.add({kHere, attempt_.waiter}, {.kind = attempt_.kind, .listeners = true}, database, keys);
+  lacks_room_ = !waiters_.add({kHere, attempt_.waiter}, 0, {.kind = attempt_.kind, .listeners = true}, database, keys);
   turn_ = true;  // for what may have changed since it looked
 }
 
-bool Waiters::Local::is_in_line() const {
+bool Waiters::Local::stays_in_line(Duration overtime) {
   const auto found = waiters_.waiters_.find({kHere, attempt_.waiter});
-  return found != waiters_.waiters_.end() && std::ranges::any_of(found->second.queues, [](const auto& entry) {
-           return !entry.second->listeners && entry.second->ready_since;
-         });
+  if (found == waiters_.waiters_.end()) return false;
+  if (overtime >= kOverdueAfter && !std::exchange(is_overdue_, true)) ++waiters_.overdue_;
+  return std::ranges::any_of(found->second.queues, [&](const auto& entry) {
+    const Queue& queue = *entry.second;
+    return !queue.listeners && queue.ready_since &&
+           (overtime < kOvertimeMax || turn_ || !waiters_.count_elements(queue));
+  });
 }
 
 void Waiters::Local::give_turn() {
@@ -74,16 +89,18 @@ Waiters::Waiters(io::Loop& loop, machine::Backend& backend, Announcer& announcer
       backend_(backend),
       announcer_(announcer),
       bytes_max_(bytes_max),
-      alarm_(loop.alarm([this] { give_turns(); })) {}
+      alarm_(loop.alarm([this] { give_turns(); })),
+      round_trips_(loop, backend, announcer) {}
 
 bool Waiters::may_hand_over(View key, Instant about_now) const {
   return about_now < ready_at_[hash64(key) % ready_at_.size()].get() + kGrace;
 }
 
-bool Waiters::handing_over(int database, View key) const {
+bool Waiters::handing_over(int database, View key, bool counts_streams) const {
   const auto found = keys_.at(database).find(key);
   return found != keys_[database].end() && std::ranges::any_of(found->second, [&](const Queue& queue) {
-           return queue.kind != keyspace::kStream && queue.ready_since && loop_.now() - *queue.ready_since < kGrace;
+           return (queue.kind != keyspace::kStream || (counts_streams && queue.grouped())) && queue.ready_since &&
+                  loop_.now() - *queue.ready_since < kGrace;
          });
 }
 
@@ -113,7 +130,7 @@ void Waiters::on_attempt(feed::Incarnation origin, const Attempt& attempt, const
   if (listens && name.first != kHere) return;
   const Queue like{.kind = attempt.kind, .group = attempt.group, .listeners = listens};
   // Another node's waiter that is not noted loses its seniority here, and nothing else.
-  if (!add(name, like, outcome.database, outcome.blocked->keys) && name.first == kHere) {
+  if (!add(name, outcome.version, like, outcome.database, outcome.blocked->keys) && name.first == kHere) {
     locals_.at(attempt.waiter)->lacks_room_ = true;
     announcer_.depart(attempt.waiter);
   }
@@ -135,7 +152,49 @@ void Waiters::on_departure(feed::Incarnation origin, const Departure& departure)
   for (const uint64_t number : departure.waiters) remove({origin, number});
 }
 
-bool Waiters::add(Name name, const Queue& like, int database, const std::vector<Bytes>& keys) {
+void Waiters::on_gap() {
+  while (!waiters_.empty() && waiters_.rbegin()->first.first != kHere) remove(waiters_.rbegin()->first);
+}
+
+void Waiters::on_wanted(feed::Incarnation origin) {
+  if (origin == backend_.incarnation()) return;
+  round_trips_.tell_again();
+  KnownWaiters known;
+  size_t bytes = 0;
+  for (auto next = waiters_.begin(); next != waiters_.end() && next->first.first == kHere; ++next) {
+    const auto& [name, waiter] = *next;
+    const auto& [first_place, first_queue] = waiter.queues.front();
+    size_t own_bytes = first_queue->group.size();
+    for (const auto& [place, queue] : waiter.queues) own_bytes += place_bytes(place.key);
+    if (first_queue->listeners || own_bytes > std::min(bytes_max_ / 6, kMiB)) continue;
+    known.waiters.push_back(
+        {locals_.at(name.second)->attempt_, waiter.age, static_cast<uint32_t>(first_place.database)});
+    for (const auto& [place, queue] : waiter.queues) known.waiters.back().keys.push_back(place.key);
+    bytes += own_bytes;
+    if (bytes < kNoteBytes) continue;
+    announcer_.post(std::exchange(known, {}));
+    bytes = 0;
+  }
+  if (!known.waiters.empty()) announcer_.post(known);
+}
+
+void Waiters::on_known(feed::Incarnation origin, const KnownWaiters& known) {
+  for (const auto& [attempt, since, database, keys] : known.waiters) {
+    if (origin == backend_.incarnation()) {
+      if (!waiters_.contains({kHere, attempt.waiter})) announcer_.depart(attempt.waiter);  // it was served meanwhile
+    } else if (database < keyspace::kDatabasesMax) {
+      add({origin, attempt.waiter}, since, {.kind = attempt.kind, .group = attempt.group}, static_cast<int>(database),
+          keys);
+    }
+  }
+}
+
+void Waiters::count_queue(View key, int change) {
+  queues_ += change;
+  queues_by_hash_[hash64(key) % queues_by_hash_.size()] += change;
+}
+
+bool Waiters::add(Name name, keyspace::Version age, const Queue& like, int database, const std::vector<Bytes>& keys) {
   if (waiters_.contains(name) || keys.empty()) return true;
   const bool here = name.first == kHere;
   size_t bytes = 0;
@@ -146,18 +205,21 @@ bool Waiters::add(Name name, const Queue& like, int database, const std::vector<
   if (here) {
     if (bytes > kFreeBytes && bytes_ + bytes > bytes_max_) return false;
   } else {
-    if (remote_bytes_ + bytes > bytes_max_ / 6 && ++last_age_ % 1024 == 0) drop_departed_nodes();
+    if (remote_bytes_ + bytes > bytes_max_ / 6 && ++unnoted_ % 1024 == 0) drop_departed_nodes();
     if (remote_bytes_ + bytes > bytes_max_ / 6) return false;
     remote_bytes_ += bytes;
   }
-  Waiter& waiter = waiters_[name] = {.age = ++last_age_, .remote_bytes = here ? 0 : bytes};
+  Waiter& waiter = waiters_[name] = {.age = age, .remote_bytes = here ? 0 : bytes};
   for (const Bytes& key : keys) {
-    Queues& queues = keys_.at(database)[key];
+    auto& [kept_key, queues] = *keys_.at(database).try_emplace(key).first;
     auto queue = std::ranges::find_if(queues, [&](const Queue& other) {
       return other.kind == like.kind && other.group == like.group && other.listeners == like.listeners;
     });
     if (queue == queues.end()) {
       queue = queues.insert(queue, like);
+      queue->database = database;
+      queue->key = kept_key;
+      count_queue(key, 1);
       bytes_ += queue_bytes(key, like.group);
     }
     if (!queue->by_age.emplace(waiter.age, name).second) continue;
@@ -173,16 +235,19 @@ void Waiters::remove(Name name) {
   remote_bytes_ -= entry.mapped().remote_bytes;
   for (const auto& [place, queue] : entry.mapped().queues) {
     bytes_ -= place_bytes(place.key);
-    const bool was_oldest = queue->by_age.begin()->first == entry.mapped().age;
-    queue->by_age.erase(entry.mapped().age);
+    const bool was_oldest = queue->by_age.begin()->second == name;
+    queue->by_age.erase({entry.mapped().age, name});
     if (!queue->by_age.empty()) {
       if (was_oldest && queue->ready_since) {
+        const size_t served = queue->served + 1;
         queue->ready_since.reset();  // the next one gets a grace of its own
         mark_ready(*queue, place.key);
+        queue->served = served;
       }
       continue;
     }
     bytes_ -= queue_bytes(place.key, queue->group);
+    count_queue(place.key, -1);
     if (queue->listed) std::erase(ready_, queue);
     const auto key = keys_[place.database].find(place.key);
     key->second.remove_if([gone = queue](const Queue& other) { return &other == gone; });
@@ -213,14 +278,12 @@ void Waiters::drop_departed_nodes() {
 }
 
 void Waiters::on_events(std::span<const keyspace::Event> events) {
-  // After a flush or swap any waiter may be ready, whatever came before it.
-  const auto upheaval = std::ranges::find(events.rbegin(), events.rend(), keyspace::kDatabase, &keyspace::Event::kind);
-  if (upheaval != events.rend()) {
-    for (auto& [name, waiter] : waiters_) {
-      for (const auto& [place, queue] : waiter.queues) mark_ready(*queue, place.key);
+  std::bitset<keyspace::kDatabasesMax> upset;  // by a flush or a swap, after which any of its waiters may be ready
+  for (const keyspace::Event& event : events) {
+    if (event.kind == keyspace::kDatabase) {
+      upset.set(event.database);
+      continue;
     }
-  }
-  for (const keyspace::Event& event : events.last(upheaval - events.rbegin())) {
     if (event.kind == keyspace::kMessage || event.kind == keyspace::kShardMessage) continue;
     const auto key = keys_.at(event.database).find(event.subject);
     if (key == keys_[event.database].end()) continue;
@@ -230,18 +293,36 @@ void Waiters::on_events(std::span<const keyspace::Event> events) {
       if (effect == Effect::kHasNone) queue.ready_since.reset();
     }
   }
+  for (size_t database = 0; upset.any(); upset.reset(database++)) {
+    if (!upset[database]) continue;
+    for (auto& [key, queues] : keys_[database]) {
+      for (Queue& queue : queues) mark_ready(queue, key);
+    }
+  }
 }
 
 // A node that takes over another's data sees no events for what it skips, however soon it serves again. So its waiters
 // are woken at once, to be refused.
 void Waiters::on_progress() {
-  if (locals_.empty() || backend_.state() == feed::NodeState::kServing) return;
+  if (locals_.empty()) return;
+  if (backend_.state() == feed::NodeState::kServing) return round_trips_.measure();
   for (const auto& [number, local] : locals_) local->connection_.wake();
+}
+
+void Waiters::on_barrier(uint64_t number) {
+  round_trips_.on_barrier(number);
+  if (std::exchange(awaits_barrier_, false)) alarm_->this_turn();
+}
+
+// Another node may well take twice as long over it.
+void Waiters::on_stall(Duration length) {
+  others_busy_until_ = std::max(others_busy_until_, loop_.now() + std::min(length, kLagMax));
 }
 
 // The grace runs from when the oldest waiter could first have tried, so more data does not prolong it.
 void Waiters::mark_ready(Queue& queue, View key) {
   if (!queue.ready_since) {
+    queue.barrier = queue.served = 0;
     last_ready_ = queue.ready_since.emplace(loop_.now());
     ready_at_[hash64(key) % ready_at_.size()] = *queue.ready_since;
   }
@@ -252,28 +333,70 @@ void Waiters::mark_ready(Queue& queue, View key) {
 void Waiters::give_turns() {
   const Instant now = loop_.now();
   std::erase_if(ready_, [&](Queue* queue) {
-    queue->listed = queue->ready_since && give_turn(*queue, now);
+    if (queue->ready_since) give_turns(*queue, now);
+    queue->listed = queue->ready_since && !queue->listeners;
+    if (queue->listed && overdue_ > 0) hurry_overdue(*queue, now);
     return !queue->listed;
   });
-  if (!ready_.empty()) alarm_->after(kGrace / 5);
+  if (!ready_.empty()) alarm_->after(kLookPeriod);
 }
 
-// Returns whether the queue needs another look later.
-bool Waiters::give_turn(const Queue& queue, Instant now) {
-  const int64_t graces = (now - *queue.ready_since) / kGrace;
+void Waiters::give_turns(Queue& queue, Instant now) {
+  size_t turns = 1;
+  if (queue.listeners) {
+    turns = SIZE_MAX;
+  } else if (queue.served >= kLongLine && queue.by_age.begin()->second.first == kHere) {
+    turns = std::max<size_t>(count_elements(queue).value_or(queue.served), 1);
+  }
   std::vector<feed::Incarnation> ahead;
+  size_t given = 0;
   for (const auto& [age, name] : queue.by_age) {
     if (name.first != kHere) {
-      if (std::ranges::count(ahead, name.first) == 0) ahead.push_back(name.first);
-      if (std::ssize(ahead) > graces && graces < kGracesMax) return true;
+      if (std::ranges::count(ahead, name.first) > 0) continue;
+      ahead.push_back(name.first);
+      if (given > 0 || !may_pass(queue, ahead, now)) return;
       continue;
     }
     Local& local = *locals_.at(name.second);
     if (!local.turn_) local.attempt_.absent = ahead;
     local.give_turn();
-    if (!queue.listeners && !local.neglects_turn(now)) return true;
+    if (!local.neglects_turn(now) && ++given == turns) return;
   }
-  return !queue.listeners;
+}
+
+bool Waiters::may_pass(Queue& queue, std::span<const feed::Incarnation> ahead, Instant now) {
+  const Duration grace = std::min(std::ssize(ahead), kGracesMax) * kGrace + round_trips_.of(ahead.back());
+  const Instant start = std::clamp(others_busy_until_, *queue.ready_since, *queue.ready_since + kLagMax);
+  if (locals_.empty() || now < start + grace) return false;
+  if (queue.barrier == 0) queue.barrier = backend_.request_barrier();
+  awaits_barrier_ = awaits_barrier_ || !round_trips_.has_passed(queue.barrier);
+  return round_trips_.has_passed(queue.barrier);
+}
+
+void Waiters::hurry_overdue(Queue& queue, Instant now) {
+  if (now - queue.hurried_at < kLookPeriod) return;
+  queue.hurried_at = now;
+  size_t elements = count_elements(queue).value_or(0);
+  for (auto next = queue.by_age.begin(); next != queue.by_age.end() && elements > 0; ++next, --elements) {
+    const auto [node, number] = next->second;
+    if (node == kHere && locals_.at(number)->is_overdue_) locals_.at(number)->give_turn();
+  }
+}
+
+// None for a stream, or if it cannot be told at once.
+std::optional<size_t> Waiters::count_elements(const Queue& queue) {
+  if (queue.kind == keyspace::kStream || backend_.state() != feed::NodeState::kServing) return std::nullopt;
+  const std::array<View, 2> args{queue.kind == keyspace::kList ? "llen" : "zcard", queue.key};
+  const machine::Step step{commands::lookup(args), args};
+  Bytes text;
+  resp::Reply reply(text, resp::Protocol::kResp2);
+  machine::Backend::Waiter unused;
+  machine::Outcome outcome;
+  const machine::Request request{.steps = {&step, 1}, .database = queue.database, .brief = true, .trial = true};
+  unused.wake = [](void*) {};
+  if (backend_.read(request, reply, unused, outcome) != machine::Backend::Read::kDone || !text.starts_with(':'))
+    return std::nullopt;
+  return parse_integer(View(text).substr(1, text.size() - 3));
 }
 
 }  // namespace lockstep::server

@@ -3,6 +3,9 @@
 // Nothing is ever popped for a waiter: it runs its command again when it thinks that its turn has come, so one that has
 // died takes nothing with it. Every node sees each try in the log and keeps the same queue, oldest first. When a key
 // gets data the oldest waiter tries; if it has not done so after a grace period, the next one goes ahead.
+//
+// Each claim takes a round of the log. So in a long line, neighbours on one node try together, in their order. And one
+// whose timeout is well past tries out of turn, if there are elements for it and for all ahead of it.
 #pragma once
 
 #include <array>
@@ -11,7 +14,7 @@
 #include <set>
 
 #include "common/base/relaxed.h"
-#include "node/server/notes.h"
+#include "node/server/round_trips.h"
 
 namespace lockstep::server {
 
@@ -32,7 +35,7 @@ class Waiters {
 
     bool has_turn() const { return turn_; }
     bool lacks_room() const { return lacks_room_; }  // for its places, so it cannot wait
-    bool is_in_line() const;  // for a key that may have data, and whose waiters are taking their turns
+    bool stays_in_line(Duration overtime);  // so long past its timeout, for a key that may have an element for it
     Bytes note() const { return serialize(Note(attempt_)); }  // for a try that goes through the log
     // For a command that takes nothing away, and so need not queue: it gets a turn at each change of these keys.
     void listen(int database, const std::vector<Bytes>& keys);
@@ -50,6 +53,7 @@ class Waiters {
     bool turn_ = true;
     Instant turn_since_;
     bool lacks_room_ = false;
+    bool is_overdue_ = false;
   };
 
   // Other nodes' waiters may take a sixth of `bytes_max`.
@@ -57,16 +61,25 @@ class Waiters {
 
   size_t bytes() const { return bytes_; }
   bool any() const { return !locals_.empty() || !waiters_.empty(); }
-  // Whether a waiter is just now claiming an element of a list or sorted set: of any, perhaps, or of this one.
+  // Whether a waiter is just now claiming an element: of any key, perhaps, or of this one.
   bool handing_over(Instant about_now) const { return about_now < last_ready_.get() + kGrace; }
   bool may_hand_over(View key, Instant about_now) const;  // these two are for any thread
-  bool handing_over(int database, View key) const;
+  bool handing_over(int database, View key, bool counts_streams) const;
+  // Whether some key has a waiter, and whether one with this hash may. Both are for any thread.
+  bool any_awaited() const { return queues_.get() > 0; }
+  bool may_be_awaited(uint64_t hash) const { return queues_by_hash_[hash % queues_by_hash_.size()].get() > 0; }
 
   size_t awaited_keys(bool by_groups_only) const;  // by this node's clients
 
   void on_attempt(feed::Incarnation origin, const Attempt& attempt, const machine::Outcome& outcome);
   void on_departure(feed::Incarnation origin, const Departure& departure);
   void on_events(std::span<const keyspace::Event> events);
+  void on_wanted(feed::Incarnation origin);  // it has skipped operations, and so some first tries
+  void on_known(feed::Incarnation origin, const KnownWaiters& known);
+  void on_round_trip(feed::Incarnation origin, const RoundTrip& note) { round_trips_.on_note(origin, note); }
+  void on_barrier(uint64_t number);
+  void on_stall(Duration length);  // of apply
+  void on_gap();
   void on_progress();
 
  private:
@@ -79,8 +92,13 @@ class Waiters {
     Bytes group;
     bool listeners = false;  // they do not compete after all
     bool listed = false;     // in `ready_`
-    std::map<uint64_t, Name> by_age;
+    int database = 0;
+    View key;
+    std::set<std::pair<keyspace::Version, Name>> by_age;
     std::optional<Instant> ready_since;  // the key may have data, and nobody has tried since
+    uint64_t barrier = 0;                // asked for once a grace has run out, since a claim may be in the log by then
+    size_t served = 0;                   // in a row, with data left
+    Instant hurried_at;
 
     bool grouped() const { return kind == keyspace::kStream && !listeners; }
   };
@@ -89,21 +107,25 @@ class Waiters {
     Bytes key;
   };
   struct Waiter {
-    uint64_t age = 0;
+    keyspace::Version age = 0;  // of its first try
     std::vector<std::pair<Place, Queue*>> queues;
     size_t remote_bytes = 0;
   };
   using Queues = std::list<Queue>;
 
   // False if there is no room.
-  bool add(Name name, const Queue& like, int database, const std::vector<Bytes>& keys);
+  bool add(Name name, keyspace::Version age, const Queue& like, int database, const std::vector<Bytes>& keys);
   void remove(Name name);
   void drop_absent(Name overtaker, const std::vector<feed::Incarnation>& absent);
   void drop_departed_nodes();
   void wake_copies(const machine::Once& once);
   void mark_ready(Queue& queue, View key);
   void give_turns();
-  bool give_turn(const Queue& queue, Instant now);
+  void give_turns(Queue& queue, Instant now);
+  bool may_pass(Queue& queue, std::span<const feed::Incarnation> ahead, Instant now);
+  void hurry_overdue(Queue& queue, Instant now);
+  std::optional<size_t> count_elements(const Queue& queue);
+  void count_queue(View key, int change);
 
   io::Loop& loop_;
   machine::Backend& backend_;
@@ -111,7 +133,13 @@ class Waiters {
   const size_t bytes_max_;
   std::unique_ptr<io::Alarm> alarm_;
   uint64_t last_number_ = 0;
-  uint64_t last_age_ = 0;
+  uint64_t unnoted_ = 0;  // other nodes' waiters that have had no room
+  RoundTrips round_trips_;
+  Instant others_busy_until_;
+  bool awaits_barrier_ = false;
+  size_t overdue_ = 0;
+  Relaxed<int> queues_;
+  std::array<Relaxed<int>, 8192> queues_by_hash_;
   Relaxed<Instant> last_ready_ = Instant::min();
   std::array<Relaxed<Instant>, 1024> ready_at_;  // the same, by the hash of the key
   size_t bytes_ = 0;

@@ -87,6 +87,38 @@ TEST_F(ThreeNodes, ANewcomerDoesNotSnatchWhatAWaiterIsAboutToClaim) {
   EXPECT_EQ(second.receive(), R"(["q", "b"])");
 }
 
+TEST_F(ThreeNodes, WhatIsPipelinedBehindAPushDoesNotRemoveAWaitersElement) {
+  for (const View wait : {"XREAD BLOCK 0 STREAMS s $", "XREADGROUP GROUP g me BLOCK 0 STREAMS s >"}) {
+    for (const Bytes removal :
+         {"DEL s", "XTRIM s MAXLEN 0", "XADD s MAXLEN 1 2-2 f v", "XREADGROUP GROUP g other BLOCK 1 STREAMS s >"}) {
+      other_("DEL s; XGROUP CREATE s g $ MKSTREAM");
+      Client& reader = block(2, wait);
+      other_("XADD s 1-1 f v; " + removal);
+      EXPECT_THAT(reader.receive(1, 1s), HasSubstr("1-1")) << wait << ", " << removal;
+    }
+  }
+  Client& worker = block(0, "BLPOP q 0");
+  EXPECT_EQ(other_("RPUSH q a; DEL q"), "1; 0");
+  EXPECT_EQ(worker.receive(1, 1s), R"(["q", "a"])");
+}
+
+TEST_F(ThreeNodes, AFlushOfAnotherDatabaseMakesNoWaiterTry) {
+  other_("XGROUP CREATE s g $ MKSTREAM");
+  block(0, "XREADGROUP GROUP g me BLOCK 0 STREAMS s >");
+  const uint64_t before = front_.node(0).submitted;
+  other_("SELECT 1; SET a 1; FLUSHDB; SWAPDB 1 2");
+  front_.world.run_for(1s);
+  EXPECT_EQ(front_.node(0).submitted, before);
+}
+
+TEST_F(ThreeNodes, ALoneResendOfAPopThatTimedOutIsClosedAndNotRefused) {
+  EXPECT_EQ(other_("ONCE me 1 BLPOP q 0.01"), "nil");
+  front_.world.run_for(100ms);
+  front_.node(2).unreachable_after = front_.node(2).submitted + 1;
+  EXPECT_EQ(other_("ONCE me 1 BLPOP q 0.01"), "");
+  EXPECT_TRUE(other_.closed);
+}
+
 TEST_F(ThreeNodes, AfterAPushTheElementIsSeenWhereItsWaitersPutIt) {
   block(0, "BLMOVE a b LEFT LEFT 0");
   block(1, "BLMOVE b c LEFT LEFT 0");

@@ -8,7 +8,6 @@ namespace lockstep::server {
 namespace {
 
 constexpr Duration kOvertimeStep = 20ms;
-constexpr Duration kOvertimeMax = 5s;
 
 keyspace::EventClass kind_of(const commands::Command& command) {
   if (command.name.starts_with('x')) return keyspace::kStream;
@@ -71,6 +70,7 @@ class BlockingJob final : public Job {
       const bool reused =
           answer->failed() && View(answer->reply).substr(1).starts_with(machine::OnceLedger::kReusedError);
       if (reused && !std::exchange(tried_both_, true)) {
+        connection_.note_try_without_effect();
         last_try_ = !last_try_;
         trying_ = true;
         continue;
@@ -115,7 +115,7 @@ class BlockingJob final : public Job {
 
   // Each waiter's claim takes a round of the log. One that Redis would have served at the push waits for its turn.
   void on_timeout() {
-    if (!waiter_.is_in_line() || overtime_ >= kOvertimeMax) return void(unblock(false));
+    if (!waiter_.stays_in_line(overtime_)) return void(unblock(false));
     overtime_ += kOvertimeStep;
     alarm_->after(kOvertimeStep);
   }

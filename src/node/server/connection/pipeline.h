@@ -84,6 +84,7 @@ class Pipeline {
   Flow refuse_barred();  // one that bars writes: closes it, or refuses if it is too soon for that
   bool bars_watch() { return bars_writes() && !read_refusal(); }  // its transaction could not run here
   bool follows_write() const { return refusals_.follows_write(); }
+  void note_try_without_effect() { refusals_.on_write_without_effect(); }
   bool has_job() const { return first_.job != nullptr; }
   std::optional<machine::Refusal> read_refusal();  // why a read would be refused now
   Flow refuse(machine::Refusal cause, View text = {});
