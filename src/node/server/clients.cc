@@ -295,6 +295,7 @@ void Clients::on_barrier(uint64_t number) {
 void Clients::on_gap() {
   waiters.on_gap();
   census.on_gap();
+  tracker.invalidate_all();
   liveness.on_gap();
   watch_keeper.announced.on_gap();
   for (auto& [id, connection] : connections_) {

@@ -54,6 +54,18 @@ std::optional<Bytes> objection_of_port(const Call& call) {
   return std::nullopt;
 }
 
+// A subscriber takes the reply to UNSUBSCRIBE, PING or the like to mean that it has all that was published before.
+bool would_overtake_messages(Call& call, const Handler& handler) {
+  if (!call.session.subscribed || call.connection.has_job() ||
+      (!handler.has(kSubscribed) && call.command->name != "exec"))
+    return false;
+  const Delivery& delivery = call.clients.delivery;
+  std::optional<uint64_t>& due = call.session.messages_due;
+  if (!due) due = delivery.next_message();
+  if (delivery.has_delivered_before(*due)) due.reset();
+  return due.has_value();
+}
+
 std::optional<Bytes> objection(const Call& call, const Handler& handler) {
   const Session& session = call.session;
   if (!session.logged_in && !handler.has(kAnonymous)) return "NOAUTH Authentication required.";
@@ -189,6 +201,7 @@ Flow route(Call& call, const commands::Command* command) {
   if (!call.command->has(commands::kLocal) && would_overtake_waiter(call)) return call.connection.wait(Wait::kProgress);
   if (!handler.exists()) return call.pass_on();
   if (call.connection.in_flight() > 0 && !handler.has(kEager)) return call.connection.wait(Wait::kReplies);
+  if (would_overtake_messages(call, handler)) return call.connection.wait(Wait::kSlice);
   if (is_long_report(call.command->name) && call.connection.first_try() && call.connection.waited() >= kReportWaitMax)
     return call.connection.refuse(machine::Refusal::kTryAgain);
   if (selects_unknown_database(call) && !call.connection.strict_barrier_passed())

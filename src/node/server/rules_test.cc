@@ -204,5 +204,18 @@ TEST(Rules, AScriptThatCrossesTheSwitchGainsNoCommandByThat) {
   EXPECT_THAT(node.app.receive(2), MatchesRegex(".*no permissions to run the 'delex' command.*; 6"));
 }
 
+TEST(Rules, ASubscriptionThatIsInTheLogAsItsChannelIsRevokedHearsNothing) {
+  Guarded node("&* +@all");
+  node.stall_log();
+  node.app.send("SUBSCRIBE secret");
+  node.world.run_for(10ms);
+  node.write_passwords("default admin pw\nuser app on >pw &public +@all\n");
+  node.world.run_for(1200ms);
+  node.stall_log(false);
+  EXPECT_THAT(node.app.receive(), StartsWith("-NOPERM"));
+  EXPECT_EQ(node.admin("PUBLISH secret text"), "0");
+  EXPECT_EQ(node.app.receive(1, 1s), "");
+}
+
 }  // namespace
 }  // namespace lockstep::server

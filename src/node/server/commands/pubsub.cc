@@ -70,6 +70,9 @@ class SubscribeJob final : public Job {
     Call call{connection_, connection_.clients(), connection_.session(), args, command_};
     call.inside = &confirmations_;
     try {
+      // Its user's rights may have changed while it was in the log.
+      if (!call.session.logged_in) refuse("NOAUTH Authentication required.");
+      if (const auto error = call.session.denial(*command_, args)) refuse(*error);
       run_timed<subscribe<Which>>(call);
     } catch (const CommandError& error) {
       call.reply().error(error.text);

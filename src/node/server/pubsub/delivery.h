@@ -18,6 +18,7 @@ class Delivery {
   // Publishes the messages among them, and the keyspace notifications that `notified` selects.
   void on_events(std::span<const keyspace::Event> events, uint32_t notified, uint64_t barrier_passed);
   uint64_t next_message() const { return next_number_; }
+  bool has_delivered_before(uint64_t number) const { return queue_.empty() || queue_.front().number >= number; }
 
  private:
   struct Message {

@@ -131,5 +131,23 @@ TEST_F(Messages, ASubscriptionThatTheLogNeverAnswersIsNotRefused) {
   EXPECT_TRUE(subscriber_.receive(1, 1s) == R"(["message", "room", "hi"])" || subscriber_.closed);
 }
 
+TEST_F(Messages, ThatWereCountedForASubscriberComeBeforeTheReplyToItsNextCommand) {
+  std::vector<Client*> leavers;
+  const std::array<View, 4> commands{"UNSUBSCRIBE", "RESET", "QUIT", "PING"};
+  for (size_t number = 0; number < 600; ++number) (*leavers.emplace_back(&front_.connect(0)))("SUBSCRIBE room");
+  constexpr int kPublished = 400;
+  int applied = 0;
+  front_.after_each_request = [&] {
+    if (front_.data.events.empty() || ++applied != kPublished) return;
+    for (size_t index = 0; index < commands.size(); ++index) leavers[index]->send(commands.at(index));
+  };
+  for (int number = 0; number < kPublished; ++number) publisher_.send(fmt::format("PUBLISH room {}-", number));
+  run_for(1s);
+  for (size_t index = 0; index < commands.size(); ++index) {
+    EXPECT_EQ(count_in_order(*leavers[index]), kPublished) << commands.at(index);
+    EXPECT_EQ(leavers[index]->replies.back().find("\nmessage\r"), Bytes::npos) << commands.at(index);
+  }
+}
+
 }  // namespace
 }  // namespace lockstep::server

@@ -48,6 +48,7 @@ class Tracker {
   TrackedKeys on_submit(uint64_t id, const machine::Request& request);
   void on_reply(uint64_t id, const TrackedKeys& keys);       // once its scripts' reads are remembered
   void invalidate_for(uint64_t id) { tell(*find(id), {}); }  // all that this client has cached
+  void invalidate_all();
 
   int64_t keys_max() const { return keys_max_; }  // 0: only bytes bound the table
   void set_keys_max(int64_t keys);
@@ -70,7 +71,6 @@ class Tracker {
   Client* reader(uint64_t id);  // if it is told of the keys that it has read, and not by prefix
   void invalidate(Table::iterator key, uint64_t author);
   void make_room();
-  void invalidate_all();
   void gather(std::span<const keyspace::Event> events);
   void broadcast(View prefix, std::span<const GatheredKeys::Change> changes);
   void tell_what_it_may_read(Client& client, std::span<const View> keys);

@@ -152,5 +152,11 @@ TEST_F(Tracking, ABroadcastThatOvertakesAnOldReplyIsMadeUpFor) {
   EXPECT_THAT(told(), ::testing::MatchesRegex(R"(.*"old";.* >\["invalidate", (nil|\["price"\])\].*)"));
 }
 
+TEST_F(Tracking, ANodeThatHasSkippedChangesHasItsClientsForgetEverything) {
+  client_("CLIENT TRACKING ON BCAST");
+  front_.node().skip_operations();
+  EXPECT_EQ(told(), R"(>["invalidate", nil])");
+}
+
 }  // namespace
 }  // namespace lockstep::server
