@@ -367,7 +367,8 @@ void LongReads::freeze_if_wanted() {
 
 void LongReads::on_frozen(std::shared_ptr<const store::Snapshot> snapshot, bool (*allocated_much)()) {
   Result<Checkpoint> state = Checkpoint::decode(snapshot->checkpoint());
-  CHECK(state.ok());  // this process has just encoded it
+  CHECK(state.ok());                                          // this process has just encoded it
+  state->catalog.capacity = source_->state.catalog.capacity;  // which is not encoded, and sets the work limit
   const auto copy = std::make_shared<FrozenCopy>(
       env_, workers_, std::move(snapshot), *std::move(state), [this, gone = sources_gone_](const Status& cause) {
         gone == sources_gone_ ? source_->on_damage(cause) : damage_->this_turn();

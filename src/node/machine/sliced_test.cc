@@ -231,6 +231,18 @@ TEST_P(LongRead, OfMuchIsHugeBeforeItWaitsForAnyDiskRead) {
   EXPECT_TRUE(world.run_until([&] { return waiter.hold->is_huge(); }, 1ms));
 }
 
+TEST_P(LongRead, HasTheWorkLimitOfTheSmallestNode) {
+  Bytes upgrade;
+  encode_signal(Kind::kUpgrade, serialize(uint64_t{64 * kMiB}), upgrade);
+  log.propose(upgrade);
+  rig.play(log);
+  const testing::Parsed gather(
+      {{"EVAL_RO", "local all = {} for i = 1, 70 do all[i] = i .. string.rep('a', 1e6) end return #all", "0"}});
+  while (read(gather) != Backend::Read::kDone)
+    ASSERT_TRUE(world.run_until([&] { return !waiter.hold->waiting(); }, 10s));
+  EXPECT_TRUE(out.starts_with("-ERR too much work")) << out;
+}
+
 TEST_P(LongRead, StaysHugeWhenItHasBeenOvertaken) {
   rig.go_cold();
   world.chaos().force("a read seems long", 1);

@@ -61,7 +61,7 @@ class RetainedSnapshot final : public Snapshot {
   SpaceState* cached_space(Space space, Fetcher& fetcher) override;
   Found locate(const store::Key& key, Lookup lookup, Fetcher& fetcher);
   void revoke();
-  [[noreturn]] void fail(Fetcher& fetcher);
+  [[noreturn]] void fail(Fetcher& fetcher) override;
 
   std::atomic<bool> revoked_ = false;
   absl::InlinedVector<SeenSpace, 8> spaces_;

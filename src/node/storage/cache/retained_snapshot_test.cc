@@ -164,6 +164,19 @@ class RemovedUnread : public ::testing::TestWithParam<bool> {
 };
 INSTANTIATE_TEST_SUITE_P(RetainedSnapshot, RemovedUnread, ::testing::Bool());
 
+TEST_P(RemovedUnread, IsListedOrElseTheScanFails) {
+  for (const Duration since_checkpoint : {0ms, 100ms}) {
+    if (since_checkpoint > 0ms) checkpoint_for(since_checkpoint);
+    std::set<Bytes> names;
+    rig_.transact(txn_, [&] {
+      names.clear();
+      if (!snapshot_->revoked()) txn_.scan(kSpace, 0, 100, [&](View name, View /*head*/) { names.emplace(name); });
+    });
+    if (snapshot_->revoked()) return;
+    EXPECT_EQ(names, (std::set<Bytes>{"cold", "unwritten"}));
+  }
+}
+
 TEST_P(RemovedUnread, IsStillReadWhileTheStoreIsHeldBack) {
   snapshot_->hold_back_removals();
   checkpoint_for(1s);

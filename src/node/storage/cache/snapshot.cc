@@ -45,12 +45,18 @@ std::optional<Snapshot::Reach> Snapshot::list(const Wanted& wanted, const ReadSe
     const Slot* slot = opened.find(key);
     return slot != nullptr ? slot->item : cached;
   };
+  bool is_lost = false;
   const auto add = [&](const Item& cached) {
     const Item* item = seen(cached.key(), &cached);
+    // Only the window can tell of a record that was changed unread, and only until the store has the change.
+    if (item == &cached && item->unread != 0 && item->loading != 0 &&
+        (whole || cache_.loadable_version(cached) == nullptr))
+      is_lost = true;
     if (item->present != 0) records.push_back({item->hash, item->name(), Window::head_of(*item)});
   };
   records.clear();
   state->table.visit(from, last, add, number_);
+  if (is_lost) fail(fetcher);
   for (auto at = window->heads.lower_bound({from, {}}); at != window->heads.end() && at->first.first <= last; ++at) {
     const auto& [hash, name] = at->first;
     const Item* cached = state->table.find(hash, name, 0, number_);
@@ -85,6 +91,8 @@ bool Snapshot::make_room(size_t bytes) {
 }
 
 SpaceState* Snapshot::cached_space(Space space, Fetcher& /*fetcher*/) { return cache_.find_space(space); }
+
+void Snapshot::fail(Fetcher& fetcher) { fetcher.give_up(); }
 
 void LiveSnapshot::begin(const ReadSet& opened) { cache().live_read_set_ = &opened; }
 

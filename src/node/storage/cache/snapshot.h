@@ -86,6 +86,7 @@ class Snapshot {
   virtual const SpaceState* state_of(Space space) const;  // if the cache has it
   // The cache's part of the space, or null if that is empty and must not be made.
   virtual SpaceState* cached_space(Space space, Fetcher& fetcher);
+  [[noreturn]] virtual void fail(Fetcher& fetcher);  // the transaction wants what the store no longer has
 
   Cache& cache_;
   SnapshotNumber number_ = kLatest;
