@@ -7,12 +7,6 @@
 namespace lockstep::machine {
 namespace {
 
-uint32_t known_to_all(const feed::Roster& roster) {
-  uint32_t version = roster.seats().empty() ? 0 : UINT32_MAX;
-  for (const auto& [incarnation, seat] : roster.seats()) version = std::min(version, seat.member.behaviour_version);
-  return version;
-}
-
 void enter_version_2(keyspace::Catalog& catalog, const cache::SpaceSizes& sizes) {
   if (sizes.contains(keyspace::kOnceSpace)) catalog.since2.once.converted_to = 0;
   uint64_t& work_bytes = catalog.settings.work.bytes;
@@ -25,6 +19,12 @@ void enter_version_4(cache::WorkLimit& work) {
 }
 
 }  // namespace
+
+uint32_t known_to_all(const feed::Roster& roster) {
+  uint32_t version = roster.seats().empty() ? 0 : UINT32_MAX;
+  for (const auto& [incarnation, seat] : roster.seats()) version = std::min(version, seat.member.behaviour_version);
+  return version;
+}
 
 bool can_upgrade(const Checkpoint& state) { return known_to_all(state.roster) > state.catalog.behaviour; }
 

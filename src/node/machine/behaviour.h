@@ -14,6 +14,7 @@ constexpr uint32_t kBehaviourVersion = 5;
 // No client is served under an earlier version than that of release 0.4.0. Earlier ones only replay old logs.
 constexpr uint32_t kOldestServedBehaviour = 3;
 
+uint32_t known_to_all(const feed::Roster& roster);
 bool can_upgrade(const Checkpoint& state);
 // Does nothing if an older node has joined since it was proposed. Ends the process if this program is the older one.
 void upgrade(Checkpoint& state, const cache::SpaceSizes& sizes = {});

@@ -2,6 +2,8 @@
 
 #include "common/base/codec.h"
 #include "common/base/numbers.h"
+#include "log/raft/membership.h"
+#include "node/machine/behaviour.h"
 
 namespace lockstep::machine {
 namespace {
@@ -52,7 +54,7 @@ std::vector<OperationId> SkipAgreement::confirmed_in(const feed::Entry& entry) {
 }
 
 SkipAgreement::SkipAgreement(const Checkpoint& state, const std::set<OperationId>& skipped)
-    : roster_(state.roster), read_to_(state.position), version_(state.version) {
+    : roster_(state.roster), read_to_(state.position), version_(state.version), behaviour_(state.catalog.behaviour) {
   for (const OperationId& id : skipped) {
     if (id.position > state.position) skips_[id];
   }
@@ -65,9 +67,11 @@ SkipAgreement::SkipAgreement(const Checkpoint& state, const std::set<OperationId
 void SkipAgreement::read(const feed::Entry& entry, feed::Incarnation own) {
   if (!reading_ || entry.position != read_to_ + 1) return;
   read_to_ = entry.position;
+  if (behaviour_ >= 5) follow_absences(entry);
   Operation operation;
   each_operation(entry, roster_, [&](OperationId operation_id, feed::Incarnation origin, View bytes) {
     ++version_;
+    if (kind_of(bytes) == Kind::kUpgrade) behaviour_ = std::max(behaviour_, known_to_all(roster_));
     if (operation_id.position < first_held_ || !operation.decode(bytes)) return;
     if (const std::optional<Fence> fence = fence_in(operation)) note(*fence, origin);
     if (const std::optional<Notice> notice = notice_in(bytes)) note(*notice);
@@ -84,11 +88,35 @@ void SkipAgreement::read(const feed::Entry& entry, feed::Incarnation own) {
     }
   });
   for (auto& [id, skip] : skips_) {
-    if (skip.horizon != 0 || skip.announcers.empty() || roster_.seats().empty()) continue;
+    if (skip.horizon != 0 || skip.announcers.empty() || !skip.absent.empty() || roster_.seats().empty()) continue;
     const auto is_awaited = [&](const auto& seat) { return skip.awaits(seat.first); };
     if (std::ranges::none_of(roster_.seats(), is_awaited)) skip.horizon = entry.position;
   }
   reading_ = entry.position < own || awaits_horizon();
+}
+
+// Only an operator, or a node that takes its place, ends the wait for one.
+void SkipAgreement::follow_absences(const feed::Entry& entry) {
+  const auto control = deserialize<raft::Control>(entry.control);
+  if (!control) return;
+  for (auto& [id, skip] : skips_) {
+    if (entry.position <= id.position) continue;
+    std::visit(Cases{[&](const raft::Remove& remove) {
+                       if (remove.by_operator) return void(skip.absent.erase(remove.address));
+                       for (const auto& [member, seat] : roster_.seats()) {
+                         if (seat.member.peer_address == remove.address && skip.awaits(member))
+                           skip.absent.insert(remove.address);
+                       }
+                     },
+                     [&](const raft::Join& join) { skip.absent.erase(join.address); },
+                     [&](const raft::CountCopies& counted) {
+                       for (auto gone = std::ranges::find(counted.addresses, ""); gone != counted.addresses.end();
+                            ++gone)
+                         skip.absent.erase(*gone);
+                     },
+                     [&](const raft::Rebuild&) { skip.absent.clear(); }, [](const auto&) {}},
+               *control);
+  }
 }
 
 // A horizon that came with the copy may still lie ahead.
@@ -104,12 +132,13 @@ std::set<OperationId> SkipAgreement::skipped() const {
 }
 
 std::vector<Bytes> SkipAgreement::awaited() const {
-  std::vector<Bytes> addresses;
+  std::set<Bytes> addresses;
   for (const auto& seat : roster_.seats()) {
     if (std::ranges::any_of(skips_, [&](const auto& skip) { return skip.second.awaits(seat.first); }))
-      addresses.push_back(seat.second.member.peer_address);
+      addresses.insert(seat.second.member.peer_address);
   }
-  return addresses;
+  for (const auto& [id, skip] : skips_) addresses.insert(skip.absent.begin(), skip.absent.end());
+  return {addresses.begin(), addresses.end()};
 }
 
 Status SkipAgreement::obstacle() const {

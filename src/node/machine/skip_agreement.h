@@ -1,9 +1,9 @@
 // Reads the log ahead of an operation that the nodes are told to skip, to learn whether they have agreed to.
 //
 // A process *announces* an operation once that has crashed it, and the operation's *horizon* is the first position at
-// which every member has. No node goes past the operation before the horizon is in the log, so no request between the
-// two has been answered. Each node that finds the horizon logs a *confirmation*, which stops any copy that has run the
-// operation.
+// which every member has. From behaviour 5 that includes those who were dropped meanwhile, since one of them may have
+// survived it. No node goes past the operation before the horizon is in the log, so no request between the two has been
+// answered. Each node that finds the horizon logs a *confirmation*, which stops any copy that has run the operation.
 //
 // Nodes of 0.4.0 announce any operation, and so may have answered those requests. That is why all are held to what
 // the log shows of their fates (first_run.h).
@@ -54,10 +54,12 @@ class SkipAgreement final : public FirstRun {
     bool is_confirmed = false;      // a node has skipped it
     ScriptCalls calls;
     std::set<feed::Incarnation> announcers;
+    std::set<Bytes> absent;  // the peer addresses of members that were dropped before they had announced it
 
     bool awaits(feed::Incarnation member) const { return horizon == 0 && !announcers.contains(member); }
   };
 
+  void follow_absences(const feed::Entry& entry);  // before the roster has it
   bool awaits_horizon() const;
   Fate fate_of(OperationId operation_id, const Attempt& attempt) const override;
   void visit_calls(OperationId operation_id, Visitor<void(const ScriptCalls&)> visit) const override;
@@ -66,6 +68,7 @@ class SkipAgreement final : public FirstRun {
   feed::Roster roster_;
   Position read_to_;
   keyspace::Version version_;  // of the last operation read
+  uint32_t behaviour_;         // in force by then
   Position first_held_ = UINT64_MAX;
   bool reading_ = true;
   std::map<OperationId, Skip> skips_;

@@ -120,5 +120,22 @@ TEST_F(SkipAgreementTest, OnlyWhatHasNoHorizonAndHasNotCrashedThisProcessIsTried
   }
 }
 
+TEST_F(SkipAgreementTest, AMemberThatWasDroppedIsAwaitedUntilAnOperatorRemovesIt) {
+  const Bytes other_joins = serialize(raft::Control(raft::Join{.address = "b"}));
+  const Bytes drop = serialize(raft::Control(raft::Remove{"b", false}));
+  const Bytes removal = serialize(raft::Control(raft::Remove{"b", true}));
+  log_[2].control = other_joins;
+  log_.back().control = drop;
+  for (const uint32_t behaviour : {4, 5}) {
+    state_.catalog.behaviour = behaviour;
+    SkipAgreement agreement(state_, {kSkipped});
+    for (const feed::Entry& entry : log_) agreement.read(entry, kAfter);
+    EXPECT_EQ(agreement.is_reading(), behaviour == 5) << "nodes of 0.5.0 must find the same horizon";
+    EXPECT_EQ(agreement.awaited(), std::vector<Bytes>(behaviour == 5 ? 1 : 0, "b"));
+    agreement.read({.position = 8, .control = removal}, kAfter);
+    EXPECT_FALSE(agreement.is_reading());
+  }
+}
+
 }  // namespace
 }  // namespace lockstep::machine
