@@ -1,5 +1,6 @@
 """In a restore with --skip, a write that had come to nothing stays so, though it now meets other data."""
 
+import hashlib
 import random
 import signal
 import subprocess
@@ -169,7 +170,7 @@ def test_a_script_that_sees_more_than_its_empty_pop_keeps_its_other_writes(make_
     ]
     for script in scripts:
         client("EVAL", f"local c = redis.call {script} {EARN}", 0)
-    restored = restore_without("unlink", incident, make_cluster)
+    restored = restore_without("unlink", incident, make_cluster, defeated=3)  # which now take elements
     assert restored.pipeline([("MGET", "gold", "coupon"), ("SCARD", "prizes")]) == [[b"4", b"1"], 2]
 
 
@@ -196,6 +197,7 @@ def test_no_write_is_dropped_in_silence_for_work_that_the_skip_has_added(make_cl
         ("ZADD", "board", "GT", 1, "player:7", 1, "newcomer"),
         ("GEOADD", "board", "NX", 1, 1, "player:7"),
         ("EVAL", "redis.call('INCR', 'gold') redis.call('SETNX', 'board', 1)", 0),
+        ("EVAL", "redis.call('INCR', 'gold') redis.call('INCR', 'board')", 0),
     ],
 )
 def test_a_write_that_the_kept_data_defeats_is_named(make_cluster, tmp_path, write):
@@ -212,6 +214,27 @@ def test_a_condition_that_was_unmet_at_first_or_loses_nothing_is_not_named(make_
     additions = [("ZADD", "board", "GT", score, "player:7") for score in (7, 9, 8)]
     incident.cluster.client().pipeline([("UNLINK", "board"), *additions])
     assert restore_without("unlink", incident, make_cluster)("ZSCORE", "board", "player:7") == b"9"
+
+
+def test_the_databases_that_a_skipped_setting_added_stay(make_cluster, tmp_path):
+    incident = incident_on(None, make_cluster, tmp_path)
+    client = incident.cluster.client()
+    client("CONFIG", "SET", "databases", 32, "notify-keyspace-events", "KEA")
+    client.pipeline([["MULTI"], ("SELECT", 21), ["FLUSHDB"], ["EXEC"], ("SELECT", 20), ("SET", "order", "paid")])
+    restored = restore_without("lockstep set", incident, make_cluster)
+    assert restored.pipeline([("ZCARD", "board"), ("SELECT", 20), ("GET", "order")]) == [5000, "OK", b"paid"]
+    assert restored("CONFIG", "GET", "notify-keyspace-events")[1] == b""
+
+
+def test_a_request_in_parts_finds_the_script_that_the_skipped_command_loaded(make_cluster, tmp_path):
+    incident = incident_on(None, make_cluster, tmp_path)
+    client = incident.cluster.client()
+    client("EVAL", EARN, 0)
+    saves = [("SET", "save", bytes(1 << 20))] * 18
+    call = ("EVALSHA", hashlib.sha1(EARN.encode()).hexdigest(), 0)
+    transaction = [["MULTI"], *saves, call, ("ONCE", "saver", 1, "EXEC")]
+    wait_until(lambda: isinstance(incident.cluster.client().pipeline(transaction)[-1], list))
+    assert restore_without("eval", incident, make_cluster)("GET", "gold") == b"1"
 
 
 def test_a_restore_before_an_operation_does_not_speak_of_skipping(make_cluster, tmp_path):

@@ -61,6 +61,8 @@ Bytes Session::run(const machine::Request* request, uint32_t sweep_pass) {
                   .events = &emitted_,
                   .effects = effects,
                   .sweep_pass = sweep_pass};
+  how.rerun = rerun;
+  how.lists_no_effects = lists_no_effects;
   if (writes) how.allowance.units = allowance;
   if (writes && catalog.behaviour >= 3) how.allowance.disk_units = allowance;
   how.purpose = writes ? Runner::Purpose::kApply : Runner::Purpose::kRead;

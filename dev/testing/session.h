@@ -51,6 +51,8 @@ class Session {
   uint64_t allowance = UINT64_MAX;  // in units
   int database = 0;
   keyspace::Effects* effects = nullptr;
+  const machine::Rerun* rerun = nullptr;
+  bool lists_no_effects = false;
   keyspace::Version version = 0;
   // Of the last command.
   machine::Outcome outcome;

@@ -2,6 +2,7 @@
 #include <bit>
 
 #include "node/commands/arguments.h"
+#include "node/commands/effect_detector.h"
 #include "node/commands/families.h"
 #include "node/commands/string_value.h"
 
@@ -366,7 +367,8 @@ void bitfield(Call& call) {
     const int64_t before = step.field.read(string);
     if (step.action == Action::kGet) {
       call.reply.integer(before);
-    } else if (const std::optional<Wide> after = step.result(before)) {
+    } else if (const std::optional<Wide> after = step.result(before);
+               told_condition(call, after.has_value(), bytes_of(&step - steps.data())) && after) {
       changed |= step.field.write(string, *after) || grew;
       call.reply.integer(step.action == Action::kSet ? before : static_cast<int64_t>(*after));
     } else {

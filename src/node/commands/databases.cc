@@ -63,7 +63,9 @@ void set_settings(Call& call) {
         std::ranges::find_if(known, [&](const auto& candidate) { return is_word(name, candidate.name); });
     if (setting == known.end())
       refuse(fmt::format("ERR Unknown option or number of arguments for CONFIG SET - '{}'", name));
-    const View problem = setting->set(settings, options.next());
+    const View value = options.next();
+    if (call.context().is_skipped && setting->name != "databases") continue;
+    const View problem = setting->set(settings, value);
     if (!problem.empty())
       refuse(fmt::format("ERR CONFIG SET failed (possibly related to argument '{}') - {}", name, problem));
   }

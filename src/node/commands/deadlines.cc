@@ -17,7 +17,7 @@ void expire(Call& call) {
   const Conditions conditions = Conditions::parse(call.args);
   const UnixMs deadline = to_deadline(call, call.args[2], kUnit, INT64_MIN);
   Object object = call.db.find(call.args[1]);
-  const bool allowed = object && condition(call, conditions.allow(object.deadline(), deadline));
+  const bool allowed = object && told_condition(call, conditions.allow(object.deadline(), deadline));
   if (allowed) expire_at(call, object, call.args[1], deadline);
   call.reply.integer(allowed ? 1 : 0);
 }

@@ -1,5 +1,7 @@
 #include "node/commands/effect_detector.h"
 
+#include "node/resp/reply_parser.h"
+
 namespace lockstep::commands {
 namespace {
 
@@ -42,6 +44,21 @@ void reply_empty(const Command& command, const Call& call) {
   reply.array(0);
 }
 
+View reply_since(const Call& call, resp::Reply::Mark start) {
+  const auto [resp2, resp3] = call.reply.since(start);
+  return resp2.empty() ? resp3 : resp2;
+}
+
+uint64_t hash_of_shape(View reply, uint64_t seed) {
+  for (resp::Token token; resp::next_token(reply, token) == resp::Parse::kDone;)
+    seed = hash64(bytes_of(token.type), seed);
+  return seed;
+}
+
+uint64_t hash_of_condition(const Call& call, View element) {
+  return hash64(element, hash64(call.args[1], call.scope.database));
+}
+
 }  // namespace
 
 bool is_pop(const Command& command) { return has(kOtherPops, command.name) || has(kPopsThatAsk, command.name); }
@@ -69,28 +86,50 @@ std::vector<uint64_t> EffectDetector::vain_pops() const {
   return pops;
 }
 
-void EffectDetector::note_unmet(const Call& call, View element) {
-  unmet_.insert(hash64(element, hash64(call.args[1], call.scope.database)));
+void EffectDetector::note_unmet(const Call& call, View element) { unmet_.insert(hash_of_condition(call, element)); }
+
+bool EffectDetector::lets_hold(const Call& call, View element, bool holds) {
+  const uint64_t hash = hash_of_condition(call, element);
+  holds = holds && !std::ranges::binary_search(to_deny_, hash);
+  told_[hash] |= holds;
+  return condition(call, holds, element);
+}
+
+std::vector<uint64_t> EffectDetector::denied() const {
+  std::vector<uint64_t> hashes;
+  for (const auto& [hash, has_held] : told_) {
+    if (!has_held) hashes.push_back(hash);
+  }
+  return hashes;
 }
 
 void EffectDetector::note(const Command& command, const Call& call, cache::Txn::Savepoint before,
                           resp::Reply::Mark start) {
-  if (!command.has(kWrite) || runs_script(command)) return;
+  if (!command.has(kWrite) || runs_script(command) || !comes_to_something(command, call, before, start)) return;
+  has_effect_ = true;
+  course_ = hash64(command.name, course_ + call.scope.database);
+  for_each_key(command, call.args, [&](size_t index) { course_ = hash64(call.args[index], course_); });
+  const View told = reply_since(call, start);
+  const bool takes = is_pop(command) && command.name != "getex";
+  course_ = takes ? hash64(told, course_) : hash_of_shape(told, course_);
+}
+
+bool EffectDetector::comes_to_something(const Command& command, const Call& call, cache::Txn::Savepoint before,
+                                        resp::Reply::Mark start) {
   cache::Txn& txn = call.txn();
   if (!is_pop(command)) {
     const cache::Txn::Savepoint after = txn.mark();
     txn.release(after);
-    has_effect_ |= condition(call, after.undo != before.undo || !has(kConditionals, command.name));
-    return;
+    return condition(call, after.undo != before.undo || !has(kConditionals, command.name));
   }
-  const auto [resp2, resp3] = call.reply.since(start);
-  const bool found = has_found(command, call, resp2.empty() ? resp3 : resp2);
-  if (has(kPopsThatAsk, command.name)) return void(has_effect_ |= found);
-  if (lets_take(call, call.args[1], {}, found)) return void(has_effect_ = true);
-  if (!found) return;
+  const bool found = has_found(command, call, reply_since(call, start));
+  if (has(kPopsThatAsk, command.name)) return found;
+  if (lets_take(call, call.args[1], {}, found)) return true;
+  if (!found) return false;
   txn.rollback(before);
   call.reply.rewind(start);
   reply_empty(command, call);
+  return false;
 }
 
 }  // namespace lockstep::commands

@@ -69,7 +69,8 @@ void reschedule(Call& call, Args fields, std::optional<UnixMs> deadline, const C
     if (!hash.get(field)) {
       call.reply.integer(kNoField);
     } else {
-      const bool allowed = !deadline || condition(call, conditions.allow(hash.deadline_of(field), *deadline), field);
+      const bool allowed =
+          !deadline || told_condition(call, conditions.allow(hash.deadline_of(field), *deadline), field);
       call.reply.integer(allowed ? change.apply(field) : kUnchanged);
     }
   }
@@ -102,7 +103,7 @@ void httl(Call& call) {
 void reply_values(Call& call, const Hash& hash, Args fields, Visitor<void(View field)> after_each_found) {
   call.reply.array(fields.size());
   for (const View field : fields) {
-    if (const std::optional<View> value = hash.get(field)) {
+    if (const std::optional<View> value = hash.get(field); told_condition(call, value.has_value(), field) && value) {
       call.reply.bulk(*value);
       after_each_found(field);
     } else {

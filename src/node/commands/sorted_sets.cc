@@ -49,7 +49,11 @@ void add(Call& call, const AddRule& rule, Args pairs) {
   const auto member_at = [&](size_t index) { return pairs[2 * index + 1]; };
   set.update(scores.size(), member_at, [&](size_t index, std::optional<double> before) {
     after = rule.rescore(before, scores[index]);
-    condition(call, after || (before == scores[index] && !rule.increments), member_at(index));
+    if (!rule.increments) {
+      condition(call, after || before == scores[index], member_at(index));
+    } else if (!told_condition(call, after.has_value(), member_at(index))) {
+      after.reset();
+    }
     if (after && after != before) ++(before ? moved : added);
     return after;
   });

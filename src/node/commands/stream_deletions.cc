@@ -52,15 +52,18 @@ class Deleter {
   }
 
   int64_t erase(Id id) {
+    bool is_needed = false;
     for (const Bytes& name : groups_) {
       call_.txn().charge(1);
       Group group(stream_, name);
       if (policy_ == Policy::kDeleteReferences) {
         group.erase_pending(id);
-      } else if (!condition(call_, is_done_with(group, id), bytes_of(id))) {
-        return kStillNeeded;
+      } else if (!is_done_with(group, id)) {
+        is_needed = true;
+        break;
       }
     }
+    if (!told_condition(call_, !is_needed, bytes_of(id))) return kStillNeeded;
     if (!stream_.erase(id)) return kNotFound;
     has_deleted_ = true;
     return kDeleted;

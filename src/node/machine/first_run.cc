@@ -63,6 +63,16 @@ bool is_vague(const feed::Roster& roster, feed::Incarnation member) {
   return roster.seats().at(member).member.behaviour_version < 3;
 }
 
+bool fares_alike(std::span<const NoEffect> at_first, std::span<const NoEffect> in_replay) {
+  return std::ranges::all_of(in_replay, [&](const NoEffect& now) {
+    const auto first = std::ranges::lower_bound(at_first, now.step, {}, &NoEffect::step);
+    if (first == at_first.end() || first->step != now.step) return false;
+    if (first->kind != NoEffect::Kind::kPartial) return true;  // it has been kept from having an effect
+    return now.kind == first->kind && now.course == first->course && now.has_failed == first->has_failed &&
+           std::ranges::includes(first->unmet, now.unmet);
+  });
+}
+
 bool calls_by_hash(const Step& step) { return step.command->name.starts_with("evalsha"); }
 
 std::optional<View> script_in(const Step& step) {

@@ -37,6 +37,9 @@ bool shows_past(View bytes, OperationId place, keyspace::Version version);
 // Whether that member's program, like 0.3.0, logs fences that end no bounce without Fence::kNoBounce.
 bool is_vague(const feed::Roster& roster, feed::Incarnation member);
 
+// Whether each write of a request did in a replay what it had done at first, and ended in the same way.
+bool fares_alike(std::span<const NoEffect> at_first, std::span<const NoEffect> in_replay);
+
 bool calls_by_hash(const Step& step);
 std::optional<View> script_in(const Step& step);  // the source, if the command may store one
 

@@ -66,22 +66,26 @@ struct Request {
   bool timely = false;  // a read that was sent before the last entry applied, whose time is therefore late enough
 };
 
-// A write, or a whole request, that came to nothing, and so must come to nothing in a replay (first_run.h).
+// A write, or a whole request, and what of it came to nothing, which must come to nothing in a replay too
+// (first_run.h).
 struct NoEffect {
   static constexpr uint32_t kWhole = UINT32_MAX;
   enum class Kind : uint8_t {
     kFailed,
     kIdle,     // see commands::EffectDetector
-    kPartial,  // it is run again, but some of its pops found nothing, or some of its conditions were unmet
+    kPartial,  // it had an effect, though some of its pops may have found nothing, or conditions been unmet
   };
 
   uint32_t step = 0;
   Kind kind = Kind::kFailed;
   Bytes resp2;  // its reply, if ONCE has to remember that
   Bytes resp3;
-  std::vector<uint64_t> pops;   // see commands::EffectDetector::vain_pops
-  std::vector<uint64_t> unmet;  // see commands::EffectDetector::unmet
-  FIELDS(step, kind, resp2, resp3, pops, unmet)
+  std::vector<uint64_t> pops;    // see commands::EffectDetector::vain_pops
+  std::vector<uint64_t> unmet;   // see commands::EffectDetector::unmet
+  std::vector<uint64_t> denied;  // likewise
+  uint64_t course = 0;
+  bool has_failed = false;  // in the end, as a script may
+  FIELDS(step, kind, resp2, resp3, pops, unmet, denied, course, has_failed)
 };
 
 // What became of a request, besides its reply. The views end with the call that passes it.

@@ -31,7 +31,7 @@ class Runner {
     Watches watches;
     uint32_t sweep_pass = 0;
     bool traced = false;
-    bool lists_no_effects = false;  // for which the reply of each commands::is_pop must be written
+    bool lists_no_effects = false;  // for which the reply must be written
     Spill* spill = nullptr;         // lets a lone read command with a long reply stream it, free of the work limit
     cache::WorkLimit allowance{UINT64_MAX, UINT64_MAX};  // if that runs out before the work limit does, it bounces
     uint64_t reply_room = 0;                             // see Terms

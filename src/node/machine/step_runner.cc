@@ -29,7 +29,7 @@ bool StepRunner::run_weighed(const Request& request, uint32_t number, commands::
     return false;
   }
   commands::EffectDetector detector =
-      no_effect != nullptr ? commands::EffectDetector(no_effect->pops) : commands::EffectDetector();
+      no_effect != nullptr ? commands::EffectDetector(no_effect->pops, no_effect->denied) : commands::EffectDetector();
   scope.context.detector = &detector;
   const absl::Cleanup ends = [&] { scope.context.detector = nullptr; };
   const cache::Txn::Savepoint before = txn_.mark();
@@ -53,9 +53,14 @@ bool StepRunner::run_weighed(const Request& request, uint32_t number, commands::
     note_no_effect(request, number, ran ? NoEffect::Kind::kIdle : NoEffect::Kind::kFailed, reply, start);
     if (lists_no_effects_ && commands::is_pop(*step.command)) no_effects_.back().pops = detector.vain_pops();
   } else if (lists_no_effects_) {
-    NoEffect partial{
-        .step = number, .kind = NoEffect::Kind::kPartial, .pops = detector.vain_pops(), .unmet = detector.unmet()};
-    if (!partial.pops.empty() || !partial.unmet.empty()) no_effects_.push_back(std::move(partial));
+    const auto [resp2, resp3] = reply.since(start);
+    no_effects_.push_back({.step = number,
+                           .kind = NoEffect::Kind::kPartial,
+                           .pops = detector.vain_pops(),
+                           .unmet = detector.unmet(),
+                           .denied = detector.denied(),
+                           .course = detector.course(),
+                           .has_failed = resp2.starts_with('-') || resp3.starts_with('-')});
   }
   return ran;
 }
@@ -134,8 +139,11 @@ void StepRunner::run(const Request& request, keyspace::Context& context, resp::R
   refused_steps_.clear();
   // A dry run may come to a database before apply has added it.
   const auto is_absent = [&](int database) { return database >= context.catalog.database_count(); };
-  if (is_absent(request.database) || std::ranges::any_of(request.watches, is_absent, &keyspace::Watch::database))
-    return reply.error("ERR DB index is out of range");
+  if (is_absent(request.database) || std::ranges::any_of(request.watches, is_absent, &keyspace::Watch::database)) {
+    const resp::Reply::Mark start = reply.mark();
+    reply.error("ERR DB index is out of range");
+    return note_no_effect(request, NoEffect::kWhole, NoEffect::Kind::kFailed, reply, start);
+  }
   const bool has_no_effects = rerun_ != nullptr && !rerun_->no_effects.empty();
   if (has_no_effects && rerun_->no_effects[0].step == NoEffect::kWhole)
     return reply.raw(rerun_->no_effects[0].resp2, rerun_->no_effects[0].resp3);

@@ -1,5 +1,5 @@
-// What became of each request that did not simply run, in log order. There may be as many as the log has requests, so
-// they go through a file, which has no name.
+// What became of each request, in log order. There are as many as the log has requests, so they go through a file,
+// which has no name.
 #pragma once
 
 #include "node/machine/first_run.h"

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "common/base/logging.h"
+#include "node/machine/request_parts.h"
 
 namespace lockstep::transfer {
 namespace {
@@ -62,9 +63,12 @@ Hindsight::Evidence Hindsight::examine(Errand& errand, const Archive& archive,
   std::map<machine::OperationId, keyspace::Version> versions;
   Evidence evidence{.unproven = skipped};
   machine::Operation operation;
+  machine::PartCollector parts;
   const auto visit = [&](machine::OperationId operation_id, feed::Incarnation origin, View bytes) {
     ++state.version;
     if (skipped.contains(operation_id)) versions[operation_id] = state.version;
+    const std::optional<Bytes> joined = machine::is_part_or_join(bytes) ? parts.add(bytes, origin) : std::nullopt;
+    if (joined) bytes = *joined;
     if (operation_id.position < first_skipped_.position || !operation.decode(bytes)) return;
     const bool is_vague = machine::is_vague(state.roster, origin);
     if (versions.empty()) return;
@@ -147,13 +151,7 @@ void Hindsight::check_effect(machine::OperationId operation_id, const machine::O
   const Fates::Record* record = fates_.find(outcome.version);
   using machine::NoEffect;
   const std::span<const NoEffect> at_first = record != nullptr ? record->no_effects : std::span<const NoEffect>();
-  const auto is_undone = [&](const NoEffect& no_effect) {
-    const auto first = std::ranges::find(at_first, no_effect.step, &NoEffect::step);
-    if (first != at_first.end() && first->kind != NoEffect::Kind::kPartial) return false;
-    if (no_effect.kind != NoEffect::Kind::kPartial) return true;
-    return first == at_first.end() ? !no_effect.unmet.empty() : !std::ranges::includes(first->unmet, no_effect.unmet);
-  };
-  if (std::ranges::any_of(outcome.no_effects, is_undone) && ++undone_ <= kNamedMax)
+  if (!machine::fares_alike(at_first, outcome.no_effects) && ++undone_ <= kNamedMax)
     first_undone_.push_back(operation_id);
 }
 
@@ -167,8 +165,9 @@ Status Hindsight::verdict() const {
   std::vector<Bytes> findings;
   if (undone_ > 0) {
     findings.push_back(fmt::format(
-        "writes that had an effect have none on the data that the skip has left, since they now fail, find their "
-        "condition unmet or pass the work limit: {}, starting with {}. Send them again, or use --before instead",
+        "writes do something else on the data that the skip has left, since they now fail, find their condition unmet, "
+        "pass the work limit, take other elements or go another way through their script: {}, starting with {}. Send "
+        "them again, or use --before instead",
         undone_, fmt::join(first_undone_, ",")));
   }
   if (guessed_ > 0) {

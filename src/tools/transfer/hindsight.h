@@ -59,7 +59,7 @@ class Hindsight final : public machine::FirstRun {
   std::set<feed::Incarnation> vague_origins_;
   std::optional<Rehearsal> rehearsal_;
   std::set<machine::OperationId> skipped_;
-  uint64_t undone_ = 0;  // requests with a write that had an effect, and has none on the other data
+  uint64_t undone_ = 0;  // requests with a write that does something else on the other data
   std::vector<machine::OperationId> first_undone_;
   uint64_t guessed_ = 0;  // requests behind `first_unsure_`
 };

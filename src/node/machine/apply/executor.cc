@@ -212,7 +212,8 @@ Runner::End Executor::run_with(Runner& runner, QueuedOperation& first, const Ope
 
   resp::Reply reply = first.is_owed_reply() ? resp::Reply(reply_, first.own->protocol) : resp::Reply(nullptr, nullptr);
   Bytes unsent;
-  if (!first.is_owed_reply() && replay_.needs_reply(request)) reply = {unsent, resp::Protocol::kResp2};
+  if (!first.is_owed_reply() && (how.lists_no_effects || replay_.needs_reply(request)))
+    reply = {unsent, resp::Protocol::kResp2};
 
   ran_in_ = &runner.txn();
   const uint64_t lookups_before = cache_.counters().lookups;

@@ -4,6 +4,13 @@
 #include "node/machine/apply/accounting.h"
 
 namespace lockstep::machine {
+namespace {
+
+bool may_add_databases(const Request& request) {
+  return !request.transaction && !request.steps.empty() && request.steps[0].command->name == "lockstep|set";
+}
+
+}  // namespace
 
 void Replay::on_entry_applied() {
   keyspace::Skips& skips = state_.catalog.since3.skips;
@@ -25,10 +32,16 @@ void Replay::recall_request(const QueuedOperation& queued, const Request& reques
 
 bool Replay::keep_remains(Operation& operation) {
   if (fate_ != FirstRun::Fate::kRan) return false;
+  const bool had_failed = !rerun_.no_effects.empty() && rerun_.no_effects[0].kind == NoEffect::Kind::kFailed;
   rerun_ = {.is_exact = rerun_.is_exact,
             .scripts = std::move(rerun_.scripts),
             .keeps_scripts = rerun_.keeps_scripts,
             .is_skipped = true};
+  // Only in a restore can later writes have used them.
+  if (Request& request = operation.request; rerun_.is_exact && !had_failed && may_add_databases(request)) {
+    request = {.steps = request.steps, .privilege = request.privilege, .terms = request.terms};
+    return true;
+  }
   return operation.keep_removals_of_libraries() || !rerun_.scripts.empty();
 }
 

@@ -18,8 +18,8 @@ class Replay {
     fate_ = FirstRun::Fate::kOpen;
     if (is_under_way() && operation.kind == Kind::kRequest) recall_request(queued, operation.request);
   }
-  // Cuts a skipped operation down to what must stay of it: the scripts that later calls need, and marks on the
-  // libraries that it removed. Returns false if that is nothing.
+  // Cuts a skipped operation down to what must stay of it: the scripts that later calls need, the databases that it
+  // added, and marks on the libraries that it removed. Returns false if that is nothing.
   bool keep_remains(Operation& operation);
 
   bool was_turned_down() const { return fate_ == FirstRun::Fate::kTurnedDown; }
