@@ -17,6 +17,9 @@ That also mends a target after a command has met a limit, so it need no longer b
 
 Doubting only the commands that can meet a limit would be cheaper, but is a guess about another server. So each kill or broken connection costs a whole copy of the keys last written, however large.
 
+At first a lost reply only halved the transactions, which then grew again. A target that is too slow to answer large ones would so have lost a reply in every copy of a large key. They now stay small until no key is stale.
+A key still has to get through with no reply lost: with 3% of them dropped at random, two of nine trials had not finished after a minute.
+
 ## Test
 
-`test_a_command_that_failed_is_no_success_until_its_key_has_arrived`.
+`test_a_command_that_failed_is_no_success_until_its_key_has_arrived`, and `test_a_large_key_arrives_at_a_target_that_answers_only_small_transactions`.

@@ -48,7 +48,7 @@ class Gate:
                 time.sleep(self.delay)
                 target.sendall(unsent)
                 if fate == LOSE_REPLY:
-                    return next(line for line in target.makefile("rb") if line.startswith(b"*"))
+                    return any(line.startswith(b"*") for line in target.makefile("rb"))
                 unsent.clear()
 
 
@@ -252,3 +252,14 @@ def test_an_export_takes_up_a_new_password(make_cluster, redis_server, tmp_path)
         file.write_text("new\n")
         target.pipeline([("CONFIG", "SET", "requirepass", "new"), ("CLIENT", "KILL", "TYPE", "normal")])
         finish(export)
+
+
+def test_a_large_key_arrives_at_a_target_that_answers_only_small_transactions(make_cluster, redis_server, tmp_path):
+    cluster, gate = make_cluster(logs=1, nodes=1), Gate(redis_server.port)
+    gate.judge = lambda transaction: LOSE_REPLY if len(transaction) > 400_000 else PASS
+    for _ in range(30):
+        write(cluster.client(), "RPUSH", "replays", *(random.randbytes(10_000) for _ in range(100)))
+    with exporter(cluster, gate.address, tmp_path) as export:
+        await_output(export, "following")
+        finish(export)
+    assert without_bookmark(redis_server.client()) == held(cluster)

@@ -186,7 +186,13 @@ class LiveExport {
     }
     if (!wholes_.empty() || errand_.now() >= bookmark_due_) send_gathered();
     if (reached.position > sent_->entry.position) sent_->entry = reached;
-    if (stale_.empty()) sent_->exact = position();
+    note_if_exact();
+  }
+
+  void note_if_exact() {
+    if (!stale_.empty()) return;
+    sent_->exact = position();
+    quick_bytes_ = SIZE_MAX;
   }
 
   // Returns how many commands an earlier run sent, at some time before this one took over.
@@ -215,7 +221,7 @@ class LiveExport {
     const Copy copy = follower_.copy();
     while (position() < copy.state.position) forward(copy.state.position);
     send_stale(copy);
-    if (stale_.empty()) sent_->exact = position();
+    note_if_exact();
     repair_allowed_ = errand_.now() + std::max(kBetweenRepairsMin, kRestPerRepair * (errand_.now() - start));
   }
 
@@ -256,7 +262,7 @@ class LiveExport {
       if (aborts > 0 && aborts < (last > first ? kAbortsBeforeHalving : kAbortsBeforeCutting)) continue;
       const bool is_too_much = aborts > 0 || absl::IsOutOfRange(status);
       if (last == first) is_too_much&& batch.size() > 1 ? cut(first, batch.size() / 2) : must(status);
-      transaction_bytes_ = status.ok() ? std::min(transaction_bytes_max_, transaction_bytes_ / 64 * 65 + 64)
+      transaction_bytes_ = status.ok() ? std::min({transaction_bytes_max_, quick_bytes_, transaction_bytes_ / 64 * 65 + 64})
                                        : std::min(bytes, transaction_bytes_) / 2;
       if (!status.ok()) continue;
       first_command = wholes_[last].end;
@@ -295,13 +301,13 @@ class LiveExport {
     return {};
   }
 
-  // The transaction may have taken too long for its reply, and so would the one that repairs it.
+  // The transaction may have taken too long for its reply, and so would those that repair it, without end.
   void doubt(Batch batch) {
     batch.each([&](const Effects::Command& command, size_t /*place*/) {
       stale_.note_unanswered(command);
       return true;
     });
-    if (transaction_bytes_ > kQuickTransactionBytes) transaction_bytes_ /= 2;
+    quick_bytes_ = std::max(transaction_bytes_ / 2, kQuickTransactionBytes);
   }
 
   void judge(Batch batch, const std::map<size_t, Bytes>& errors) {
@@ -341,6 +347,7 @@ class LiveExport {
   std::vector<Whole> wholes_;
   size_t gathered_bytes_ = 0;
   size_t transaction_bytes_max_;
+  size_t quick_bytes_ = SIZE_MAX;  // a tighter limit, from a lost reply until its keys have been sent again
   size_t transaction_bytes_ = transaction_bytes_max_;
 };
 
