@@ -12,9 +12,10 @@ Each transaction has a `SET`. And two clusters with equal data are not full at q
 
 ## The fix
 
-After an `OOM`, the export begins its transactions with `LOCKSTEP ADMITTED`, which lets them use the sixteenth that a full cluster keeps for commands such as `EXPIRE`. It is for administrators, and needs behaviour 5.
+After an `OOM`, the export begins its transactions with `LOCKSTEP SET admitted yes`, which lets them use the sixteenth that a full cluster keeps for commands such as `EXPIRE`. It is for administrators, and needs behaviour 5.
 
 A bookmark that does not grow would let only pure deletions through, and not the last writes before them. Knowing the export by its key's name would give the reserve to any writer.
+At first this was a command of its own. The tests of upgrades showed that older nodes then differ over a script that calls it, or a user's rule that names it.
 A Valkey at its `maxmemory` refuses every transaction, and has to be given more.
 
 ## Test

@@ -53,7 +53,18 @@ void time(Call& call) {
   call.reply.bulk(IntegerText(now % 1'000'000).view());
 }
 
+// `admitted yes` holds only for the rest of its transaction, which may then grow a full cluster up to its ceiling. A
+// standby has to take what the first cluster has admitted, or the deletions behind those writes would never arrive.
+bool says_admitted(const Call& call) {
+  return call.context().catalog.behaviour >= 5 && call.args.size() == 4 && is_word(call.args[2], "admitted") &&
+         is_word(call.args[3], "yes");
+}
+
 void set_settings(Call& call) {
+  if (says_admitted(call)) {
+    call.context().full = false;
+    return call.reply.ok();
+  }
   if (call.args.size() % 2 != 0) refuse(wrong_arity("lockstep|set"));
   const std::span<const keyspace::Setting> known = keyspace::all_settings(call.context().catalog.behaviour);
   keyspace::Settings settings = call.context().catalog.settings;
@@ -98,13 +109,6 @@ void list_imports(Call& call) {
   record.assign(list);
 }
 
-// A standby is full about when the first cluster is. It has to take what that has admitted, or the deletions behind
-// those writes would never arrive. The ceiling of its capacity still holds.
-void admitted(Call& call) {
-  call.context().full = false;
-  call.reply.ok();
-}
-
 void select(Call& call) {
   call.scope.database = to_database(call, call.args[1]);
   call.reply.ok();
@@ -134,8 +138,6 @@ constexpr auto kServerCommands = std::to_array<Command>({
      "Deletes all keys of all databases, in constant time."},
     {"flushdb", flushdb, -1, kWrite | kRemoves | kHidden, kNoKeys, "[ASYNC | SYNC]",
      "Deletes the selected database's keys, in constant time."},
-    {"lockstep|admitted", admitted, 2, kWrite | kAdmin | kNoScript | kSince5, kNoKeys, "",
-     "Lets the rest of an export's transaction pass a full standby's capacity, by a sixteenth at most."},
     {"lockstep|imports", list_imports, -2, kWrite | kNoScript | kSince4, kNoKeys, "name",
      "Notes an import's name, and lists those of earlier imports."},
     {"lockstep|set", set_settings, -4, kWrite | kAdmin | kNoScript, kNoKeys, "name value [name value ...]",

@@ -262,8 +262,9 @@ class LiveExport {
       if (aborts > 0 && aborts < (last > first ? kAbortsBeforeHalving : kAbortsBeforeCutting)) continue;
       const bool is_too_much = aborts > 0 || absl::IsOutOfRange(status);
       if (last == first) is_too_much&& batch.size() > 1 ? cut(first, batch.size() / 2) : must(status);
-      transaction_bytes_ = status.ok() ? std::min({transaction_bytes_max_, quick_bytes_, transaction_bytes_ / 64 * 65 + 64})
-                                       : std::min(bytes, transaction_bytes_) / 2;
+      transaction_bytes_ = status.ok()
+                               ? std::min({transaction_bytes_max_, quick_bytes_, transaction_bytes_ / 64 * 65 + 64})
+                               : std::min(bytes, transaction_bytes_) / 2;
       if (!status.ok()) continue;
       first_command = wholes_[last].end;
       first = last + 1;

@@ -27,7 +27,7 @@ class Transaction {
   Transaction(View key, Bytes staging_key, const Staging& staging, bool for_redis, bool is_admitted)
       : key_(key), staging_key_(std::move(staging_key)), staging_(staging), for_redis_(for_redis) {
     encode_request({"MULTI"}, requests);
-    if (is_admitted) add_own({"LOCKSTEP", "ADMITTED"});
+    if (is_admitted) add_own({"LOCKSTEP", "SET", "admitted", "yes"});
     rename_if_finished(0);
   }
 

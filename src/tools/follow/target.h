@@ -59,7 +59,7 @@ class Target {
   std::optional<transfer::Client> client_;
   Bytes standby_id_;        // the target's own, if it is a Lockstep cluster
   bool is_redis_ = false;   // whose scripts lack the name `server`
-  bool may_admit_ = false;  // it knows LOCKSTEP ADMITTED
+  bool may_admit_ = false;  // it knows LOCKSTEP SET admitted
   bool has_been_full_ = false;
   Bytes bookmark_;
   std::optional<Bytes> watched_;  // what the key held when this connection began to watch it
