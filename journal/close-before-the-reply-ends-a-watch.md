@@ -6,4 +6,4 @@ Found by: a tester of the clients (a model). Behind HAProxy, a client gave up on
 
 **Fix.** The node asks the kernel for a close as it makes the reply, and notes at the close itself whether all output had arrived. No close ends a watch that is left behind.
 
-**Test.** `WatchLeftBehind.ByACloseThatCameBeforeTheReplyThoughAProxyAcknowledgesThat`.
+**Test.** `test_a_close_that_came_before_the_reply_ends_no_watch`.

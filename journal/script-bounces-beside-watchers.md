@@ -6,4 +6,4 @@ Found by: a tester of the clients (a model). A hundred connections watched its k
 
 **Fix.** From behaviour 5 they count toward no limit on records. A preflight with the table would still miss the watches that begin after it.
 
-**Test.** `WatchLeftBehind.DoesNotMakeAScriptBounceForTheNumberOfItsKeys`.
+**Test.** `test_a_script_runs_beside_a_watch_of_many_keys_when_data_is_cold`.

@@ -14,7 +14,8 @@ A library sends a transaction again if it has not read the reply. Release 0.5.0 
 | `QUIT` | Yes, even pipelined: a client that quits does not connect again |
 | A later check-and-set: its `WATCH` came after the reply, and its `MULTI` only after the reply to that | Yes. It has no point unless its client reads in between, and replies are read in order |
 
-We thought of trusting no close, since a client may shut down its sending side before it drops what is unread. But then each short connection would leave a watch for a minute, and 400 of them a second would fill the table.
+redis-py shuts down its sending side before it drops what is unread, so its reset follows a close that looks clean. Our first version ran such a resend twice. A node now waits 50 to 100 ms for that reset.
+To trust no close at all, each short connection would leave a watch for a minute, and 400 of them a second would fill the table.
 
 ## What bounds them
 

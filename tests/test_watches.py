@@ -6,7 +6,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
-from typing import Any, Sequence
+from typing import Any, Callable, Sequence
 
 import pytest
 
@@ -66,7 +66,7 @@ def test_a_clean_stop_leaves_no_watch_behind_that_has_just_ended(cluster: Cluste
     assert purchase(other.strict_port) == "ran"
 
 
-@pytest.mark.parametrize("fault", ["close", "kill"])
+@pytest.mark.parametrize("fault", ["close", "shutdown", "kill"])
 def test_a_discarded_transaction_stays_guarded_until_its_client_has_read_that(cluster: Cluster, fault: str) -> None:
     """A process that stalls finds its timeout due before it looks at its socket, and sends the transaction again."""
     holder, other, _ = cluster.nodes
@@ -78,6 +78,28 @@ def test_a_discarded_transaction_stays_guarded_until_its_client_has_read_that(cl
         time.sleep(0.5)  # for TCP to acknowledge it
         if fault == "kill":
             holder.kill()
+        if fault == "shutdown":
+            holder.pause()  # so that it finds the reset behind the close, however busy the machine is
+            watcher.socket.shutdown(socket.SHUT_RDWR)
+            watcher.close()
+            holder.resume()
+    assert purchase(other.strict_port) == "EXECABORT"
+
+
+def test_a_close_that_came_before_the_reply_ends_no_watch(cluster: Cluster) -> None:
+    """A proxy passes on its client's close, and then still takes the reply."""
+    holder, other, _ = cluster.nodes
+    with holder.client(strict=True) as proxy:
+        proxy.pipeline([("WATCH", "gold"), ("SET", "gold", 0)])
+        holder.pause()
+        proxy.socket.sendall(b"".join(encode(*command) for command in PURCHASE))
+        proxy.socket.shutdown(socket.SHUT_WR)
+        time.sleep(2.5)  # so that the node refuses it at once
+        proxy.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_QUICKACK, 1)
+        holder.resume()
+        while proxy.socket.recv(100):
+            pass
+    time.sleep(0.5)  # for the node to end a watch that it takes for finished
     assert purchase(other.strict_port) == "EXECABORT"
 
 
@@ -109,6 +131,18 @@ def test_quit_just_after_exec_leaves_no_watch_behind(cluster: Cluster, is_pipeli
             if not is_pipelined:
                 watcher("QUIT")
         assert purchase(node.strict_port) == "ran"
+
+
+def test_a_script_runs_beside_a_watch_of_many_keys_when_data_is_cold(make_cluster: Callable[..., Cluster]) -> None:
+    holder, other = make_cluster(logs=1, nodes=2, node_flags=["--cache", "8mb"]).nodes
+    with holder.client(strict=True) as watcher:
+        for start in range(0, 40_000, 100):
+            watcher("MSET", *(word for key in range(start, start + 100) for word in (key, random.randbytes(1000))))
+        time.sleep(3)  # for the caches to let go of it
+        purses = [f"gold:{number}" for number in range(150)]
+        watcher.pipeline([*(("SET", purse, 100) for purse in purses), ("WATCH", *purses, "stock")])
+        restock = [("MULTI",), ("EVAL", "return redis.call('INCR', KEYS[1])", "1", "stock"), ("EXEC",)]
+        assert purchase(other.strict_port, commands=restock) == "ran"
 
 
 class Reconnecting:

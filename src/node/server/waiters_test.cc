@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "testing/front.h"
+#include "testing/known_fault.h"
 
 namespace lockstep::server {
 namespace {
@@ -100,6 +101,12 @@ TEST_F(ThreeNodes, WhatIsPipelinedBehindAPushDoesNotRemoveAWaitersElement) {
   Client& worker = block(0, "BLPOP q 0");
   EXPECT_EQ(other_("RPUSH q a; DEL q"), "1; 0");
   EXPECT_EQ(worker.receive(1, 1s), R"(["q", "a"])");
+}
+
+TEST_F(ThreeNodes, KnownFaultAStreamReaderMissesAnEntryThatAnotherNodeDeletesAtOnce) {
+  Client& reader = block(0, "XREAD BLOCK 0 STREAMS s $");
+  other_("XADD s 1-1 f v; DEL s");
+  EXPECT_KNOWN_FAULT(reader.receive(1, 1s).empty(), "only its own node knows of a plain XREAD");
 }
 
 TEST_F(ThreeNodes, AFlushOfAnotherDatabaseMakesNoWaiterTry) {

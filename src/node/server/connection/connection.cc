@@ -45,6 +45,8 @@ void Connection::on_closed(const Status& cause) {
   hung_up_ = true;
   was_owed_nothing_ = session().transaction_history && in_flight() == 0 && inbox().rest().empty() &&
                       replies_.unsent() == 0 && socket_->undelivered() == 0;
+  // Some libraries finish sending first, and a moment later drop what is unread. That decides whether a watch ends.
+  if (was_owed_nothing_ && session().transaction_history->has_sent_watched) sweeps_to_await_reset_ = 2;
   if (!cause.ok()) phase_ = Phase::kDead;
   advance();
 }
@@ -255,7 +257,7 @@ bool Connection::finished() const {
   if (in_flight() > 0 || replies_.unsent() > 0) return false;
   if (waits_for() == Wait::kQuickSlice || waits_for() == Wait::kSlice) return false;
   if (phase_ == Phase::kClosing) return !leaving_ || inbox().rest().empty() || waits_for() == Wait::kInput;
-  if (hung_up_) return waits_for() == Wait::kInput;
+  if (hung_up_) return waits_for() == Wait::kInput && sweeps_to_await_reset_ == 0;
   return inbox().rest().empty() && !session().in_multi() && !session().is_watching();  // EXEC would go on unguarded
 }
 
@@ -276,7 +278,8 @@ void Connection::account() {
     socket_->pause_reading(paused_ = pause);
     if (!pause) on_reading_resumed(socket_->unread() > 0);
   }
-  if (account_.is_counted() || in_flight() > 0 || waits_for() != Wait::kInput || paused_ || !session().logged_in) {
+  if (account_.is_counted() || in_flight() > 0 || waits_for() != Wait::kInput || paused_ || !session().logged_in ||
+      sweeps_to_await_reset_ > 0) {
     home().follow(*this);
   } else {
     SweepHook::unlink();
@@ -304,6 +307,8 @@ bool Connection::may_read() {
 
 void Connection::sweep(Instant now, Duration period, bool serving) {
   set_now(now);
+  if (sweeps_to_await_reset_ == 1) wake();
+  if (sweeps_to_await_reset_ > 0) --sweeps_to_await_reset_;
   replies_.sample();
   sample_progress();
   // No reply could reach a client that has yet to read the earlier ones, so that time does not count.

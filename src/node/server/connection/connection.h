@@ -94,6 +94,7 @@ class Connection final : public WaitHook,
   BufferAccount account_;
   uint64_t sent_at_sweep_ = 0;
   uint8_t still_sweeps_ = 0;  // in a row, at which nothing more had been sent or something could not be
+  uint8_t sweeps_to_await_reset_ = 0;
   Phase phase_ = Phase::kOpen;
   bool hung_up_ = false;
   bool was_owed_nothing_ = false;  // when its client hung up. Only noted if it has had a watch or a guard

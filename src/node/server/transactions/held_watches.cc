@@ -132,8 +132,9 @@ void HeldWatches::leave_if_broken(uint64_t id, bool polls) {
   if (found == all_.end() || found->second.is_broken) return;
   Held& held = found->second;
   const Connection& connection = *held.connection;
-  held.is_broken =
-      (connection.placement.thread == nullptr && connection.hung_up()) || (polls && connection.is_hanging_up());
+  const bool has_failed = connection.placement.thread == nullptr && connection.hung_up() &&
+                          (!held.finished_at || held.was_closing || !connection.was_closed_cleanly());
+  held.is_broken = has_failed || (polls && connection.is_hanging_up());
   if (held.is_broken) leave_behind(id, held);
 }
 

@@ -291,24 +291,6 @@ TEST_F(WatchLeftBehind, ByAnUnreadReplyWhateverWasSentBehindIt) {
   EXPECT_EQ(rival("GET gold"), "1");
 }
 
-TEST_F(WatchLeftBehind, ByACloseThatCameBeforeTheReplyThoughAProxyAcknowledgesThat) {
-  struct Proxy final : io::Socket::Handler {
-    void on_data(View /*bytes*/) override {}
-    void on_closed(const Status& /*cause*/) override {}
-  } proxy;
-  const std::unique_ptr<io::Socket> socket = shop.network.connect(cluster.client_address(0, Port::kStrict));
-  socket->start(proxy);
-  socket->output() += "WATCH gold\r\nSET gold 0\r\n";
-  world.run_for(500ms);
-  cluster.node(0).pause();
-  socket->output() += "MULTI\r\nINCR gold\r\nEXEC\r\nWATCH hat\r\nSET hat 1\r\n";
-  socket->finish_sending();
-  world.run_for(300ms);
-  cluster.node(0).resume();
-  world.run_for(1s);
-  EXPECT_EQ(buy(connect(1)), kDiscarded);
-}
-
 TEST_F(WatchLeftBehind, ByAnExecThatWasUndoneGuardsItsKeysAndDoesNotPassForRun) {
   const std::vector<Bytes> costly{"MULTI", "INCR gold", "EVAL while(redis.call('GET','busy'))do(type)(1)end 0", "EXEC"};
   rival("LOCKSTEP SET work-limit-units 100000");
@@ -364,17 +346,6 @@ TEST_F(WatchLeftBehind, GuardsKeysThatNoCommandNames) {
 TEST_F(WatchLeftBehind, IsNotOneOnAWholeConnectionWhoseKeyAScriptUses) {
   spoiled_watch();
   EXPECT_EQ(ask(connect(1), {"MULTI", "EVAL return(redis.call('INCR','gold')) 0", "EXEC", "GET gold"}), "1");
-}
-
-TEST_F(WatchLeftBehind, DoesNotMakeAScriptBounceForTheNumberOfItsKeys) {
-  Bytes command = "WATCH stock";
-  for (int count = 0; count < 300; ++count) command += fmt::format(" item{}", count);
-  Connection& watcher = connect(0);
-  ask(watcher, {command});
-  watcher.close();
-  world.run_for(100ms);
-  EXPECT_EQ(ask(connect(1), {"MULTI", "EVAL return(redis.call('INCR',KEYS[1])) 1 stock", "EXEC"}), kRan);
-  EXPECT_EQ(bounces(1), 0);
 }
 
 TEST_F(WatchLeftBehind, ByANodeThatWasAwayFromAnIdleClusterAndAgainByALaterBreak) {
