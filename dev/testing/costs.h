@@ -28,19 +28,40 @@ inline double processor_microseconds() {
   return static_cast<double>(time.tv_sec) * 1e6 + static_cast<double>(time.tv_nsec) / 1e3;
 }
 
-// The most that the thread has allocated at once while `body` runs, beyond what it had. 0 unless costs are real.
-inline size_t peak_bytes(Visitor<void()> body) {
+// Follows what this thread has allocated beyond what it had at first. It gives 0 unless costs are real.
+class AllocationGauge {
+ public:
+  AllocationGauge() { take_peak(); }
+
+  int64_t take_peak() {  // the most since the last call
+    const int64_t peak = last_ - first_ + figure("thread.peak.read");
 #if COSTS_ARE_REAL
-  mallctl("thread.peak.reset", nullptr, nullptr, nullptr, 0);
-  body();
-  size_t bytes = 0;
-  size_t size = sizeof bytes;
-  mallctl("thread.peak.read", &bytes, &size, nullptr, 0);
-  return bytes;
-#else
-  body();
-  return 0;
+    mallctl("thread.peak.reset", nullptr, nullptr, nullptr, 0);
 #endif
+    last_ = allocated();
+    return peak;
+  }
+
+ private:
+  static int64_t figure([[maybe_unused]] const char* name) {
+    int64_t bytes = 0;
+#if COSTS_ARE_REAL
+    size_t size = sizeof bytes;
+    mallctl(name, &bytes, &size, nullptr, 0);
+#endif
+    return bytes;
+  }
+  static int64_t allocated() { return figure("thread.allocated") - figure("thread.deallocated"); }
+
+  int64_t first_ = allocated();
+  int64_t last_ = first_;
+};
+
+// The most that the thread has allocated at once while `body` runs, beyond what it had.
+inline size_t peak_bytes(Visitor<void()> body) {
+  AllocationGauge gauge;
+  body();
+  return gauge.take_peak();
 }
 
 }  // namespace lockstep::testing

@@ -129,10 +129,16 @@ Bytes MachineRig::read(const Bytes& text) {
   resp::Reply reply(out, resp::Protocol::kResp2);
   machine::Backend::Waiter waiter{.wake = [](void*) {}};
   machine::Outcome outcome;
-  while (machine->read(parsed.request, 0, reply, waiter, outcome) == machine::Backend::Read::kCold) {
-    CHECK(world.run_until([&] { return !waiter.hold->waiting(); }, kPatience));
+  for (;;) {
+    const machine::Backend::Read result = machine->read(parsed.request, 0, reply, waiter, outcome);
+    if (result == machine::Backend::Read::kCold) {
+      CHECK(world.run_until([&] { return !waiter.hold->waiting(); }, kPatience));
+    } else if (result == machine::Backend::Read::kOvertaken) {
+      waiter.footing = machine::Backend::Footing::kCheckpoint;
+    } else {
+      return resp::describe(out);
+    }
   }
-  return resp::describe(out);
 }
 
 Bytes MachineRig::digest() {

@@ -133,7 +133,7 @@ class Search {
   }
 
   void run() {
-    std::vector<Match> matches = find();
+    std::deque<Match> matches = find();
     if (order_ == 0 && limit_ != SIZE_MAX && !any_) order_ = 1;
     if (order_ != 0) {
       std::ranges::sort(matches, {},
@@ -267,8 +267,8 @@ class Search {
     if (any_ && limit_ == SIZE_MAX) refuse("ERR the ANY argument requires COUNT argument");
   }
 
-  std::vector<Match> find() const {
-    std::vector<Match> matches;
+  std::deque<Match> find() const {
+    std::deque<Match> matches;
     const auto consider = [&](View member, double score) {
       if (area_.corners.size() >= kCornersPerUnit) call_.txn().charge(area_.corners.size() / kCornersPerUnit);
       const std::optional<double> distance_m = area_.distance_if_inside_m(geo::point_of(score));
@@ -288,7 +288,7 @@ class Search {
     return matches;
   }
 
-  void reply(std::span<const Match> matches) const {
+  void reply(const std::deque<Match>& matches) const {
     resp::Reply& out = call_.reply;
     out.array(matches.size());
     for (const Match& match : matches) {
@@ -300,7 +300,7 @@ class Search {
     }
   }
 
-  void store(View key, std::span<const Match> matches) {
+  void store(View key, const std::deque<Match>& matches) {
     const std::array args{call_.args[0], key};
     Call storing{args, call_.scope, call_.db, call_.reply};
     store_result<SortedSet>(storing, into_first_key_ ? "geosearchstore" : "georadiusstore", [&](SortedSet& stored) {

@@ -76,7 +76,7 @@ void spop(Call& call) {
     return;
   }
   const uint64_t met = call.txn().records_met();
-  std::vector<Bytes> popped;
+  Members popped;
   sample.draw(call.context(), set.size(), [&](Range range) {
     set.each(range, [&](View member) { call.reply.bulk(popped.emplace_back(keep(call.txn(), member))); });
   });

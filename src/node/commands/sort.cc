@@ -109,7 +109,7 @@ std::deque<Bytes> sorted_window(Call& call, std::deque<Bytes> elements, const So
   };
   constexpr size_t kOldBytesPerRow = 88;  // as charged before behaviour 4
   cache::Txn& txn = call.txn();
-  std::vector<std::optional<Bytes>> texts;  // to sort by, if there are any
+  std::deque<std::optional<Bytes>> texts;  // to sort by, if there are any
   txn.charge(elements.size() * std::bit_width(elements.size()) / 8);
   txn.charge_bytes(elements.size() * (txn.prices().large_jobs ? sizeof(Row) : kOldBytesPerRow));
   std::vector<Row> rows;

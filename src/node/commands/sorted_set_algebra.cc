@@ -68,12 +68,12 @@ struct ByMember {
 class Combination {
  public:
   Combination(Call& call, View name, Operation operation, Output output)
-      : txn_(call.txn()), operation_(operation), from_version_2_(call.context().catalog.behaviour >= 2) {
+      : txn_(call.txn()), operation_(operation), behaviour_(call.context().catalog.behaviour) {
     const Args args = call.args.subspan(output == Output::kStore ? 2 : 1);
     const int64_t keys = to_integer(args[0]);
     if (keys < 1) refuse(fmt::format("ERR at least 1 input key is needed for '{}' command", name));
     if (keys >= std::ssize(args)) refuse(kSyntaxError);
-    if (from_version_2_) txn_.charge_bytes(keys * kBytesPerInput);
+    if (behaviour_ >= 2) txn_.charge_bytes(keys * kBytesPerInput);
     for (const View key : args.subspan(1, keys)) inputs_.emplace_back(call, key);
     parse_options(Options(args, 1 + keys), output);
     // Also the order in which Redis adds scores up, which shows in how they round.
@@ -138,7 +138,7 @@ class Combination {
   bool merges() const {
     constexpr size_t kInputsMax = 8;
     constexpr uint64_t kSizeRatioMax = 8;
-    return from_version_2_ && inputs_.size() <= kInputsMax && std::ranges::all_of(inputs_, [&](const Input& input) {
+    return behaviour_ >= 2 && inputs_.size() <= kInputsMax && std::ranges::all_of(inputs_, [&](const Input& input) {
              const bool alike = operation_ == Operation::kUnion || input.size() / kSizeRatioMax <= inputs_[0].size();
              return input.size() == 0 || (input.sorted() && input.sorted()->in_batches() && alike);
            });
@@ -149,32 +149,36 @@ class Combination {
     for (const Input& input : inputs_) txn_.charge(input.size() * 3 / 4);
     Members so_far;  // by their keys
     for (const Input& input : inputs_) so_far = merged(so_far, input);
-    so_far.each([&](View key, double score) { members.add(SortedSet::member_of(key), score); });
+    for (; so_far.size() > 0; so_far.drop_first()) {
+      const View member = SortedSet::member_of(so_far.member(0));
+      if (behaviour_ >= 5) txn_.refund_bytes(so_far.member(0).size() - member.size());
+      members.add(member, so_far.score(0));
+    }
   }
 
+  // It empties `before` as it goes, since a member is charged for only once.
   Members merged(Members& before, const Input& input) const {
     const bool takes_new = operation_ == Operation::kUnion || &input == &inputs_.front();
     Members after;
-    size_t next = 0;
     const auto pass_one = [&] {
-      if (operation_ != Operation::kIntersection) after.add(before.member(next), before.score(next));
-      ++next;
+      if (operation_ != Operation::kIntersection) after.add(before.member(0), before.score(0));
+      before.drop_first();
     };
     txn_.charge(before.size() / 16);
     const auto meet = [&](View key, double score) {
       int order = 1;
-      while (next < before.size() && (order = before.member(next).compare(key)) < 0) pass_one();
+      while (before.size() > 0 && (order = before.member(0).compare(key)) < 0) pass_one();
       const double weighted = score * input.weight;
       if (order == 0 && operation_ != Operation::kDifference) {
-        after.add(key, aggregate(before.score(next), takes_new ? zero_if_nan(weighted) : weighted));
+        after.add(key, aggregate(before.score(0), takes_new ? zero_if_nan(weighted) : weighted));
       } else if (order != 0 && takes_new) {
         Members::charge(txn_, key);
         after.add(key, zero_if_nan(weighted));
       }
-      if (order == 0) ++next;
+      if (order == 0) before.drop_first();
     };
     if (input.size() > 0) input.sorted()->each_by_key(meet);
-    while (next < before.size()) pass_one();
+    while (before.size() > 0) pass_one();
     return after;
   }
 
@@ -218,7 +222,7 @@ class Combination {
 
   cache::Txn& txn_;
   Operation operation_;
-  bool from_version_2_;
+  uint32_t behaviour_;
   std::vector<Input> inputs_;
   Aggregate aggregate_ = Aggregate::kSum;
   bool with_scores_ = false;

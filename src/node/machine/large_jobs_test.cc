@@ -135,6 +135,63 @@ TEST_F(ALargeWrite, IsListedByAScanBeforeTheStoreHasIt) {
   EXPECT_EQ(rig.read("KEYS [1]"), R"(["1"])");
 }
 
+TEST_F(ALargeWrite, ThatErasesColdKeysIsNotSeenInPartByAnEarlierScan) {
+  cache::Cache& cache = rig.machine->ground().cache;
+  cache::RetainedSnapshot snapshot(cache, nullptr);
+  log.write(
+      {script("for i = 1, 1000 do redis.call('DEL', i) end "
+              "for i = 1, 300 do redis.call('SET', -i, string.rep('v', 8000)) end")});
+  world.chaos().force("a long operation pauses", 1);
+  rig.receive(log);
+  const auto has_run = [&] {
+    if (overflow().disk_bytes() > 0) cache.evict_all();  // the originals that it has shed
+    return rig.machine->state().position == log.entries.size();
+  };
+  ASSERT_TRUE(world.run_until(has_run, 10s));
+  rig.checkpoint();
+  ASSERT_FALSE(snapshot.revoked());
+
+  cache::Hold hold(cache, [] {});
+  cache::Txn txn(cache, cache::Txn::Kind::kRetained);
+  txn.read_from(&snapshot);
+  txn.fetcher().suspend_with([&] { return world.run_until([&] { return !hold.waiting(); }, 1s); });
+  txn.begin({}, &hold);
+  size_t listed = 0;
+  try {
+    txn.scan(rig.machine->state().catalog.keys_of(0), 0, 2000, [&](View /*name*/, View /*head*/) { ++listed; });
+    EXPECT_EQ(listed, 1000);
+  } catch (const cache::OverWorkLimit&) {
+    EXPECT_TRUE(txn.gave_up() && snapshot.revoked());  // so the read begins again
+  }
+  txn.abort();
+}
+
+TEST(AnOvertakenRead, KeepsTheWorkLimitOfItsCluster) {
+  sim::World world(1);
+  WrittenLog log;
+  Bytes payload;
+  encode_signal(Kind::kUpgrade, serialize(keyspace::kMemoryBytesMin), payload);
+  log.propose(std::move(payload));
+  MachineRig rig(world, {});
+  rig.play(log);
+  world.chaos().force("a long read is overtaken", 1);
+  const Bytes reply = rig.read("EVAL_RO for\ti=1,300\tdo\tKEYS[i]=('x'):rep(1e5)..i\tend 0");
+  EXPECT_TRUE(reply.starts_with("-ERR too much work")) << reply;
+}
+
+TEST(AUnionOfTwoBoards, NeedsUnderAHundredBytesForEachShortMember) {
+  sim::World world(1);
+  WrittenLog log = log_with_limit("20000000");
+  for (int first = 0; first < 200'000; first += 1000) {
+    log.write({script(
+        fmt::format("for i = {0}, {0} + 999 do redis.call('ZADD', i % 2, i, ('%036d'):format(i)) end", first))});
+  }
+  log.write({split("ZUNIONSTORE both 2 0 1")});
+  MachineRig rig(world, {.on_disk = true});
+  rig.play(log);
+  EXPECT_EQ(rig.read("ZCARD both"), "200000");
+}
+
 TEST_F(ALargeWrite, LeavesNothingIfItFails) {
   const Bytes before = rig.digest();
   const uint64_t written = overflow().bytes_written();

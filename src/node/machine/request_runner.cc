@@ -56,6 +56,7 @@ void RequestRunner::run_once(const Request& request, const Once& once, keyspace:
     Bytes resp2;
     Bytes resp3;
     resp::Reply both(&resp2, &resp3);
+    if (!steps_.may_read_replies()) both.narrow_past(OnceLedger::kReplyBytesMax, reply);
     const size_t writes_before = txn_.mark().undo;
     run_bounded(request, context, both, outcome);
     outcome.step_ends = {};
@@ -68,7 +69,7 @@ void RequestRunner::run_once(const Request& request, const Once& once, keyspace:
       if (const std::optional<Bytes> error = context.room_for_removals ? std::nullopt : lack_of_room(before, context))
         refuse(*error);
     }
-    reply.raw(resp2, resp3);
+    reply.take(std::move(resp2), std::move(resp3));
   } catch (const CommandError& error) {
     undo(request, start, context, outcome);
     reply.error(error.text);

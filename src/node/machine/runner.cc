@@ -227,6 +227,7 @@ Runner::End Runner::try_run(const Request* request, const Run& how, resp::Reply&
     return End::kDone;
   }
   reply.rewind(start);
+  if (how.purpose == Purpose::kApply) reply.free_rewound();  // the next run may make its reply elsewhere, under ONCE
   if (how.events != nullptr) how.events->clear();
   if (how.effects != nullptr) how.effects->undo_to(0);
   if (txn_.cold() && !gave_up) {

@@ -45,6 +45,9 @@ class StepRunner {
   // Throws if the work or the reply passes its limit.
   void run(const Request& request, keyspace::Context& context, resp::Reply& reply, Outcome& outcome);
 
+  bool may_read_replies() const {  // to tell whether their commands had an effect
+    return lists_no_effects_ || (rerun_ != nullptr && !rerun_->no_effects.empty());
+  }
   bool has_failed() const { return !ran_through_; }
   void note_failure() { ran_through_ = false; }
   // The request has been undone, and all of its reply is the error at `start`.

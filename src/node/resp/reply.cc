@@ -97,6 +97,9 @@ void Reply::weigh(size_t bytes) {
   if (bytes + kItemWeight > room_) throw TooHeavy{};
   room_ -= bytes + kItemWeight;
   if (room_ >= quiet_room_) return;
+  if (narrowing_ && narrowed_at_.resp2 == 0 && resp2_->size() > narrowing_->past_bytes)
+    write_to(narrowing_->narrow, mark());
+  if (resp2_ == nullptr && resp3_ == nullptr) return;
   // A large buffer that is about to be copied counts by half, since the listener allows for twice what it is told.
   constexpr size_t kFramingBytesMax = 64;
   Bytes& buffer = resp2_ != nullptr ? *resp2_ : *resp3_;
@@ -225,6 +228,25 @@ void Reply::raw(View resp2, View resp3) {
   text(resp2, resp3);
 }
 
+void Reply::take(Bytes resp2, Bytes resp3) {
+  weigh(std::max(resp2.size(), resp3.size()));
+  for (const auto& [out, bytes] : {std::pair(resp2_, &resp2), std::pair(resp3_, &resp3)}) {
+    if (out == nullptr) continue;
+    out->empty() && bytes->size() > out->capacity() ? out->swap(*bytes) : void(out->append(*bytes));
+  }
+}
+
+void Reply::narrow_past(size_t bytes, const Reply& heir) {
+  narrowing_ = Narrowing{
+      bytes, {resp2_, resp3_}, {heir.resp2_ != nullptr ? resp2_ : nullptr, heir.resp3_ != nullptr ? resp3_ : nullptr}};
+}
+
+void Reply::write_to(Buffers buffers, Mark narrowed_at) {
+  resp2_ = buffers.resp2;
+  resp3_ = buffers.resp3;
+  narrowed_at_ = narrowed_at;
+}
+
 void Reply::free_rewound() {
   constexpr size_t kKeptBytes = 16 * kKiB;
   if (std::exchange(rewound_bytes_, 0) <= kKeptBytes) return;
@@ -235,6 +257,7 @@ void Reply::free_rewound() {
 void Reply::rewind(Mark mark) {
   const Mark end = this->mark();
   rewound_bytes_ += (end.resp2 - mark.resp2) + (end.resp3 - mark.resp3);
+  if (mark.resp2 < narrowed_at_.resp2) write_to(narrowing_->wide, {});  // both are whole up to there
   if (resp2_ != nullptr) resp2_->resize(mark.resp2);
   if (resp3_ != nullptr) resp3_->resize(mark.resp3);
 }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <array>
+#include <optional>
 #include <span>
 
 #include "common/base/bytes.h"
@@ -56,13 +57,21 @@ class Reply {
   void keyed(size_t pairs);  // RESP2: an array of arrays; RESP3: a map. Start each pair with `keyed_pair`
   void keyed_pair();
 
-  void raw(View resp2, View resp3);  // an earlier reply, again
+  void raw(View resp2, View resp3);     // an earlier reply, again
+  void take(Bytes resp2, Bytes resp3);  // the same, with no copy if it is large
+
+  // For a reply in both protocols that is stored only if it has at most `bytes` in RESP2, and is then passed on to
+  // `heir`. While it is longer, it is written only in the heir's protocol, if that has one. Nothing may use `since`.
+  void narrow_past(size_t bytes, const Reply& heir);
 
   struct Mark {
     size_t resp2 = 0;
     size_t resp3 = 0;
   };
-  Mark mark() const { return {resp2_ != nullptr ? resp2_->size() : 0, resp3_ != nullptr ? resp3_->size() : 0}; }
+  Mark mark() const {
+    return {resp2_ != nullptr ? resp2_->size() : narrowed_at_.resp2,
+            resp3_ != nullptr ? resp3_->size() : narrowed_at_.resp3};
+  }
   std::pair<View, View> since(Mark mark) const {  // in RESP2 and RESP3
     return {resp2_ != nullptr ? View(*resp2_).substr(mark.resp2) : View(),
             resp3_ != nullptr ? View(*resp3_).substr(mark.resp3) : View()};
@@ -96,6 +105,17 @@ class Reply {
   void expect_long() { quiet_room_ = quiet_room_ > 0 ? room_ : 0; }  // it counts as large from here on
 
  private:
+  struct Buffers {
+    Bytes* resp2 = nullptr;
+    Bytes* resp3 = nullptr;
+  };
+  struct Narrowing {
+    size_t past_bytes = 0;
+    Buffers wide;
+    Buffers narrow;
+  };
+
+  void write_to(Buffers buffers, Mark narrowed_at);
   void weigh(size_t bytes);
   void text(View resp2, View resp3);
   void header(char resp2, size_t items2, char resp3, size_t items3);
@@ -108,6 +128,8 @@ class Reply {
   Growing* growing_ = nullptr;
   size_t rewound_bytes_ = 0;
   bool has_gap_ = false;
+  std::optional<Narrowing> narrowing_;
+  Mark narrowed_at_;  // zeros unless it is narrow now
 };
 
 }  // namespace lockstep::resp

@@ -28,6 +28,40 @@ void write_every_shape(Reply& reply) {
   reply.set(0);
 }
 
+TEST(Reply, ThatIsTooLongToStoreIsWrittenOnlyForItsHeirUntilItIsRewound) {
+  const Bytes item(kMiB, 'v');
+  for (const int protocol : {0, 2, 3}) {
+    Bytes sent;
+    Bytes expected;
+    Reply heir(protocol == 2 ? &sent : nullptr, protocol == 3 ? &sent : nullptr);
+    Reply plain(protocol == 2 ? &expected : nullptr, protocol == 3 ? &expected : nullptr);
+    Bytes resp2;
+    Bytes resp3;
+    Reply both(&resp2, &resp3);
+    Reply::Growing ignored = [](size_t /*bytes*/) {};
+    both.limit_weight(kGiB, &ignored);
+    both.narrow_past(kMiB, heir);
+    both.null();
+    plain.null();
+    const Reply::Mark start = both.mark();
+    for (Reply* reply : {&both, &plain}) {
+      const Reply::Gap gap = reply->leave_gap();
+      for (int count = 0; count < 4; ++count) reply->bulk(item);
+      const Reply::Mark middle = reply->mark();
+      reply->bulk(item);
+      reply->rewind(middle);
+      write_every_shape(*reply);
+      reply->insert_at(gap, [](Reply& head) { head.set(5); });
+    }
+    EXPECT_LT(resp2.size() + resp3.size(), expected.size() + (3 * kMiB));
+    heir.take(resp2, resp3);
+    EXPECT_TRUE(sent == expected);
+    both.rewind(start);
+    both.boolean(true);
+    EXPECT_EQ(resp2 + resp3, "$-1\r\n:1\r\n_\r\n#t\r\n");
+  }
+}
+
 TEST(Reply, WritesBothProtocolsAtOnce) {
   Bytes resp2;
   Bytes resp3;

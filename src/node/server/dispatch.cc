@@ -174,8 +174,9 @@ Flow route(Call& call, const commands::Command* command) {
   const Handler& handler = route.handler;
   if (call.connection.has_written()) return handler.stepwise(call);
   Redirection* redirection = call.session.redirection.get();
-  const bool is_ordinary =
-      route.reach == Reach::kData && !is_new_to_home(call) && (redirection == nullptr || redirection->lets_stay(call));
+  const bool holds_much = call.session.transaction && call.session.transaction->is_large();
+  const bool is_ordinary = route.reach == Reach::kData && !holds_much && !is_new_to_home(call) &&
+                           (redirection == nullptr || redirection->lets_stay(call));
   if (!is_ordinary && !call.connection.require_loop(Wait::kLoopToBegin)) return Flow::kLater;
   if (is_ordinary) redirection = nullptr;
   Home& home = call.connection.home();

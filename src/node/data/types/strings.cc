@@ -49,6 +49,7 @@ void sort_from(size_t depth, std::span<Headed> run, const Strings& strings) {
 }  // namespace
 
 std::vector<uint32_t> Strings::order() const {
+  if (size() > kUnpausedMax) txn_.expect_growth(size() * (sizeof(Headed) + sizeof(uint32_t)));
   std::vector<Headed> all(size());
   for (uint32_t index = 0; index < all.size(); ++index) all[index].index = index;
   sort_from(0, all, *this);

@@ -45,9 +45,9 @@ bool Pipeline::is_ordinary() const {
   const Transaction* transaction = session_.transaction.get();
   return session_.logged_in && session_.port != Port::kSentinel && session_.reply_mode == ReplyMode::kOn &&
          !session_.subscribed && !session_.monitoring && !session_.tracking && !session_.rdb_only &&
-         (transaction == nullptr || !transaction->logged_watch) && !refusals_.bars_writes() &&
-         !refusals_.covering(inbox_.offset()) && !first_.job && !first_.answer && !first_.waiter.hold &&
-         wait_ != Wait::kBarrier && !has_due_read();
+         (transaction == nullptr || (!transaction->logged_watch && !transaction->is_large())) &&
+         !refusals_.bars_writes() && !refusals_.covering(inbox_.offset()) && !first_.job && !first_.answer &&
+         !first_.waiter.hold && wait_ != Wait::kBarrier && !has_due_read();
 }
 
 // Holds and barriers belong to one thread, so its reads begin again on the next.

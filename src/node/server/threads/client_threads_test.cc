@@ -45,6 +45,13 @@ TEST_F(Threads, AWatchGuardsATransactionThatNeverLeavesItsThread) {
   EXPECT_EQ(node_.figure("connections_returned"), 0);
 }
 
+TEST_F(Threads, ALargeTransactionOfSmallCommandsIsGatheredOnTheLoop) {
+  client_("MULTI");
+  for (int key = 0; key < 300; ++key) client_(fmt::format("SET {} {}", key, Bytes(2000, 'v')));
+  EXPECT_EQ(node_.figure("connections_on_threads"), 0);
+  EXPECT_THAT(client_("EXEC"), StartsWith("[OK, OK"));
+}
+
 TEST_F(Threads, OnlyALargeWriteTakesItsConnectionStraightBackAfterAWaitForRoom) {
   front_.world.chaos().force("a connection leaves the loop at once", 0);
   for (const size_t bytes : {20 * kKiB, 5 * kKiB}) {

@@ -69,6 +69,8 @@ class Transaction {
   size_t held_bytes() const {
     return std::min(weight_ + watches_.size() * kWatchBytes + queued_.capacity() * sizeof(Queued), held_bytes_max_);
   }
+  // Its connection must then be on the loop: a client thread cannot have the cache make room for its copies.
+  bool is_large() const { return held_bytes() > 512 * kKiB; }
   // Unless another has set that flag, it sets it, and what it holds beyond so many bytes is taken from the cache.
   // Returns whether it has the flag.
   bool pass_budget(const std::shared_ptr<std::atomic<bool>>& oversize, size_t held_bytes_max) {

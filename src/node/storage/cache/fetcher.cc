@@ -79,6 +79,10 @@ void Fetcher::on_too_large_to_keep() {
   if (!cold()) suspends_ = Suspends::kAlways;
 }
 
+void Fetcher::unpin_earlier_reads() {
+  if (hold_ != nullptr && !hold_->waiting() && suspends_at_all_misses()) hold_->let_go({});
+}
+
 void Fetcher::suspend() {
   if (!suspend_()) give_up();
 }

@@ -92,9 +92,13 @@ void WorkingSet::let_go(Slot& slot) {
 void WorkingSet::release(size_t mark) {
   if (stopped_) return;
   const auto leaves = [&](Entry* entry) {
-    if (entry->state != State::kInUse) return true;
-    entry->slot->handles = 0;
-    return rest(*entry);
+    if (entry->state == State::kInUse) {
+      entry->slot->handles = 0;
+      if (!rest(*entry)) return false;
+    }
+    // A value that grew and shrank again while it was in use takes more than it now counts for.
+    if (entry->state == State::kIdle && write_ != nullptr) write_->free_slack(*entry->slot);
+    return true;
   };
   in_use_.erase(std::remove_if(in_use_.begin() + static_cast<ptrdiff_t>(mark), in_use_.end(), leaves), in_use_.end());
 }
@@ -137,6 +141,7 @@ void WorkingSet::end_idleness(Entry& entry) {
 
 void WorkingSet::shed_excess() {
   if (!is_large_ && !stopped_ && meter_.peak_bytes() > fetcher_.kept_bytes_max()) become_large();
+  if (meter_.peak_bytes() > room_.memory_bytes / 2) fetcher_.unpin_earlier_reads();  // nothing charges for those
   // The rest of the room is slack, since what is held may take more than it is charged.
   const uint64_t idle_bytes_max = (room_.memory_bytes - std::min(room_.memory_bytes, meter_.bytes())) / 2;
   while (meter_.idle_bytes() > idle_bytes_max) {

@@ -108,7 +108,7 @@ void Write::prepare_undo(Change& change, const Edit& edit, bool moves) {
 bool Write::must_move(const Change& change, size_t size) const {
   const Slot& slot = *change.slot;
   const size_t allocation = slot.item->allocation_for(size);
-  // A copy of the transaction's own never shrinks, so that a value which hovers at a class's edge is not copied again.
+  // No write shrinks the transaction's own copy, so that a value which hovers at a class's edge is not copied again.
   if (slot.item != slot.original) return allocation > change.allocation;
   return allocation != change.allocation || keeps_originals_ || !may_edit(change);
 }
@@ -212,6 +212,13 @@ void Write::drop_needless_undos(const Savepoint& released) {
   }
   undo_.erase(kept, undo_.end());
   undo_bytes_.resize(to);
+}
+
+void Write::free_slack(const Slot& slot) {
+  if (slot.item == slot.original) return;
+  Change& change = changes_[slot.change - 1];
+  const size_t needed = slot.item->allocation();
+  if (change.allocation > needed + (needed / 4)) move_to(change, slot.item->value_bytes, slot.item->value_bytes);
 }
 
 void Write::rollback(Savepoint savepoint) {

@@ -82,6 +82,7 @@ class Write {
   bool has_changed(const Slot& slot) const { return slot.change != 0 && changes_[slot.change - 1].writes > 0; }
   bool settle_undos(const Slot& slot);                  // returns false if a rollback may yet need its value
   void drop_needless_undos(const Savepoint& released);  // of those that were made since
+  void free_slack(const Slot& slot);  // of a copy whose value has shrunk. It ends all views of the record
   // These are for a Shedder, and a record whose item is a copy.
   bool may_shed(const Slot& slot) const { return changes_[slot.change - 1].writes == 1; }
   void replace_copy(Slot& slot, Item* item) {  // with its stub, or the other way round

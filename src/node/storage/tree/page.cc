@@ -196,12 +196,13 @@ std::vector<Piece> split(Bytes page, size_t bytes_max, bool ordered) {
   return pieces;
 }
 
-std::vector<Piece> pack_leaves(std::span<const View> items, size_t bytes_max, bool ordered) {
-  std::vector<Piece> leaves;
+void pack_leaves(std::span<const View> items, size_t bytes_max, bool ordered,
+                 Visitor<void(Piece leaf, bool is_last)> take) {
+  Bytes separator;
   Scratch page;
   uint16_t count = 0;
-  const auto end_leaf = [&] {
-    if (count > 0) leaves.back().page = page_header(0, count).append(page.view());
+  const auto end_leaf = [&](bool is_last) {
+    if (count > 0) take({page_header(0, count).append(page.view()), separator}, is_last);
     page.clear();
   };
   View before;
@@ -210,17 +211,16 @@ std::vector<Piece> pack_leaves(std::span<const View> items, size_t bytes_max, bo
     if (index + kAhead < items.size()) __builtin_prefetch(items[index + kAhead].data());
     const View item = items[index];
     size_t shared = shared_bytes(before, item, ordered);
-    if (leaves.empty() || kHeaderBytes + page.view().size() + item.size() - shared > bytes_max / 8 * 7) {
-      end_leaf();
-      leaves.push_back({{}, separator_of(item, shared, ordered)});
+    if (index == 0 || kHeaderBytes + page.view().size() + item.size() - shared > bytes_max / 8 * 7) {
+      end_leaf(false);
+      separator = separator_of(item, shared, ordered);
       shared = count = 0;
     }
     page.byte(shared).string(item.substr(shared));
     ++count;
     before = item;
   }
-  end_leaf();
-  return leaves;
+  end_leaf(true);
 }
 
 std::vector<Piece> pack_inner(int height, std::span<const Child> children) {

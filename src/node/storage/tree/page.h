@@ -190,7 +190,8 @@ struct Piece {
 // Halves a page until each piece is within `bytes_max` or has one entry.
 std::vector<Piece> split(Bytes page, size_t bytes_max, bool ordered);
 // One level of a new tree, with room to grow in each page.
-std::vector<Piece> pack_leaves(std::span<const View> items, size_t bytes_max, bool ordered);
+void pack_leaves(std::span<const View> items, size_t bytes_max, bool ordered,
+                 Visitor<void(Piece leaf, bool is_last)> take);
 std::vector<Piece> pack_inner(int height, std::span<const Child> children);
 // Of neighbours that both have entries.
 Bytes join(View left, View separator, View right, bool ordered);

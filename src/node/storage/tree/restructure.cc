@@ -1,6 +1,7 @@
 #include "node/storage/tree/restructure.h"
 
 #include <algorithm>
+#include <deque>
 
 #include "node/storage/tree/pending.h"
 
@@ -77,9 +78,17 @@ void Pages::set_root(Bytes page) {
 void Pages::fill(std::span<const View> items) {
   size_t bytes = 0;
   for (const View item : items) bytes += item.size() + 3;  // with its entry's header, at most
-  std::vector<Piece> level =
-      pack_leaves(items, bytes < shape_.root_bytes ? SIZE_MAX : shape_.leaf_bytes, shape_.ordered);
-  for (int height = 1; level.size() > 1; ++height) level = pack_inner(height, write(level, std::nullopt));
+  // Each leaf is written as soon as it is packed, since only then is it charged for.
+  std::deque<Piece> leaves;  // without their pages
+  std::vector<Child> children;
+  const auto take = [&](Piece leaf, bool is_last) {
+    if (is_last && leaves.empty()) return set_root(std::move(leaf.page));
+    children.push_back(write({&leaves.emplace_back(std::move(leaf)), 1}, std::nullopt).front());
+    Bytes().swap(leaves.back().page);
+  };
+  pack_leaves(items, bytes < shape_.root_bytes ? SIZE_MAX : shape_.leaf_bytes, shape_.ordered, take);
+  std::vector<Piece> level = pack_inner(1, children);
+  for (int height = 2; level.size() > 1; ++height) level = pack_inner(height, write(level, std::nullopt));
   if (!level.empty()) set_root(std::move(level.front().page));
 }
 
@@ -142,7 +151,7 @@ void Pages::drop(const Child& child, bool is_leaf) {
 
 // The page that was split keeps its id for the first piece, or for the piece that it already holds: so adding a
 // neighbour does not rewrite a huge item.
-std::vector<Child> Pages::write(std::vector<Piece>& pieces, std::optional<PageId> old_id) {
+std::vector<Child> Pages::write(std::span<Piece> pieces, std::optional<PageId> old_id) {
   cache::Record old;
   auto unchanged = pieces.end();
   auto heir = pieces.end();

@@ -27,7 +27,7 @@ class Pages {
   void read_inward(Inner inner, bool from_first, uint32_t reach);
   Bytes cut(View page, uint64_t first, uint64_t end);
   void drop(const Child& child, bool is_leaf);
-  std::vector<Child> write(std::vector<Piece>& pieces, std::optional<PageId> old_id);  // they point into the pieces
+  std::vector<Child> write(std::span<Piece> pieces, std::optional<PageId> old_id);  // they point into the pieces
 
   Home& home_;
   Shape shape_;
