@@ -11,7 +11,7 @@ from typing import Any
 import pytest
 
 from harness import Cluster, Error, encode
-from harness.busy_machine import Starvation, outcome, outcome_in_time
+from harness.busy_machine import Starvation, outcome
 from harness.slow_disk import slow_disk
 
 # Spins for ARGV[1] steps, then notes its number. A million steps are about 25,000 units.
@@ -110,8 +110,8 @@ def test_a_large_board_is_copied_and_trimmed_in_256_mb(make_cluster):
     client = cluster.client()
     for first in range(0, 600_000, 5000):
         client("ZADD", "board", *[word for rank in range(first, first + 5000) for word in (rank, f"player:{rank}")])
-    assert outcome_in_time(cluster, client, "ZRANGESTORE", "top", "board", -400_000, -1) == 400_000
-    assert outcome_in_time(cluster, client, "ZREMRANGEBYRANK", "board", 0, 299_999) == 300_000
+    assert outcome(client, "ZRANGESTORE", "top", "board", -400_000, -1) == 400_000
+    assert outcome(client, "ZREMRANGEBYRANK", "board", 0, 299_999) == 300_000
     assert [client("ZRANK", key, "player:300000") for key in ("board", "top")] == [0, 100_000]
 
 

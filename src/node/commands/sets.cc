@@ -148,6 +148,7 @@ Members set_union(Call& call, Args keys) {
   absl::flat_hash_set<View> seen;
   for (const Set& set : open_all(call, keys)) {
     set.each({}, [&](View member) {
+      call.txn().charge_search(member);
       if (!seen.contains(member)) seen.insert(members.emplace_back(keep(call.txn(), member)));
     });
   }

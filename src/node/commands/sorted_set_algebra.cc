@@ -188,6 +188,7 @@ class Combination {
     for (const Input& input : inputs_) {
       input.each({}, [&](View member, double score) {
         const double weighted = zero_if_nan(score * input.weight);
+        txn_.charge_search(member);
         if (const auto place = &input == &inputs_.front() ? places.end() : places.find(member); place != places.end()) {
           members.score(*place) = aggregate(members.score(*place), weighted);
         } else {

@@ -48,7 +48,7 @@ void Admission::submit(Request request, uint64_t ticket, Outbox& outbox) {
   submission.seed = draws_.seed_for(request, now);
   if (hides_keys(request) && may_meet_cold_records()) submission.kind = Depths::kind_of(request);
   const bool preflighted = submission.preflighted = needs_preflight(request) || was_crowded_out(submission);
-  if (preflighted || queues_.contains(request.connection) || turns_.is_still()) {
+  if (preflighted || must_queue(request.connection, now)) {
     Waiting waiting{submission, operation_of(request)};
     if (preflighted) waiting.preflight = preflighter_.preflight(request, names_many_keys(request), submission.seed);
     Queue& queue = queue_of(request.connection);
@@ -68,8 +68,7 @@ void Admission::submit(Request request, uint64_t ticket, Outbox& outbox) {
 bool Admission::submit_plain(const EncodedRequest& request, uint64_t ticket, Instant now, Outbox& outbox) {
   outbox_ = &outbox;
   const OpenTerms terms = OpenTerms::of(request);
-  if (draws_.keeps_any() || queues_.contains(terms.connection) || turns_.is_still() ||
-      chaos_.sometimes("a plain write is decoded")) {
+  if (draws_.keeps_any() || must_queue(terms.connection, now) || chaos_.sometimes("a plain write is decoded")) {
     return false;
   }
   const Submission submission{.ticket = ticket,
@@ -81,6 +80,11 @@ bool Admission::submit_plain(const EncodedRequest& request, uint64_t ticket, Ins
     terms.close(bytes, first_scale(terms.scale), state_.allowances.mark(pace_.window_units(now)));
   });
   return true;
+}
+
+// A client thread may have accepted a write just before the halt.
+bool Admission::must_queue(uint32_t connection, Instant now) const {
+  return queues_.contains(connection) || turns_.is_still() || is_halted(now);
 }
 
 uint8_t Admission::first_scale(uint8_t wanted) {
@@ -209,6 +213,7 @@ void Admission::on_voided(Submission& own, View operation) {
 void Admission::on_heavy(feed::Incarnation origin, Duration took) {
   turns_.on_turn_over(origin, took);
   const Instant now = loop_.now();
+  last_heavy_at_ = now;
   margins_.on_heavy(std::max(took, now - held_up_since_.value_or(now)), now);
   if (!queues_.empty()) alarm_->this_turn();
 }
@@ -305,11 +310,21 @@ void Admission::fence_bounces() {
   }
 }
 
-bool Admission::holds_writes(Instant now) const { return held_up_since_ && now - *held_up_since_ > kHeldUpMax; }
+bool Admission::is_halted(Instant now) const {
+  return turns_.is_halted(now) || (held_up_since_ && turns_.has_halted());
+}
+
+bool Admission::holds_writes(Instant now) const {
+  return is_halted(now) || (held_up_since_ && now - *held_up_since_ > kHeldUpMax);
+}
 
 // A small one has lost nothing by trying, and may be a bystander that has only waited for others to hold still.
 Duration Admission::margin_of(const Queue& queue, Instant now) const {
-  if (queue.waiting.front().submission.scale > Terms::kOrdinaryScale) return margins_.of_heavy(now);
+  if (queue.waiting.front().submission.scale > Terms::kOrdinaryScale) {
+    // Between regions the halt takes long. If that counted, a write that had its turn in time might never run.
+    if (turns_.awaits_halts()) return 0us;
+    return queue.moved_at >= last_heavy_at_ ? margins_.of_lone_heavy(now) : margins_.of_heavy(now);
+  }
   if (!queue.costly && link_units(queue) <= Allowances::kSmallUnits) return 0us;
   return margins_.of_ordinary(now, std::max(queues_.size(), pace_.is_slow(now) ? kUnseenConnections : 0));
 }
@@ -448,11 +463,14 @@ std::optional<Bytes> Admission::footprint_of_quiet_preflight() {
   return chosen->findings ? std::optional(chosen->findings->footprint) : std::nullopt;
 }
 
-// One that has no footprint can use any turn.
-bool Admission::take_turn() {
-  Outbox* outbox = listener_.outbox();
-  if (outbox == nullptr) return false;
+bool Admission::can_take_turn() {
+  if (listener_.outbox() == nullptr) return false;
   refuse_the_late();
+  return taker_of_turn() != nullptr;
+}
+
+// One that has no footprint can use any turn.
+Admission::Queue* Admission::taker_of_turn() {
   const Preflighter::PreflightPtr chosen = chosen_.lock();
   Queue* taker = nullptr;
   const auto rank = [&](const Queue& queue) {
@@ -463,7 +481,14 @@ bool Admission::take_turn() {
     if (queue.waiting.front().preflight && queue.waiting.front().preflight != chosen) continue;
     if (taker == nullptr || rank(queue) < rank(*taker)) taker = &queue;
   }
-  if (taker == nullptr) return false;
+  return taker;
+}
+
+bool Admission::take_turn() {
+  Outbox* outbox = listener_.outbox();
+  Queue* taker = taker_of_turn();
+  if (outbox == nullptr || taker == nullptr) return false;
+  const Preflighter::PreflightPtr chosen = chosen_.lock();
   ++counters_.heavy_writes;
   // The same write from another connection may take another way after this one.
   for (auto& [connection, queue] : queues_) {

@@ -101,7 +101,9 @@ class Admission final : private Turns::Owner {
   bool next_needs_quiet_preflight() override;
   void begin_quiet_preflight() override;
   std::optional<Bytes> footprint_of_quiet_preflight() override;
+  bool can_take_turn() override;
   bool take_turn() override;
+  Queue* taker_of_turn();
 
   static bool is_measured(const Submission& own) { return own.kind || own.is_from_queue(); }
   void measure(const Submission& own, uint64_t units, uint32_t links);
@@ -111,6 +113,8 @@ class Admission final : private Turns::Owner {
   void on_fence(const Fence& fence);
   void wait(Queue& queue, size_t place, Waiting waiting);
   Waiting take_first(Queue& queue);
+  bool is_halted(Instant now) const;
+  bool must_queue(uint32_t connection, Instant now) const;
   uint8_t first_scale(uint8_t wanted);
   bool needs_preflight(const Request& request);
   bool was_crowded_out(const Submission& own) const;  // or another of its kind
@@ -148,6 +152,7 @@ class Admission final : private Turns::Owner {
   bool probing_ = false;
   Outbox* outbox_ = nullptr;  // also while the node may not propose
   std::optional<Instant> held_up_since_;
+  Instant last_heavy_at_;  // when it ended
   Margins margins_;
   Pace pace_;
   Instant paces_links_until_;

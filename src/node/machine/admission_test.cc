@@ -128,6 +128,16 @@ TEST_F(Admitted, AQueuedWriteIsSentOrKeptWheneverTheLeaseEnds) {
   EXPECT_GT(rig.outbox.operations(), 0);
 }
 
+TEST_F(Admitted, AWriteThatWasAcceptedJustBeforeAHaltStaysOutOfTheLog) {
+  world.run_for(100ms);
+  send({{"EVAL", "for i = 1, 3e7 do end", "0"}});
+  const Admission& admission = rig.machine->admission();
+  ASSERT_TRUE(world.run_until([&] { return admission.counters().heavy_writes == 1; }, 1s));
+  const uint64_t small = send({{"SET", "bystander", "1"}});
+  EXPECT_EQ(admission.waiting_operations(), 1);
+  EXPECT_TRUE(world.run_until([&] { return replies.contains(small); }, 100ms));
+}
+
 TEST_F(Admitted, ACostlyPipelineGoesOnForAsLongAsItsTimeIsRenewed) {
   round_of_the_log = 200ms;
   world.run_for(100ms);

@@ -78,6 +78,7 @@ TEST_P(LargeJobs, EndAlikeWhereverTheirChangesLie) {
   for (MachineRig* rig : {&roomy, &overflowing}) {
     rig->on_reply = [&, rig](uint64_t /*ticket*/, View reply) { replies[rig].emplace_back(reply); };
     rig->restart_as_sender();
+    if (rig == &overflowing && GetParam() % 2 == 0) rig->machine->ground().cache.set_work_bytes(64 * kKiB);
     rig->play(log);
   }
   for (int crashes = 0; crashes < 5; ++crashes) {
@@ -126,6 +127,57 @@ TEST_F(ALargeWrite, IsHiddenUntilItEndsAndWholeAtOnce) {
   rig.play(log);
   ASSERT_TRUE(overflow().store_is_stale());
   EXPECT_EQ(letters(), R"("b""b")");
+}
+
+TEST_F(ALargeWrite, OverflowsSoonerInAProcessThatIsSmallerThanTheNodes) {
+  const uint64_t written = overflow().bytes_written();
+  log.write({split("LOCKSTEP SET work-limit-bytes 0"), set_all('b')});
+  rig.play(log);
+  EXPECT_EQ(overflow().bytes_written(), written);
+  rig.machine->ground().cache.set_work_bytes(kMiB);
+  log.write({set_all('c')});
+  rig.play(log);
+  EXPECT_GT(overflow().bytes_written(), written + (6 * kMiB));
+  EXPECT_EQ(letters(), R"("c""c")");
+}
+
+TEST_F(ALargeWrite, MakesRoomForItsCommitALittleAtATime) {
+  cache::Cache& cache = rig.machine->ground().cache;
+  cache::RetainedSnapshot snapshot(cache, nullptr);
+  cache::Txn txn(cache, cache::Txn::Kind::kRetained);
+  txn.read_from(&snapshot);
+  txn.begin({UINT64_MAX, UINT64_MAX});
+  for (int key = 0; key < 50'000; ++key) txn.find(keyspace::kPartSpace, std::to_string(key)).assign("v");
+  size_t asked = 0;
+  size_t asked_by_last_pause = 0;
+  cache.on_growth([&](size_t bytes) { EXPECT_LE(asked = bytes, asked_by_last_pause + kMiB); });
+  txn.pause_with([&] {
+    asked_by_last_pause = asked;
+    return true;
+  });
+  txn.make_room_to_commit();
+  EXPECT_GT(asked, 8 * kMiB);
+  txn.abort();
+  cache.on_growth(nullptr);
+}
+
+TEST(AUnionOfLongMembers, PaysForHashingAndComparingThem) {
+  sim::World world(1);
+  WrittenLog log;
+  log.upgrade();
+  const Bytes member(kMiB, 'm');
+  log.write({{"SADD", "s", member}, split("LOCKSTEP SET work-limit-units 100000")});
+  for (const size_t count : {20, 50}) {
+    for (Words words :
+         {split(fmt::format("SUNIONSTORE s{}", count)), split(fmt::format("ZUNIONSTORE z{0} {0}", count))}) {
+      words.insert(words.end(), count, "s");
+      log.write({words});
+    }
+  }
+  MachineRig rig(world, {});
+  rig.play(log);
+  EXPECT_EQ(rig.read("EXISTS s20 z20"), "2");
+  EXPECT_EQ(rig.read("EXISTS s50 z50"), "0");
 }
 
 TEST_F(ALargeWrite, IsListedByAScanBeforeTheStoreHasIt) {

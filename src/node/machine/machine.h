@@ -119,6 +119,7 @@ class Machine final : private Applier::Listener {
   void on_signal(Kind kind, feed::Incarnation origin, View detail) override;
   void on_changed() override;
   void on_entry_applied() override;
+  bool may_commit(Instant began_at) override { return listener_.may_commit(began_at); }
   void on_rest() override;
 
   // Null: the latest state.

@@ -20,6 +20,10 @@ class Margins {
   }
 
   Duration of_heavy(Instant now) const { return std::clamp<Duration>(2 * heavy_.at(now) - kGrace, 300ms, kMax); }
+  // One that has waited for no other has only been getting its turn, which it would have to do again after a refusal.
+  Duration of_lone_heavy(Instant now) const {
+    return std::clamp<Duration>(heavy_.at(now) * 5 / 4 - kGrace, 300ms, kLoneMax);
+  }
   Duration of_ordinary(Instant now, size_t connections) const {  // that are waiting
     const int windows = std::min(static_cast<int>(connections), kWindowsAhead);
     // Short delays say little in a crowd: all nodes may have been holding back, and then they all send at once.
@@ -29,6 +33,7 @@ class Margins {
 
  private:
   static constexpr Duration kMax = 1s;
+  static constexpr Duration kLoneMax = 500ms;
   static constexpr Duration kWindowTime = 100ms;
   static constexpr int kWindowsAhead =
       5;  // in a crowd, where one request waited for a window of work, the next may for so many

@@ -94,7 +94,9 @@ void Outbox::forget(const Batch& batch, Visitor<void(uint64_t ticket)> lost) {
 
 void Outbox::settle(uint64_t next_sequence, Visitor<void(uint64_t ticket)> lost) {
   if (sent_.empty() || sent_.front().sequence >= next_sequence) return;
+  const size_t operations_before = operations_;
   for (; !sent_.empty() && sent_.front().sequence < next_sequence; sent_.pop_front()) forget(sent_.front(), lost);
+  window_.on_applied(loop_.now(), operations_before - operations_);
   log_.settle(next_sequence - 1);
 }
 

@@ -6,6 +6,7 @@
 #include "log/feed/log_client.h"
 #include "node/machine/operation.h"
 #include "node/machine/submission.h"
+#include "node/machine/write_window.h"
 
 namespace lockstep::machine {
 
@@ -28,6 +29,7 @@ class Outbox {
 
   size_t bytes() const { return bytes_; }
   size_t operations() const { return operations_; }
+  WriteWindow& window() { return window_; }
 
  private:
   struct Batch {
@@ -49,6 +51,7 @@ class Outbox {
   std::deque<Batch> sent_;
   size_t bytes_ = 0;
   size_t operations_ = 0;
+  WriteWindow window_;
   std::unique_ptr<io::Alarm> sealer_;
 };
 

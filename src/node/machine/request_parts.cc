@@ -30,11 +30,23 @@ std::optional<Part> decode_part(View operation, feed::Incarnation origin) {
   return Part{name, in.rest()};
 }
 
-// Those of a node that has left, which will never send their join.
-void erase_abandoned_parts(const feed::Roster& roster, cache::Txn& txn) {
+void erase_parts_of_others(const feed::Roster& roster, cache::Txn& txn) {
   txn.scan(kPartSpace, 0, txn.size(kPartSpace).records + 1, [&](View name, View /*head*/) {
     if (!roster.seats().contains(load<Name>(name.data()).origin)) txn.erase_unread(kPartSpace, name, kPartBytes);
   });
+}
+
+// Returns false if that was cold. It is then undone, and the hold is waiting.
+bool transact(cache::Cache& cache, cache::Hold& hold, Visitor<void(cache::Txn&)> body) {
+  cache::Txn txn(cache);
+  txn.begin(kNoLimit, &hold);
+  try {
+    body(txn);
+  } catch (const cache::OverWorkLimit&) {  // NOLINT(bugprone-empty-catch): without a limit, the run is cold
+  }
+  const bool is_cold = txn.cold();
+  is_cold ? txn.abort_and_wait(hold) : txn.commit();
+  return !is_cold;
 }
 
 }  // namespace
@@ -60,7 +72,8 @@ PartJoiner::Step PartJoiner::advance(View operation, feed::Incarnation origin, c
                                      cache::Cache& cache, cache::Hold& hold) {
   const std::optional<Part> part = decode_part(operation, origin);
   if (!part) return Step::kStored;
-  const auto& [own, bytes] = *part;
+  const Name own = part->name;
+  const View bytes = part->bytes;
   const bool is_join = part->is_join();
   const Name name = is_join ? Name{origin, own.id, request_.size() / kPartBytes} : own;
   if (is_join && name.index == own.index) {
@@ -68,26 +81,24 @@ PartJoiner::Step PartJoiner::advance(View operation, feed::Incarnation origin, c
     return Step::kJoined;
   }
 
-  cache::Txn txn(cache);
-  txn.begin(kNoLimit, &hold);
-  cache::Record record;
-  try {
-    if (!is_join && own.index == 0) erase_abandoned_parts(roster, txn);
-    record = txn.find(kPartSpace, bytes_of(name));
-  } catch (const cache::OverWorkLimit&) {  // NOLINT(bugprone-empty-catch): without a limit, the run is cold
-  }
-  if (txn.cold()) {
-    txn.abort_and_wait(hold);
-    return Step::kCold;
-  }
-  const bool goes_on = is_join && record.exists();
-  if (goes_on) {
-    if (request_.empty()) request_.reserve((std::min(own.index, txn.size(kPartSpace).records) + 1) * kPartBytes);
-    request_.append(record.value());
-  }
-  is_join ? record.erase() : record.assign(bytes);
-  txn.commit();
-  return goes_on ? Step::kGoesOn : Step::kStored;
+  bool goes_on = false;
+  const bool is_done = transact(cache, hold, [&](cache::Txn& txn) {
+    if (!is_join && own.index == 0) erase_parts_of_others(roster, txn);  // behaviour 4 erases them only here
+    cache::Record record = txn.find(kPartSpace, bytes_of(name));
+    if (txn.cold()) return;
+    goes_on = is_join && record.exists();
+    if (goes_on) {
+      if (request_.empty()) request_.reserve((std::min(own.index, txn.size(kPartSpace).records) + 1) * kPartBytes);
+      request_.append(record.value());
+    }
+    is_join ? record.erase() : record.assign(bytes);
+  });
+  return !is_done ? Step::kCold : goes_on ? Step::kGoesOn : Step::kStored;
+}
+
+bool erase_abandoned_parts(const feed::Roster& roster, cache::Cache& cache, Visitor<cache::Hold&()> make_hold) {
+  if (!cache.sizes().contains(kPartSpace)) return true;
+  return transact(cache, make_hold(), [&](cache::Txn& txn) { erase_parts_of_others(roster, txn); });
 }
 
 std::optional<Bytes> PartCollector::add(View operation, feed::Incarnation origin) {

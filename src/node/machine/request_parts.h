@@ -41,6 +41,10 @@ class PartJoiner {
   Bytes request_;
 };
 
+// Erases the parts of nodes that have left or restarted, which will never send their join. Outside any transaction.
+// Returns false if the hold is waiting, and it must be called again.
+bool erase_abandoned_parts(const feed::Roster& roster, cache::Cache& cache, Visitor<cache::Hold&()> make_hold);
+
 // Joins in memory, for one who reads the log without applying it.
 class PartCollector {
  public:

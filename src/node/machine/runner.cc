@@ -149,7 +149,8 @@ Runner::End Runner::try_run(const Request* request, const Run& how, resp::Reply&
   txn_.begin(limit, how.hold);
   txn_.set_prices({.passes = catalog_->behaviour >= 2,
                    .huge_records = catalog_->behaviour >= 3,
-                   .large_jobs = catalog_->behaviour >= 4});
+                   .large_jobs = catalog_->behaviour >= 4,
+                   .searches = catalog_->behaviour >= 5});
   txn_.give_up_past(how.patience);
   if (request != nullptr && how.purpose != Purpose::kPrepare) choose_accounting(context, txn_.has_patience());
   first_look_.reset();
@@ -203,6 +204,11 @@ Runner::End Runner::try_run(const Request* request, const Run& how, resp::Reply&
 
   if (how.purpose == Purpose::kApply && catalog_->behaviour >= 4 && (request == nullptr || !request->steps.empty()))
     bar_earlier_times(context);
+
+  if (how.purpose == Purpose::kApply && txn_.tracks_working_set() && !txn_.cold() && !outcome.bounced) {
+    txn_.make_room_to_commit();
+    if (how.before_commit != nullptr) (*how.before_commit)();
+  }
 
   // A cold run may meet a deadline that a warm one does not, so one that has given up must not decide a logged time.
   const bool heeds_time = !context.writable || (context.is_backdated() && !txn_.gave_up());

@@ -28,6 +28,7 @@ class Runner {
     keyspace::Events* events = nullptr;
     keyspace::Effects* effects = nullptr;
     Callback<size_t(View key)>* followers = nullptr;  // see keyspace::Context
+    Task* before_commit = nullptr;                    // of a long write. It may pause
     Watches watches;
     uint32_t sweep_pass = 0;
     bool traced = false;

@@ -41,6 +41,7 @@ class Lane {
 
   // From inside the body. False: it must give up.
   bool wait() { return stop(Stop::kWaits); }
+  bool poll() { return stop(Stop::kShortOfMemory); }  // it is resumed in a few milliseconds
   void suspend_at_misses();
 
  private:

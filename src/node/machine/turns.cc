@@ -13,6 +13,10 @@ constexpr Duration kKept = 2s;
 constexpr Duration kKeptWhileOthersWait = 300ms;
 constexpr Duration kRightOfWayMax = 600ms;
 constexpr Duration kStillMax = 400ms;
+// A node whose trip through the log is shorter has halted in time, even if its word has yet to arrive.
+constexpr Duration kPatienceWithHalt = 250ms;
+// In case the caller is lost. Once its write has begun, Admission holds the others for as long as it takes.
+constexpr Duration kHaltMax = 1s;
 constexpr Duration kPreflightPollPeriod = 1ms;
 constexpr Duration kOfferPeriod = 5ms;
 constexpr Duration kSilenceMax = 3s;  // then the caller is taken to be gone
@@ -46,6 +50,11 @@ void Turns::on_word(feed::Incarnation origin, Word word) {
                      turn_->reading.erase(origin);
                      turn_->ready.insert(origin);
                      turn_->heard_at = ground_.env.loop.now();
+                   },
+                   [&](const Halt& said) {
+                     if (!is_first(said.call)) return;
+                     turn_->halted.insert(origin);
+                     halt(calls_.front(), *turn_);
                    },
                    [&](const Pass&) { on_turn_over(origin, 0us); }},
              word);
@@ -85,7 +94,7 @@ void Turns::drop_first() {
   if (calls_.front().origin == owner_.incarnation()) calling_ = false;
   calls_.pop_front();
   turn_.reset();
-  still_until_ = {};
+  still_until_ = halted_until_ = {};
 }
 
 void Turns::advance() {
@@ -113,7 +122,7 @@ bool Turns::go_on(const OpenCall& call, Turn& turn) {
     if (turn.stills) still_until_ = ground_.env.loop.now() + kStillMax;
   }
   if (!turn.given_at && !await_others(turn)) return false;
-  if (own && !turn.taken) turn.stills ? preflight(call, turn) : offer(turn);
+  if (own && !turn.taken) turn.stills ? preflight(call, turn) : offer(call, turn);
   return !own || turn.taken;
 }
 
@@ -173,13 +182,36 @@ bool Turns::await_others(Turn& turn) {
   return true;
 }
 
-void Turns::offer(Turn& turn) {
-  turn.taken = owner_.take_turn();
-  if (turn.taken) return;
+void Turns::offer(const OpenCall& call, Turn& turn) {
+  if (owner_.can_take_turn()) {
+    if (ground_.state.catalog.behaviour >= 5) halt(call, turn);
+    if (turn.halted_at && !have_all_halted(turn)) return;
+    turn.taken = owner_.take_turn();
+    if (turn.taken) return;
+  }
   const bool was_slow = turn.said_reading_at || *turn.given_at - *turn.listed_at > kPatience / 2;
-  const Duration kept = !was_slow ? 0us : calls_.size() > 1 ? kKeptWhileOthersWait : kKept;
+  const Duration kept = !was_slow || turn.halted_at ? 0us : calls_.size() > 1 ? kKeptWhileOthersWait : kKept;
   turn.taken = ground_.env.loop.now() >= *turn.given_at + kept;
   turn.taken ? void(owner_.say(Pass{})) : alarm_->after(kOfferPeriod);
+}
+
+void Turns::halt(const OpenCall& call, Turn& turn) {
+  if (turn.halted_at) return;
+  turn.halted_at = turn.heard_at = ground_.env.loop.now();
+  halted_until_ = *turn.halted_at + kHaltMax;
+  owner_.say(Halt{call.version});
+}
+
+bool Turns::awaits_halts() const {
+  return has_halted() && calls_.front().origin == owner_.incarnation() && !turn_->taken;
+}
+
+// Of the other nodes that were ready. One that is slow to answer puts only its own writes at risk.
+bool Turns::have_all_halted(const Turn& turn) {
+  const auto has_halted = [&](feed::Incarnation node) {
+    return node == owner_.incarnation() || turn.halted.contains(node);
+  };
+  return std::ranges::all_of(turn.ready, has_halted) || has_come(*turn.halted_at + kPatienceWithHalt);
 }
 
 // Else it sets the alarm for then.

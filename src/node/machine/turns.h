@@ -5,6 +5,10 @@
 // have, the caller logs the write. A node that does not answer in time is not waited for again until it does, and
 // stragglers are waited for only within a budget. Nothing here decides an outcome.
 //
+// Nobody knows how long the write will run, and any write behind it in the log would be in doubt by then. So just
+// before it, the caller *halts* its other writes and says so, and each node that hears it does the same. Halted writes
+// wait outside the log, where they can still be refused.
+//
 // A script whose way other writes keep changing is preflighted in its turn. Before that, every node says that it is
 // ready and holds *still*: it logs no write until the turn is over, or for a few hundred milliseconds.
 #pragma once
@@ -30,8 +34,8 @@ class Turns {
     virtual bool next_needs_quiet_preflight() = 0;    // then, instead, these two are called while all hold still
     virtual void begin_quiet_preflight() = 0;
     virtual std::optional<Bytes> footprint_of_quiet_preflight() = 0;  // once it is known
-    // Logs that write and returns true, if it can. Asked again and again during this node's turn.
-    virtual bool take_turn() = 0;
+    virtual bool can_take_turn() = 0;                                 // asked again and again during this node's turn
+    virtual bool take_turn() = 0;  // then logs that write, unless this node may no longer propose
   };
 
   Turns(const DryRun::Ground& ground, Owner& owner)
@@ -43,6 +47,9 @@ class Turns {
   // for long, no heavy write would ever be in time.
   bool has_right_of_way(Instant now) const { return now < right_of_way_until_; }
   bool is_still() const { return still_until_ != Instant() && ground_.env.loop.now() < still_until_; }
+  bool is_halted(Instant now) const { return now < halted_until_; }
+  bool has_halted() const { return halted_until_ != Instant(); }  // for the turn that is under way, however long ago
+  bool awaits_halts() const;                                      // for this node's own turn
 
   // From the log.
   void on_word(feed::Incarnation origin, Word word);
@@ -72,6 +79,8 @@ class Turns {
     std::optional<Instant> stragglers_since;  // only they have been awaited
     Instant stragglers_until;
     std::optional<Instant> given_at;
+    std::optional<Instant> halted_at;
+    Nodes halted;
     bool taken = false;
   };
 
@@ -83,7 +92,9 @@ class Turns {
   bool await_others(Turn& turn);
   void announce(const OpenCall& call, Turn& turn);
   void preflight(const OpenCall& call, Turn& turn);
-  void offer(Turn& turn);
+  void offer(const OpenCall& call, Turn& turn);
+  void halt(const OpenCall& call, Turn& turn);
+  bool have_all_halted(const Turn& turn);
   bool has_come(Instant time);
   bool is_first(keyspace::Version call) const { return turn_ && calls_.front().version == call; }
   Turn& begin_turn();
@@ -97,6 +108,7 @@ class Turns {
   StragglerBudget budget_;
   Instant rested_at_;
   Instant still_until_;
+  Instant halted_until_;
   Instant right_of_way_until_;
   Instant right_of_way_again_at_;
   bool calling_ = false;

@@ -8,6 +8,8 @@ void Vouchers::note(feed::Incarnation origin, View operation) {
   Other& other = others_[origin];  // it may have joined and left meanwhile
   if (kind_of(operation) != Kind::kStrain) return void(other.needed = true);
   const std::optional<Voucher> voucher = deserialize<Voucher>(operation.substr(1));
+  other.has_finished |= operation.substr(1) == Voucher::kFinished;
+  is_passed_ |= voucher ? voucher->applied > own_.applied : operation.substr(1) == Voucher::kAhead;
   if (!voucher) return void(other.needed |= operation.substr(1) == Voucher::kAhead);
   if (voucher->applied > own_.applied) {
     other.needed = true;
@@ -22,6 +24,14 @@ Position Vouchers::vouched_by_any() const {
     if (other.needed) least = std::min(least, other.vouched);
   }
   return least;
+}
+
+Position Vouchers::sign_of_unfinished() const {
+  Position latest = 0;
+  for (const auto& [member, other] : others_) {
+    if (!other.has_finished) latest = std::max(latest, other.vouched);
+  }
+  return is_passed_ ? 0 : latest;
 }
 
 Position Vouchers::vouched() const {

@@ -19,7 +19,8 @@ namespace lockstep::machine {
 
 // The detail of a strain. Releases up to 0.3.0 give none, and ignore it.
 struct Voucher {
-  static constexpr View kAhead = "a";  // in its place, from a node that has passed one which is held up
+  static constexpr View kAhead = "a";     // in its place, from a node that has passed one which is held up
+  static constexpr View kFinished = "f";  // likewise, from behaviour 5: see member/commit_wait.h
 
   keyspace::Version applied = 0;
   Position received = 0;
@@ -35,14 +36,19 @@ class Vouchers {
   // While the log was committed no further than this, no member had acknowledged anything that this copy lacks.
   Position vouched_by_any() const;
   Position vouched() const;  // and a majority had shown nothing
+  // Grows while some other member says that it is still running the same operation. 0 if none does, or one has passed
+  // it.
+  Position sign_of_unfinished() const;
 
  private:
   struct Other {
     Position vouched = 0;
     bool needed = false;
+    bool has_finished = false;
   };
 
   Voucher own_;
+  bool is_passed_ = false;
   absl::flat_hash_map<feed::Incarnation, Other> others_;
 };
 

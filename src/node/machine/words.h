@@ -34,8 +34,12 @@ struct Still {  // from behaviour 3
   keyspace::Version call = 0;
   FIELDS(call)
 };
+struct Halt {  // from behaviour 5. Its node logs no further write until the turn is over
+  keyspace::Version call = 0;
+  FIELDS(call)
+};
 struct Pass {};  // the caller has no use for its turn
 
-using Word = std::variant<Fence, Call, Ready, Pass, List, Reading, Still>;
+using Word = std::variant<Fence, Call, Ready, Pass, List, Reading, Still, Halt>;
 
 }  // namespace lockstep::machine

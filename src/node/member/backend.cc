@@ -7,12 +7,9 @@
 namespace lockstep::node {
 namespace {
 
-// Of this node's operations that are on their way through the log. Beyond either it is crowded.
+// Of this node's operations that are on their way through the log. Beyond this, or its write window, it is crowded.
 constexpr size_t kOutboxBytesMax = 4 * kMiB;
-constexpr size_t kOutboxOperationsMax = 8192;
-constexpr size_t kOutboxOperationsMin = 1024;
 constexpr size_t kOutgoingBytesMax = 16 * kMiB;  // past this even small writes wait, and are then refused
-constexpr size_t kClusterOperationsMax = 16384;  // shared out, since each may use all of its small allowance
 
 // What FLUSHALL and FUNCTION FLUSH would leave.
 uint64_t lasting_bytes(const keyspace::Catalog& catalog, const cache::Cache& cache) {
@@ -147,8 +144,7 @@ View Node::hindrance() const {
 
 size_t Node::log_room() {
   machine::Machine& machine = copy_->machine();
-  const size_t share = kClusterOperationsMax / std::max<size_t>(machine.state().roster.seats().size(), 1);
-  const size_t operations_max = std::clamp(share, kOutboxOperationsMin, kOutboxOperationsMax);
+  const size_t operations_max = outbox_->window().operations_max(now_, machine.state().roster.seats().size());
   const size_t operations = outbox_->operations() + machine.admission().waiting_operations();
   return std::min(kOutboxBytesMax - std::min(kOutboxBytesMax, outgoing_bytes()),
                   (operations_max - std::min(operations_max, operations)) * kBytesPerRequest);

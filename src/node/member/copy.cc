@@ -197,8 +197,20 @@ void Copy::seek_vouchers() {
   const Instant now = loop_.now();
   const machine::Vouchers vouchers = machine_->applier().vouchers(owner_.incarnation());
   owner_.on_vouched(inquiry_.has_had_time(now) ? vouchers.vouched_by_any() : vouchers.vouched());
+  if (commit_wait_) commit_wait_->hear(vouchers, now);
   if (inquiry_.is_due(owner_.lease_left()) && propose(machine::Kind::kStrain, Inquiry::kQuestion))
     inquiry_.on_asked(now);
+}
+
+bool Copy::may_commit(Instant began_at) {
+  const Instant now = loop_.now();
+  if (!commit_wait_) {
+    if (now - began_at < CommitWait::kRunMin || !propose(machine::Kind::kStrain, machine::Voucher::kFinished))
+      return true;
+    commit_wait_.emplace(began_at, now).hear(machine_->applier().vouchers(owner_.incarnation()), now);
+  }
+  if (commit_wait_->is_over(now, owner_.lease_left())) commit_wait_.reset();
+  return !commit_wait_;
 }
 
 void Copy::on_rest() {

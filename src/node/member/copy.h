@@ -3,6 +3,7 @@
 
 #include "common/base/throttled_warning.h"
 #include "node/member/auditor.h"
+#include "node/member/commit_wait.h"
 #include "node/member/digests.h"
 #include "node/member/gate.h"
 #include "node/member/inquiry.h"
@@ -93,6 +94,7 @@ class Copy final : private machine::Machine::Listener {
   }
   void on_signal(machine::Kind kind, feed::Incarnation origin, View detail) override;
   void on_entry_applied() override;
+  bool may_commit(Instant began_at) override;
   void on_rest() override;
   void on_damage(const Status& cause) override { owner_.on_damage(cause); }
   void on_growth(size_t bytes) override { owner_.on_growth(bytes); }
@@ -145,6 +147,7 @@ class Copy final : private machine::Machine::Listener {
   std::unique_ptr<io::Worker> dump_worker_ = loop_.worker("dump", io::Urgency::kBackground);
   SharedDuty audits_;
   Inquiry inquiry_;
+  std::optional<CommitWait> commit_wait_;
   SharedDuty answers_;  // to others' inquiries
   Throttle throttle_;
   Instant others_serve_until_;  // as far as their writes show

@@ -104,6 +104,66 @@ TEST_F(SlowCores, KnownLimitAWriteThatOutlastsItsDeadlineIsInDoubt) {
   EXPECT_EQ(answers[Kind::kReply], 1);
 }
 
+TEST_F(SlowCores, ANodeThatTakesTwiceAsLongOverALongWriteKeepsServing) {
+  slow_down(10);
+  cluster.node(2).machine.loop().processor().set_costs({.turn = 120us});
+  send(0, 1, 900'000);
+  world.run_for(20s);
+  ASSERT_EQ(answers[Kind::kUnknown], 1);
+  for (sim::Member& member : cluster.nodes()) EXPECT_EQ(member.figure("leases_lost"), 0);
+  send(2, 1, 1);
+  await_answers();
+  EXPECT_EQ(answers[Kind::kReply], 1);
+}
+
+TEST_F(SlowCores, LargeWritesAreServedBesideLoadersThatCrowdTheWayToTheLog) {
+  slow_down(2);
+  for (int loader = 0; loader < 3; ++loader) {
+    sim::Connection& connection = connections.emplace_back(cluster, verdict, 0);
+    for (int write = 0; write < 300; ++write) {
+      connection.send({"EVAL", "for i = 1, 1e6 do end", "0", Bytes(8000, 'x')},
+                      [this](const sim::Answer& answer) { ++answers[answer.kind]; });
+    }
+  }
+  sim::Connection& saver = connections.emplace_back(cluster, verdict, 0);
+  int saves = 0;
+  for (; !std::ranges::all_of(connections, &sim::Connection::idle); ++saves) {
+    saver.send({"SET", "save", Bytes(100'000, 'v')},
+               [](const sim::Answer& answer) { EXPECT_EQ(answer.value.text, "OK"); });
+    ASSERT_TRUE(world.run_until([&] { return saver.idle(); }, 2s));
+  }
+  EXPECT_GT(saves, 3);
+  EXPECT_EQ(answers[Kind::kReply], 900);
+}
+
+// Each has to wait until the slowest node has ended the last one, and has rested.
+TEST_F(SlowCores, HeavyWritesThatAreSentOneAtATimeAllRunAtTheFirstTry) {
+  slow_down(10);
+  cluster.node(2).machine.loop().processor().set_costs({.turn = 66us});
+  for (size_t write = 0; write < 6; ++write) {
+    send(write / 2, 1, 200'000);
+    await_answers();
+  }
+  EXPECT_EQ(answers[Kind::kReply], 6);
+  for (sim::Member& member : cluster.nodes()) EXPECT_EQ(member.figure("heavy_writes"), 2);
+}
+
+TEST_F(SlowCores, NoWriteIsLeftInDoubtBehindOneThatOutlastsItsDeadline) {
+  slow_down(10);
+  send(0, 1, 900'000);
+  std::map<Kind, int> others;
+  for (size_t write = 0; write < 900; ++write) {
+    connections.emplace_back(cluster, verdict, write % 3).send({"INCR", "n"}, [&](const sim::Answer& answer) {
+      ++others[answer.kind];
+    });
+    world.run_for(2ms);
+  }
+  await_answers();
+  ASSERT_EQ(answers[Kind::kUnknown], 1);
+  EXPECT_EQ(others[Kind::kUnknown], 0);
+  EXPECT_GT(others[Kind::kReply], 0);
+}
+
 // The others are not busy, so they do not wait for it.
 TEST_F(SlowCores, KnownFaultANodeThatIsFarSlowerThanTheOthersLosesItsLease) {
   world.chaos().force("a long operation pauses", 1);

@@ -111,6 +111,7 @@ void Applier::begin_entry() {
   if (const size_t members = state_.roster.seats().size(); state_.roster.observe(entry)) {
     follow_members(state_, members);
     state_.allowances.keep_members(state_.roster);
+    executor_.on_members_changed();
     state_.watches.keep_members(state_.roster);
   }
   executor_.begin_entry();

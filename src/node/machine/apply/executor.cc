@@ -70,6 +70,11 @@ void Executor::note_held_up() {
 }
 
 Executor::Progress Executor::advance(QueuedOperation& first) {
+  if (members_have_changed_ && state_.catalog.behaviour >= 5) [[unlikely]] {
+    if (!erase_abandoned_parts(state_.roster, cache_, [&]() -> cache::Hold& { return queue_.hold_of(first); }))
+      return Progress::kWaits;
+    members_have_changed_ = false;
+  }
   if (is_part_or_join(first.bytes) && state_.catalog.behaviour >= 4) [[unlikely]] {
     if (const std::optional<Progress> progress = apply_part(first)) return *progress;
   }
@@ -214,6 +219,16 @@ Runner::End Executor::run_with(Runner& runner, QueuedOperation& first, const Ope
   Bytes unsent;
   if (!first.is_owed_reply() && (how.lists_no_effects || replay_.needs_reply(request)))
     reply = {unsent, resp::Protocol::kResp2};
+
+  Task await_others;
+  if (suspended() && request.terms && request.terms->heavy() && state_.catalog.behaviour >= 5) {
+    await_others = [this] {
+      while (!listener_.may_commit(*current_.held_up_since)) {
+        if (!lane_.poll()) return lane_.runner().txn().abandon();
+      }
+    };
+    how.before_commit = &await_others;
+  }
 
   ran_in_ = &runner.txn();
   const uint64_t lookups_before = cache_.counters().lookups;

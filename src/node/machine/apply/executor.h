@@ -42,6 +42,7 @@ class Executor {
   // Returns the size of its reply, if it is this node's own.
   std::optional<size_t> finish(QueuedOperation& first);
 
+  void on_members_changed() { members_have_changed_ = true; }
   void begin_entry();
   bool has_begun() const { return current_.has_begun; }
   bool suspended() const { return lane_.running(); }  // between two slices of a long operation
@@ -102,6 +103,7 @@ class Executor {
   uint64_t changed_in_entry_ = 0;  // bytes
 
   Current current_;
+  bool members_have_changed_ = true;  // since the last operation, which a checkpoint does not tell
   PartJoiner joiner_;
   // The results of its latest run.
   Bytes reply_;

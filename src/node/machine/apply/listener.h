@@ -16,6 +16,8 @@ class ApplyListener {
   virtual void on_own(uint64_t /*ticket*/, View /*reply*/, const Outcome& /*outcome*/) {}
   virtual void on_signal(Kind /*kind*/, feed::Incarnation /*origin*/, View /*detail*/) {}
   virtual void on_entry_applied() {}
+  // A heavy write that began then is ready to be committed. This is asked again and again, until it returns true.
+  virtual bool may_commit(Instant /*began_at*/) { return true; }
   // After a run of work, outside all of it.
   virtual void on_rest() {}
 };

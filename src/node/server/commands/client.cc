@@ -110,7 +110,12 @@ void list_own(Call& call) { list_with(call, {}); }
 
 // An operator needs this command most when the node is in trouble, so it then lists what the node knows by itself.
 Flow list_with_other_nodes(Call& call) {
+  constexpr Duration kWaitForLogMax = 300ms;  // writes are held back briefly around every heavy one
   Clients& clients = call.clients;
+  if (!call.connection.has_job() && clients.write_refusal() == machine::Refusal::kTryAgain &&
+      call.connection.waited() < kWaitForLogMax) {
+    return call.connection.wait(Wait::kProgress);
+  }
   if (!call.connection.has_job() && (clients.write_refusal() || clients.backend.member_count() < 2)) {
     list_own(call);
     return Flow::kDone;

@@ -49,7 +49,11 @@ class Cache final : private store::Store::Reader {
   void set_budget(size_t bytes, size_t leeway_bytes = 0);
   void cap_budget(size_t bytes) { budget_bytes_max_ = bytes; }  // from the next `set_budget` on
   // The most that one operation may be charged for. The room that is kept for one, and for its reads, follows it.
-  void set_work_bytes(size_t bytes) { load_queue_.set_work_bytes(work_bytes_ = std::min(bytes, kWorkBytesMax)); }
+  void set_work_bytes(size_t bytes) {
+    idle_bytes_max_ = bytes;
+    load_queue_.set_work_bytes(work_bytes_ = std::min(bytes, kWorkBytesMax));
+  }
+  size_t idle_bytes_max() const { return idle_bytes_max_; }  // see WorkingSet
   size_t work_bytes() const { return work_bytes_; }
   // Says which operation may hold much memory, as only one at a time may. All caches of a node share it.
   std::shared_ptr<const void*> large_operation = std::make_shared<const void*>();
@@ -272,6 +276,7 @@ class Cache final : private store::Store::Reader {
   size_t leisurely_steps_left_ = 0;
   size_t budget_bytes_max_ = SIZE_MAX;
   size_t work_bytes_ = kWorkBytesMax;
+  size_t idle_bytes_max_ = SIZE_MAX;
   Callback<void(size_t)> on_growth_;
   bool (*allocated_much_)() = nullptr;
   size_t grown_bytes_ = 0;

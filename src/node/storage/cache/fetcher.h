@@ -61,7 +61,7 @@ class Fetcher {
   Itinerary itinerary() const;
   bool was_too_large_to_keep() const { return hold_ != nullptr && hold_->lost_records_; }  // in an earlier run
   void on_too_large_to_keep();  // no hold could keep all its records for a second run
-  void unpin_earlier_reads();  // those of its cold runs, if it can wait for them again
+  void unpin_earlier_reads();   // those of its cold runs, if it can wait for them again
 
   // Each of these returns true if it has suspended, after which the caller looks again.
   bool wait_for(const store::Key& key, Lookup::Expect expect);      // a record that the cache is loading

@@ -29,7 +29,8 @@ void Shedder::shed_original(Slot& slot) {
 
 void Shedder::shed(Slot& slot) {
   shed_original(slot);
-  if (write_ != nullptr) write_->free_slack(slot);  // a value that has been erased is not worth the disk
+  if (write_ == nullptr) return;
+  write_->free_slack(slot);  // a value that has been erased is not worth the disk
   if (!may_shed() || !is_worth_shedding(*slot.item) || !cache_.overflow_.has_disk() || !write_->may_shed(slot)) return;
   if (!file_) file_ = cache_.overflow_.make_file();
   const uint64_t offset = file_->append(slot.item->key(), slot.item->value());

@@ -9,6 +9,7 @@ namespace {
 
 constexpr size_t kFreeRecordBytesMax = 64 * kKiB;  // reading less takes about as long as reading nothing
 constexpr size_t kBytesPerCommittedRecord = 192;   // for its old version, and its places in the index and in a batch
+constexpr size_t kBytesEvictedAtOnce = kMiB;
 constexpr size_t kStepsPerPart = 1024;
 
 }  // namespace
@@ -49,13 +50,23 @@ void Txn::begin(const WorkLimit& limit, Hold* hold) {
   if (write_) write_->begin(snapshot());
 }
 
+// Each step asks for all that the earlier ones did, since others may have taken some of it during the pause.
+void Txn::make_room_to_commit() {
+  const size_t bytes = write().changed_records() * kBytesPerCommittedRecord;
+  try {
+    for (size_t asked = kBytesEvictedAtOnce; asked < bytes; asked += kBytesEvictedAtOnce) {
+      expect_growth(asked);
+      pause();
+    }
+    expect_growth(bytes);
+  } catch (const OverWorkLimit&) {  // NOLINT(bugprone-empty-catch): `gave_up` tells the caller
+  }
+}
+
 void Txn::commit() {
   CHECK(!cold());
   note_uses();
-  if (working_set().is_begun()) {
-    if (write_) expect_growth(opened().size() * kBytesPerCommittedRecord);  // the cache cannot evict during the commit
-    working_set().shedder().before_commit();
-  }
+  if (working_set().is_begun()) working_set().shedder().before_commit();
   if (write_) write_->commit();
   finish();
 }

@@ -55,6 +55,8 @@ class Txn final : public Read {
   void begin(const WorkLimit& limit, Hold* hold = nullptr);
   // Just after that: it is charged only for the records that it is using, and others may leave memory.
   void track_working_set(const WorkingSet::Room& room) { working_set().begin(room, snapshot(), write_.get()); }
+  // The cache cannot evict during a commit, so a large one needs this first. It may pause, and give up.
+  void make_room_to_commit();
   // Each of these ends it. A cold transaction cannot commit. Only a commit counts as a use of its records.
   void commit();
   void abort();

@@ -30,6 +30,7 @@ class WorkMeter {
     bool passes = true;         // from behaviour 2; see `charge_pass`
     bool huge_records = false;  // from behaviour 3
     bool large_jobs = false;    // from behaviour 4: commands give back what they no longer hold
+    bool searches = false;      // from behaviour 5; see `charge_search`
   };
 
   WorkMeter() = default;
@@ -54,6 +55,9 @@ class WorkMeter {
   }
   void charge_pass(uint64_t bytes) {  // for copying, hashing or comparing so many
     if (bytes >= kBytesPassedPerUnit && prices_.passes) charge(bytes / kBytesPassedPerUnit);
+  }
+  void charge_search(View sought) {  // in a command's own hash table, which hashes it and compares it
+    if (prices_.searches) charge(2 * (sought.size() / kBytesPassedPerUnit));
   }
   void charge_bytes(uint64_t bytes) {  // for memory that a command takes besides records
     scratch_bytes_ += bytes;

@@ -26,6 +26,8 @@ void WorkingSet::begin(const Room& room, Snapshot& snapshot, Write* write) {
 void WorkingSet::stop() {
   stopped_ = begun_;
   idle_.clear();
+  stowed_.clear();
+  stowed_bytes_ = 0;
   meter_.set_idle_bytes(0);
   in_use_ = std::vector<Entry*>();
 }
@@ -135,7 +137,9 @@ void WorkingSet::forget(Entry& entry) {
 }
 
 void WorkingSet::end_idleness(Entry& entry) {
-  idle_.erase(idle_.iterator_to(entry));
+  auto& list = entry.is_stowed ? stowed_ : idle_;
+  list.erase(list.iterator_to(entry));
+  if (std::exchange(entry.is_stowed, false)) stowed_bytes_ -= entry.bytes;
   meter_.set_idle_bytes(meter_.idle_bytes() - entry.bytes);
 }
 
@@ -147,7 +151,7 @@ void WorkingSet::shed_excess() {
   while (meter_.idle_bytes() > idle_bytes_max) {
     if (fetcher_.cold() && !fetcher_.explores()) throw OverWorkLimit{};  // the next run gets here warm
     if (!is_large_) become_large();
-    Entry& entry = idle_.front();
+    Entry& entry = (stowed_.empty() ? idle_ : stowed_).front();
     end_idleness(entry);
     entry.state = State::kShed;
     if (is_changed(*entry.slot)) {
@@ -160,6 +164,19 @@ void WorkingSet::shed_excess() {
     shedder_.shed(*entry.slot);
   }
   meter_.check_patience();
+  stow_excess();
+}
+
+void WorkingSet::stow_excess() {
+  while (meter_.idle_bytes() - stowed_bytes_ > cache_.idle_bytes_max() && !fetcher_.cold()) {
+    if (!is_large_) become_large();
+    Entry& entry = idle_.front();
+    idle_.pop_front();
+    stowed_.push_back(entry);
+    stowed_bytes_ += entry.bytes;
+    entry.is_stowed = true;
+    shedder_.shed(*entry.slot);
+  }
 }
 
 }  // namespace lockstep::cache

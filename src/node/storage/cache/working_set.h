@@ -5,6 +5,8 @@
 // none, those that have been idle for longest are *shed*, and using one of them again costs a disk read.
 //
 // All this follows from the log and the data alone, since it decides charges. A Shedder moves the values.
+// A process with less memory than the nodes, such as a follower, *stows* idle records sooner: they leave its memory,
+// but are charged as before.
 #pragma once
 
 #include <boost/intrusive/list.hpp>
@@ -25,7 +27,7 @@ class WorkingSet {
   };
 
   WorkingSet(Cache& cache, WorkMeter& meter, Fetcher& fetcher, ReadSet& opened)
-      : meter_(meter), opened_(opened), fetcher_(fetcher), shedder_(cache, fetcher) {}
+      : cache_(cache), meter_(meter), opened_(opened), fetcher_(fetcher), shedder_(cache, fetcher) {}
 
   // Around a transaction that has no open record yet. `write` is null if it can only read.
   void begin(const Room& room, Snapshot& snapshot, Write* write);
@@ -50,6 +52,7 @@ class WorkingSet {
     uint32_t bytes = 0;  // the most that its value has had when it was opened or became idle
     State state = State::kInUse;
     bool paid_for_change = false;
+    bool is_stowed = false;
   };
 
   Entry& entry_of(const Slot& slot) { return entries_[slot.entry - 1]; }
@@ -58,7 +61,9 @@ class WorkingSet {
   void forget(Entry& entry);
   void end_idleness(Entry& entry);
   void become_large();
+  void stow_excess();
 
+  const Cache& cache_;
   WorkMeter& meter_;
   ReadSet& opened_;
   Fetcher& fetcher_;
@@ -73,7 +78,9 @@ class WorkingSet {
   std::deque<Entry> entries_;
   std::vector<uint32_t> unused_entries_;  // as slots number them
   std::vector<Entry*> in_use_;            // in the order in which they came into use. Some have been let go since
-  boost::intrusive::list<Entry> idle_;
+  boost::intrusive::list<Entry> idle_;    // but for the stowed, which have been idle for longer
+  boost::intrusive::list<Entry> stowed_;
+  uint64_t stowed_bytes_ = 0;
   uint64_t opened_bytes_ = 0;
   uint64_t overflow_bytes_ = 0;
 };

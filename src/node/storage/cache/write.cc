@@ -184,6 +184,10 @@ uint64_t Write::changed_bytes() const {
   return bytes;
 }
 
+size_t Write::changed_records() const {
+  return std::ranges::count_if(changes_, [](const Change& change) { return change.writes > 0; });
+}
+
 bool Write::settle_undos(const Slot& slot) {
   if (!has_changed(slot)) return true;
   Change& change = changes_[slot.change - 1];

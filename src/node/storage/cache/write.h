@@ -54,6 +54,7 @@ class Write {
   void fingerprint_into(uint64_t& sum) { fingerprint_ = &sum; }
   void note_changes(uint64_t version, Visitor<bool(Space)> is_asked_about);
   uint64_t changed_bytes() const;
+  size_t changed_records() const;
 
   // Both include its own changes.
   virtual SpaceSize size(Space space) const = 0;

@@ -1,0 +1,20 @@
+# One window of writes for the whole cluster
+
+**The problem.** [On 250 machines](hundreds-of-machines.md#what-the-members-logs-showed-later), 148 nodes lost their leases in the same second of a bulk load. Each could have 1,024 writes in flight, so together they logged 256,000 before any could
+hear that another lagged. A node applies some 100,000 a second, and a lease lasts 2 s. [The throttle](slow-nodes.md) cannot take back what is logged.
+
+| option | verdict |
+| --- | --- |
+| An equal share of 16,384, with no floor | One loader among 250 nodes would get 65 writes a round trip. Not built |
+| Share among the nodes that were seen to write | All look idle when they start at once, as loaders do. Not built |
+| **An equal share, plus as many as the node had applied in the last 0.2 to 0.4 s** | The sum is 16,384 and what is applied in that time, however many nodes load. It needs no message |
+
+In the simulator, with 64 nodes (`LargeCluster.*`). In the first row the nodes are slowed, so that they stand for hundreds.
+
+| | before | after |
+| --- | --- | --- |
+| 1,024 writes through every node at once | 67 leases lost, and 6,199 of 65,536 writes not acknowledged | none, and none |
+| 10,000 writes through one node, where one write takes 50 ms | 473 ms | 576 ms |
+
+The second row is the cost: two more round trips at the start of a load. Up to 16 nodes nothing changes. It has not been run on many machines. Each connection may still have 16 writes in flight,
+so thousands of loading connections can pass the window.
