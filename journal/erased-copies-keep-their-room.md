@@ -12,5 +12,5 @@
 | Shrink only when shed | It misses a value that grows and shrinks in one command, which never counts for enough to be shed |
 | **When shed, and at the command's end** | Views have ended at both points |
 
-**Test.** `HeldMemory.IsAboutWhatIsCharged` runs 42 jobs of all families under rising limits, and compares the allocator's peak with the limit. At a limit of 4 MB, `BitopLoop` held 91 MB and `SetAndDelete` 63.
+**Test.** `HeldMemory.IsAboutWhatIsCharged` runs over 40 jobs of all families under rising limits, and compares the allocator's peak with the limit. At a limit of 4 MB, `BitopLoop` held 91 MB and `SetAndDelete` 63.
 It showed the same fault in loops of `COPY`, `RESTORE`, `RENAME`, `LMOVE` and capped `XADD`.

@@ -1,6 +1,7 @@
 // What an operation really holds, by the allocator's count, against the limit on the bytes that it is charged for.
 #include <gtest/gtest.h>
 
+#include "common/io/memory.h"
 #include "testing/costs.h"
 #include "testing/machine_rig.h"
 
@@ -119,6 +120,8 @@ class HeldMemory : public ::testing::TestWithParam<std::tuple<Job, bool>> {
     rig.checkpoint();
     rig.options.memory_bytes = kMiB;  // so that the cache keeps little but what the job has pinned
     rig.restart_as_sender();
+    rig.machine->watch_allocations(io::allocated_much);
+    rig.machine->ground().cache.on_growth([this](size_t /*bytes*/) { rig.machine->set_memory(kMiB); });
     rig.on_reply = [this](uint64_t /*ticket*/, View reply) {
       reply_bytes = reply.size();
       reply_start = reply.substr(0, 100);
