@@ -259,7 +259,7 @@ void Admission::advance() {
   refuse_the_late();
   if (Outbox* outbox = listener_.outbox()) {
     const Instant now = loop_.now();
-    fence_bounces();
+    fence_bounces(*outbox);
     for (auto& [connection, queue] : queues_) find_room(queue);
     if (longest_waiting(true) != nullptr) turns_.call();
     const bool waits = listener_.waits_for_slower_nodes(queues_.size() > 1);
@@ -304,9 +304,10 @@ void Admission::find_room(Queue& queue) {
   first.reply_room = listener_.promise_room(*first.submission.ticket, first.submission.needed_room);
 }
 
-void Admission::fence_bounces() {
+void Admission::fence_bounces(Outbox& outbox) {
   for (const auto& [connection, version] : state_.allowances.bounces_of(incarnation())) {
-    if (std::exchange(queue_of(connection).fence, version) != version) say(Fence{connection, version});
+    if (std::exchange(queue_of(connection).fence, version) != version)
+      outbox.add_signal(Kind::kAdmission, serialize(Word(Fence{connection, version})));
   }
 }
 

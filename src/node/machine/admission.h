@@ -123,7 +123,7 @@ class Admission final : private Turns::Owner {
   void advance();
   void plan_first(Queue& queue);
   void find_room(Queue& queue);
-  void fence_bounces();
+  void fence_bounces(Outbox& outbox);
   Duration margin_of(const Queue& queue, Instant now) const;
   Instant expiry_of(const Queue& queue) const;
   void refuse_the_late();
