@@ -593,3 +593,18 @@ def test_a_full_disk_ends_each_tool(make_cluster, tmp_path):
     ):
         with Process(["prlimit", "--fsize=524288", PROGRAM, *command], tmp_path / f"{command[0]}.log") as tool:
             assert tool.wait() == 1 and "too large" in tool.output()
+
+
+def test_a_node_refuses_what_a_restore_left_unfinished(make_cluster, tmp_path):
+    cluster = make_cluster(logs=1, nodes=1)
+    assert back_up(cluster, tmp_path / "backup").returncode == 0
+    cluster.client()("SET", "save", os.urandom(1 << 20))
+    assert back_up(cluster, tmp_path / "backup").returncode == 0
+    command = [PROGRAM, "restore", "--from", tmp_path / "backup", "--dir", tmp_path / "node"]
+    assert subprocess.run(["prlimit", "--fsize=524288", *command], capture_output=True).returncode == 1
+
+    node = cluster.nodes[0]
+    node.stop()
+    assert "has not finished" in refusal("inspect", "--dir", tmp_path / "node")
+    listen = ["--listen", node.address, "--peer-listen", node.peer_address]
+    assert "has not finished" in refusal("node", "--dir", tmp_path / "node", *listen, *cluster.admin_flags)

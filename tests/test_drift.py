@@ -35,7 +35,7 @@ def test_of_two_nodes_the_right_one_keeps_its_copy_until_it_is_chosen(make_clust
     chosen = cluster.nodes[1 - wrong]
     for node in cluster.nodes:
         node.kill()
-    (chosen.directory / "node").unlink()
+    (chosen.directory / "chosen").touch()
     cluster.nodes[wrong].roll_back(chosen.directory)
     for node in cluster.nodes:
         node.start()

@@ -22,8 +22,10 @@ def test_inspect_names_a_damaged_table_and_changes_nothing(cluster):
     assert table.read_bytes() == contents
 
 
-def test_inspect_checks_a_copy_whose_file_node_was_deleted_to_choose_it(make_cluster):
+def test_inspect_checks_a_copy_without_the_file_node_and_trusts_it_once_it_is_chosen(make_cluster):
     node = make_cluster(logs=1, nodes=1).nodes[0]
     node.stop()
     (node.directory / "node").unlink()
+    assert lockstep("inspect", "--dir", node.directory).returncode == 1
+    (node.directory / "chosen").touch()
     assert "checkpoint: position" in lockstep("inspect", "--dir", node.directory, check=True).stdout

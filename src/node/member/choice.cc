@@ -4,8 +4,19 @@
 // copies a peer. It makes no checkpoint past that place, so it meets it again after any restart.
 #include "common/base/logging.h"
 #include "node/member/node.h"
+#include "node/storage/store/inspect.h"
 
 namespace lockstep::node {
+
+// Others will give up their copies for this one.
+Status Node::accept_choice() {
+  if (const Status whole = store::check_whole(env_.disk, store_options().directory); !whole.ok()) {
+    return failure("this copy cannot be chosen: {}. Delete {}/{}, and choose another", message_of(whole),
+                   options_.directory, Identity::kChosenFileName);
+  }
+  recovery_.on_chosen();
+  return {};
+}
 
 void Node::prepare_choice() {
   if (!recovery_.is_chosen()) return;
@@ -24,7 +35,7 @@ void Node::on_choice(bool own) {
 void Node::settle_choice() {
   if (!recovery_.is_chosen()) return;
   if (!choice_logged_at_ && outbox_if_current() != nullptr) {
-    log_warning("the file `node` is missing, so this copy counts as chosen: nodes that start from now on will take it");
+    log_warning("this copy has been chosen: nodes that start from now on will take it");
     choice_logged_at_ = UINT64_MAX;
     outbox_->add_signal(machine::Kind::kStrain, Copy::kChosen);
   }

@@ -2,7 +2,7 @@
 
 #include <fmt/ranges.h>
 
-#include "log/raft/membership.h"
+#include "log/feed/entry_kinds.h"
 #include "node/machine/behaviour.h"
 #include "node/machine/capacity.h"
 #include "node/machine/request_parts.h"
@@ -20,11 +20,6 @@ constexpr size_t kBulkBytes = 128 * kKiB;  // of its own writes in flight
 // A busy node gives a peer as many bytes as it has memory a second: a larger machine has more data, and more to spare.
 constexpr uint64_t kTransferBytesPerSecondMin = 64 * kMiB;
 constexpr Duration kMembersReturnWithin = 10s;
-
-bool is_rebuild(const feed::Entry& entry) {
-  const auto control = entry.control.empty() ? std::nullopt : deserialize<raft::Control>(entry.control);
-  return control && std::holds_alternative<raft::Rebuild>(*control);
-}
 
 }  // namespace
 
@@ -255,10 +250,8 @@ void Copy::receive(feed::Entry entry, machine::Outbox& outbox) {
     return proposal.origin != owner_.incarnation() && !throttle_.is_out_of_service(now, proposal.origin);
   };
   if (std::ranges::any_of(entry.proposals, is_from_other_server)) others_serve_until_ = now + Lease::kLength;
-  if (is_rebuild(entry)) {
-    note_unseating(loop_.now());
-    machine_->store().forget_before(mark_of({entry.term, entry.position}));
-  }
+  if (feed::unseats_all(entry)) note_unseating(loop_.now());
+  if (feed::breaks_history(entry)) machine_->store().forget_before(mark_of({entry.term, entry.position}));
   machine_->receive(std::move(entry), &outbox);
 }
 

@@ -11,6 +11,10 @@ struct Identity {
   static constexpr View kFileName = "node";
   // What `init --from` needs. It is there only until a node joins, for no log may begin there again.
   static constexpr View kRestoredFileName = "restored";
+  // In the store's directory, from the beginning of a restore until the store belongs to the new cluster.
+  static constexpr View kRestoringFileName = "restoring";
+  // An operator makes it, with any contents. The node removes it once the log has the choice.
+  static constexpr View kChosenFileName = "chosen";
 
   // Kept on disk so that a restart does not serve what was found to be wrong.
   enum class Health : uint8_t {
@@ -39,8 +43,12 @@ struct Identity {
     if (identity && identity->format == kFormat) return *identity;
     return failure("{} was written by a newer release than this program: upgrade it", directory);
   }
+  // It takes the place of a choice. After a crash between the two steps, the choice is only made once more.
   Status write(io::Disk& disk, View directory) const {
-    return io::write_sealed(disk, directory, kFileName, serialize(*this));
+    RETURN_IF_ERROR(io::write_sealed(disk, directory, kFileName, serialize(*this)));
+    const Status removed = disk.remove(fmt::format("{}/{}", directory, kChosenFileName));
+    if (!removed.ok()) return absl::IsNotFound(removed) ? Status() : removed;
+    return disk.sync_directory(directory);
   }
 };
 

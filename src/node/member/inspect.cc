@@ -3,7 +3,7 @@
 #include "common/base/logging.h"
 #include "common/base/size.h"
 #include "node/machine/checkpoint.h"
-#include "node/member/identity.h"
+#include "node/member/directory.h"
 #include "node/storage/store/inspect.h"
 
 namespace lockstep::node {
@@ -49,13 +49,16 @@ void describe_run(size_t number, const std::vector<store::Inspection::TableFacts
 }  // namespace
 
 Result<Description> inspect(io::Disk& disk, View directory, bool each_file) {
-  const Result<Identity> identity = Identity::read(disk, directory);
-  RETURN_IF_ERROR(identity.status());
-  Description out{fmt::format("data node of cluster {:016x}\n", identity->cluster)};
-  if (identity->health == Identity::Health::kDisputed) {
+  const Result<Directory> found = Directory::examine(disk, directory);
+  RETURN_IF_ERROR(found.status());
+  const Identity& identity = found->identity;
+  Description out{fmt::format("data node of cluster {:016x}\n", identity.cluster)};
+  if (found->is_chosen) {
+    out.text += "this copy has been chosen\n";
+  } else if (identity.health == Identity::Health::kDisputed) {
     note_damage(failure("the node's copy differs from another's, and no majority says which is right"), out);
-  } else if (identity->health != Identity::Health::kSound) {
-    note_damage(failure("the node has marked its copy as wrong, and has not yet repaired it"), out);
+  } else if (identity.health != Identity::Health::kSound) {
+    note_damage(failure("the node has marked its copy as wrong, or has lost the file `node`, and has not yet repaired it"), out);
   }
 
   const Result<store::Inspection> store = store::inspect(disk, fmt::format("{}/store", directory));

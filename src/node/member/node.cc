@@ -7,6 +7,7 @@
 #include "log/replica/admin.h"
 #include "node/machine/behaviour.h"
 #include "node/member/checkpoint_mark.h"
+#include "node/member/directory.h"
 #include "node/storage/store/loans.h"
 
 namespace lockstep::node {
@@ -48,16 +49,13 @@ Status Node::start() {
   RETURN_IF_ERROR(env_.disk.make_directory(options_.directory));
   RETURN_IF_ERROR(env_.disk.lock_directory(options_.directory));
   files_max_ = env_.disk.reserve_files(kStoreFilesMax);
-  Result<Identity> identity = Identity::read(env_.disk, options_.directory);
-  if (!identity.ok() && !io::read_sealed(env_.disk, options_.directory, Identity::kFileName).ok()) {
-    RETURN_IF_ERROR(
-        env_.disk.open(fmt::format("{}/{}", options_.directory, Identity::kFileName), io::Access::kBuffered).status());
-    identity = Identity{.health = Identity::Health::kDoubted};  // it has a bad sector
-  }
-  RETURN_IF_ERROR(identity.status());
-  cluster_ = identity->cluster;
-  saved_health_ = identity->health;
-  recovery_.on_started(identity->health);
+  const Result<Directory> directory = Directory::examine(env_.disk, options_.directory);
+  RETURN_IF_ERROR(directory.status());
+  if (directory->is_chosen) RETURN_IF_ERROR(accept_choice());
+  if (directory->has_foundling) RETURN_IF_ERROR(store::destroy(env_, store_options()));
+  cluster_ = directory->identity.cluster;
+  saved_health_ = directory->is_chosen ? Identity::Health::kSound : directory->identity.health;
+  recovery_.on_started(saved_health_);
   origin_ = std::make_shared<feed::Origin>(env_.disk, options_.directory,
                                            [this](Task write) { file_jobs_.run_at_once(std::move(write), nullptr); });
   if (disputed()) explain_dispute();
@@ -66,8 +64,6 @@ Status Node::start() {
     const auto gate = std::make_shared<Gate>(env_);
     RETURN_IF_ERROR(adopt_copy(gate, store::open(gate->env(), store_options())));
   }
-  if (cluster_ == 0 && applied() > 0) recovery_.on_chosen();
-  if (copy_ && cluster_ == 0) cluster_ = copy_->machine().state().cluster;
   endpoint_.serve(wire::Service::kSnapshot, [this](std::unique_ptr<wire::Link> link) {
     if (outbox_if_current() == nullptr || disputed()) return;
     catchup::Donor& donor = copy_->donor();
@@ -394,6 +390,7 @@ void Node::tick() {
   if (copy_) copy_->digests().drop_unwanted();
   go_past_skip();
   if (!recovery_.gives_up_replay()) watch_replay();
+  count_other_copies();
   if (usable()) copy_->machine().write_if_due();
   announce();
   say_too_slow();

@@ -166,12 +166,14 @@ class Node final : public machine::Backend,
   // In replacement.cc.
   bool replays();
   void watch_replay();
-  void cut_replay_short(SlowReplay::Checkpointed checkpointed);
+  void cut_replay_short(OtherCopies::Count others);
+  void count_other_copies();
   void explain_dispute() const;
   void drain_tail();
   Result<store::Options> prepare_to_fill();
 
   // In choice.cc.
+  Status accept_choice();
   void prepare_choice();
   void settle_choice();
 
@@ -247,7 +249,8 @@ class Node final : public machine::Backend,
   std::optional<catchup::Tail> tail_;  // while it exists, entries go through it
   std::optional<Seeker> seeker_;
   std::optional<OwnCopyCheck> own_copy_check_;
-  SlowReplay slow_replay_{env_.loop, endpoint_, [this](auto checkpointed) { cut_replay_short(checkpointed); }};
+  SlowReplay slow_replay_{env_.loop, endpoint_, [this](auto others) { cut_replay_short(others); }};
+  OtherCopies other_copies_{env_.loop, endpoint_};
   bool has_fetched_ = false;                  // or begun to, since it last was current
   cache::SpaceSize own_copy_size_;            // when it cut a replay short
   std::optional<Position> choice_logged_at_;  // the highest of all while it is on its way

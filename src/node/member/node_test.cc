@@ -5,6 +5,8 @@
 
 #include "common/base/logging.h"
 #include "node/machine/behaviour.h"
+#include "node/member/directory.h"
+#include "node/storage/store/inspect.h"
 #include "sim/cluster/connection.h"
 #include "sim/cluster/new_node.h"
 #include "testing/recorder.h"
@@ -109,7 +111,7 @@ class Nodes : public ::testing::Test {
   void choose(size_t chosen) {
     sim::Disk& disk = cluster.node(chosen).machine.disk();
     cluster.node(chosen).crash(false);
-    ASSERT_TRUE(disk.remove("data/node").ok() && disk.sync_directory("data").ok());
+    ASSERT_TRUE(disk.create("data/chosen", io::Access::kBuffered).ok() && disk.sync_directory("data").ok());
     cluster.node(1 - chosen).lose_disk(false, disk.copy());
     for (sim::Member& member : cluster.nodes()) member.start();
   }
@@ -600,10 +602,68 @@ TEST_F(ThreeNodes, WhenAllAreOutvotedAnOperatorCanChooseOne) {
   for (sim::Member& member : cluster.nodes()) restart_as(member, Identity::Health::kOutvoted);
   ASSERT_FALSE(heals());
   cluster.node(0).crash(false);
-  ASSERT_TRUE(cluster.node(0).machine.disk().remove("data/node").ok());
+  ASSERT_TRUE(cluster.node(0).machine.disk().create("data/chosen", io::Access::kBuffered).ok());
   cluster.node(0).start();
   ASSERT_TRUE(heals());
   EXPECT_EQ(get(2, "gold"), "value");
+}
+
+TEST_F(ThreeNodes, OneThatHasLostItsIdentityMakesNoOtherReplaceItsCopy) {
+  write_past_the_logs_start();
+  for (sim::Member& member : cluster.nodes()) member.crash(false);
+  ASSERT_TRUE(cluster.node(0).machine.disk().remove("data/node").ok());
+  cluster.node(0).start();
+  world.run_for(1s);
+  for (sim::Member& member : cluster.nodes()) member.start();
+  ASSERT_TRUE(heals());
+  for (size_t node = 0; node < 3; ++node) EXPECT_EQ(cluster.node(node).figure("snapshots_installed"), node == 0);
+}
+
+TEST_F(ThreeNodes, TwoThatDoubtTheirCopiesKeepThemWhileTheyCopyTheThird) {
+  world.chaos().force("a small copy saves its progress", 1);
+  ask(1, {"SET", "gold", "value"});
+  write_noise(12 * kMiB);
+  write_past_the_logs_start();
+  for (const size_t node : {1, 2}) cluster.node(node).crash(false);
+  for (const size_t node : {1, 2}) {
+    restart_as(cluster.node(node), Identity::Health::kDoubted);
+    ASSERT_TRUE(world.run_until([&] { return cluster.node(node).figure("snapshot_bytes_received") > 10 * kMiB; }, 15s));
+    cluster.node(node).crash(false);
+  }
+  cluster.node(0).lose_disk(false);
+  for (sim::Member& member : cluster.nodes()) member.start();
+  ASSERT_TRUE(heals());
+  EXPECT_EQ(get(0, "gold"), "value");
+}
+
+TEST_F(ThreeNodes, ADamagedCopyCannotBeChosen) {
+  write_past_the_logs_start();
+  sim::Member& member = cluster.node(0);
+  sim::Disk& disk = member.machine.disk();
+  member.crash(false);
+  for (const Bytes& path : disk.paths()) {
+    if (path.ends_with(".table")) disk.flip_bit(path, 8);
+  }
+  ASSERT_TRUE(disk.create("data/chosen", io::Access::kBuffered).ok());
+  member.start();
+  world.run_for(1s);
+  EXPECT_THAT(member.last_words, ::testing::HasSubstr("cannot be chosen"));
+}
+
+TEST_F(ThreeNodes, AStoreTellsItsClusterEvenIfItIsUnfinished) {
+  write_past_the_logs_start();
+  sim::Disk& disk = cluster.node(0).machine.disk();
+  cluster.node(0).crash(false);
+  for (const Bytes& path : disk.paths()) {
+    if (path.ends_with(".table")) ASSERT_TRUE(disk.remove(path).ok());
+  }
+  for (int round = 0; round < 2; ++round) {
+    ASSERT_TRUE(disk.remove("data/node").ok());
+    EXPECT_EQ(Directory::examine(disk, "data")->identity.cluster, cluster.node(1).node()->cluster());
+    ASSERT_TRUE(Identity{.cluster = 7}.write(disk, "data").ok());
+    EXPECT_THAT(message_of(Directory::examine(disk, "data").status()), ::testing::HasSubstr("its store is of cluster"));
+    ASSERT_TRUE(store::salvage(disk, "data/store", std::nullopt, false).ok());
+  }
 }
 
 TEST_F(ThreeNodes, WhenAllDoubtTheirIntactCopiesTheyGoOnWithThem) {
@@ -751,7 +811,7 @@ TEST_F(TwoNodes, OneWhoseFilesAreNoLongerWholeGoesByTheLogOnceTheChosenCopyIsLos
 TEST_F(ThreeNodes, ACopyOfAChosenDirectoryThatHasFallenOffTheLogServes) {
   sim::Member& member = cluster.node(0);
   member.crash(false);
-  ASSERT_TRUE(member.machine.disk().remove("data/node").ok());
+  ASSERT_TRUE(member.machine.disk().create("data/chosen", io::Access::kBuffered).ok());
   write_past_the_logs_start();
   member.start();
   ASSERT_TRUE(heals());

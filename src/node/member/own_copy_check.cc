@@ -12,11 +12,12 @@ bool may_have_a_copy(const log::NodeStanding& node) {
          std::chrono::milliseconds(node.silent_ms) >= log::Census::kUnreachableAfter;
 }
 
-bool is_whole(const Result<store::Inspection>& store) {
-  const auto intact = [](const auto& run) {
-    return std::ranges::all_of(run, [](const auto& table) { return table.damage.ok(); });
-  };
-  return store.ok() && store->checkpoint != store::kUnfinished && std::ranges::all_of(store->runs, intact);
+bool is_left_to_itself(const log::Standing& leader, View address) {
+  const auto is_other = [&](View member) { return member != address; };
+  if (leader.dropped && std::ranges::any_of(*leader.dropped, is_other)) return false;
+  return std::ranges::none_of(leader.nodes, [&](const log::NodeStanding& node) {
+    return is_other(node.member.peer_address) && may_have_a_copy(node);
+  });
 }
 
 }  // namespace
@@ -34,16 +35,14 @@ void OwnCopyCheck::consider() {
   if (std::exchange(busy_, true)) return;
   admin_.survey([this](const log::Survey& survey) {
     const log::Standing* leader = log::leader_in(survey);
-    busy_ = leader != nullptr && std::ranges::none_of(leader->nodes, [&](const log::NodeStanding& node) {
-              return node.member.peer_address != own_address_ && may_have_a_copy(node);
-            });
+    busy_ = leader != nullptr && is_left_to_itself(*leader, own_address_);
     if (busy_) check_files();
   });
 }
 
 void OwnCopyCheck::check_files() {
   auto whole = std::make_shared<bool>();
-  worker_->run([this, whole] { *whole = is_whole(store::inspect(disk_, store_directory_)); },
+  worker_->run([this, whole] { *whole = store::check_whole(disk_, store_directory_).ok(); },
                [this, whole] {
                  busy_ = false;
                  on_yes_(*whole);

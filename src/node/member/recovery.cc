@@ -6,11 +6,25 @@ namespace lockstep::node {
 namespace {
 
 constexpr Duration kFullCheckWithin = 24h;  // of the last damage, since a disk that fails twice may have lost more
+constexpr Duration kOthersAwaitedFor = 5min;  // after which the data may have shrunk, or the donors be gone
 
 }  // namespace
 
 Recovery::Recovery(io::Loop& loop, Driver& driver)
-    : loop_(loop), driver_(driver), stepper_(loop.alarm([this] { take(next_step_); })) {}
+    : loop_(loop), driver_(driver), stepper_(loop.alarm([this] { take(next_step_); })), retry_(loop.alarm([this] {
+ if (phase_ == Phase::kAwaitingOthers) schedule(Step::kReplaceCopy); })) {}
+
+// Whether the cluster might still need the copy that is being replaced. A vote or a trim has shown that it does not.
+bool Recovery::may_be_needed() const { return (doubts_own_copy() || attempt_.outgrown) && health_ < Health::kOutvoted; }
+
+bool Recovery::must_keep_own_copy() const {
+  return attempt_.keeps_own_copy || (may_be_needed() && !attempt_.others_are_enough);
+}
+
+bool Recovery::depends_on_other_copies() const {
+  return may_be_needed() &&
+         (phase_ == Phase::kAwaitingBarrier || phase_ == Phase::kFetching || phase_ == Phase::kAwaitingOthers);
+}
 
 bool Recovery::has_wrong_checkpoint() const {
   return (health_ != Health::kSound && health_ != Health::kUnreadable) || chosen_ || attempt_.awaits_chosen_copy;
@@ -98,10 +112,17 @@ void Recovery::on_fetch_result(Seeker::Result result) {
   if (has_step_due()) return;
   if (result == kInstalled) return schedule(Step::kInstall);
   if (result == kStoreDamaged) return distrust(Health::kUnreadable);
+  if (result == kNoRoomForBoth) return schedule(attempt_.is_optional ? Step::kResumeReplay : Step::kAwaitOthers);
   if (result == kNoRoom) return schedule(attempt_.keeps_own_copy ? Step::kResumeReplay : Step::kEmptyStore);
   if (result == kTooLarge || attempt_.outgrown) return driver_.on_too_large();
   if (attempt_.is_optional) return schedule(Step::kResumeReplay);
   log_is_trimmed_ || attempt_.awaits_chosen_copy ? consider_own_copy() : schedule(Step::kTryLog);
+}
+
+void Recovery::on_other_copies(bool are_enough) {
+  if (!depends_on_other_copies()) return;
+  attempt_.others_are_enough = are_enough;
+  if (are_enough && phase_ == Phase::kAwaitingOthers) schedule(Step::kReplaceCopy);
 }
 
 void Recovery::consider_own_copy() {
@@ -154,6 +175,8 @@ void Recovery::take(Step step) {
       return salvage();
     case Step::kEmptyStore:
       return empty_store();
+    case Step::kAwaitOthers:
+      return await_others();
     case Step::kTryLog:
       return try_log();
     case Step::kInstall:
@@ -190,7 +213,6 @@ void Recovery::salvage() {
   salvaged_at_ = loop_.now();
   driver_.salvage_store(std::exchange(suspect_table_, std::nullopt), [this] {
     attempt_.must_salvage = false;
-    set_health(Health::kDoubted);
     replace_copy();
   });
 }
@@ -202,6 +224,19 @@ void Recovery::empty_store() {
   if (std::exchange(attempt_.has_emptied_store, true)) return driver_.on_too_much();
   phase_ = Phase::kClearing;
   driver_.erase_store([this] { replace_copy(); });
+}
+
+void Recovery::await_others() {
+  driver_.stop_fetch();
+  driver_.discard_tail();
+  if (attempt_.others_are_enough) return replace_copy();
+  if (!has_wrong_checkpoint() && !attempt_.outgrown) return install();  // it failed a read, but proved to be intact
+  log_warning(
+      "a peer's copy does not fit beside this node's own, which it keeps until most nodes serve. Start the others, or "
+      "give this one more --disk or an empty directory");
+  phase_ = Phase::kAwaitingOthers;
+  driver_.pause_log();
+  retry_->after(kOthersAwaitedFor);
 }
 
 void Recovery::try_log() {

@@ -2,7 +2,8 @@
 //
 // A copy is replaced if it is wrong, if the log no longer reaches back to it, or if applying the log would take too
 // long. The node then keeps the log's newest entries (the *tail*), fetches a peer's checkpoint that is no older than
-// those, and applies them. Its own files are dropped only once something is known to be there to replace them.
+// those, and applies them. A whole copy of its own, even a doubted one, stays on disk until the new one is whole,
+// unless enough other nodes are known to have theirs.
 //
 //   from              when                                                    to
 //   kJoining          the log has admitted the node                           kFollowing
@@ -13,6 +14,8 @@
 //   kFetching         no peer offers, and the log may still have its start    kTryingLog
 //   kFetching         no member can have a copy, and the node's own is intact kInstalling
 //   kFetching         an optional fetch finds no peer, or no room             kJoining
+//   kFetching         the new copy does not fit beside one that must stay    kAwaitingOthers
+//   kAwaitingOthers   enough others have copies, or it is time to look again  kAwaitingBarrier
 //   kTryingLog        the log's first entry arrives                           kClearing, and then kInstalling
 //   kInstalling       the store is open                                       kFollowing
 //   any               the log has dropped the node                            kJoining
@@ -35,6 +38,7 @@ class Recovery {
     kFollowing,        // it applies the log to its copy. Only in this phase can it serve
     kAwaitingBarrier,  // its copy is closed, and it asks where the log ends
     kFetching,         // it keeps the tail, and copies a peer
+    kAwaitingOthers,   // it may not give up its own copy to make room for theirs
     kTryingLog,        // it asks for the log's first entry
     kClearing,         // it deletes files of its store
     kInstalling,       // it opens the new copy
@@ -87,12 +91,14 @@ class Recovery {
   bool awaits_chosen_copy() const { return attempt_.awaits_chosen_copy; }
   // Whether the peers' changes cannot be laid on top of this node's checkpoint, since theirs may not have come from it.
   bool has_wrong_checkpoint() const;
-  bool must_keep_own_copy() const { return attempt_.keeps_own_copy; }  // until the fetched one is whole
+  bool must_keep_own_copy() const;  // until the fetched one is whole
+  bool may_resume_replay() const { return attempt_.is_optional; }
+  bool depends_on_other_copies() const;  // then call `on_other_copies` often
 
   // What the node's directory says, at its start.
   void on_started(Health health);
   void on_chosen() { chosen_ = true; }  // by an operator, after a tie
-  void save() { set_health(health_); }  // once the directory has an identity, its copy counts as chosen no longer
+  void save() { set_health(health_); }  // once the identity has been saved, its copy counts as chosen no longer
 
   // What the log says.
   void on_joined(Position position);
@@ -117,6 +123,7 @@ class Recovery {
   bool accepts_offer();                                            // false if damaged files must go first
   void on_offer_does_not_fit() { schedule(Step::kResumeReplay); }  // beside the copy that it must keep
   void on_fetch_result(Seeker::Result result);
+  void on_other_copies(bool are_enough);
   void on_no_other_copy(bool own_is_intact);
   void on_tail_applied();
 
@@ -128,6 +135,7 @@ class Recovery {
     kReplaceCopy,
     kSalvage,
     kEmptyStore,
+    kAwaitOthers,
     kTryLog,
     kInstall,
     kResumeReplay,
@@ -140,13 +148,15 @@ class Recovery {
     bool has_emptied_store = false;  // for lack of room
     bool outgrown = false;
     bool is_optional = false;  // the node's own copy would do
-    bool keeps_own_copy = false;
+    bool keeps_own_copy = false;  // in an optional fetch
+    bool others_are_enough = false;
     bool awaits_chosen_copy = false;  // its own, made from the log, does only if no member has another
   };
 
   bool has_step_due() const { return stepper_->pending(); }
   bool has_usable_copy() const { return driver_.has_copy() && !damaged_; }
   bool doubts_own_copy() const { return damaged_ || attempt_.awaits_chosen_copy; }
+  bool may_be_needed() const;
   void schedule(Step step);
   void take(Step step);
   void set_health(Health health);
@@ -157,6 +167,7 @@ class Recovery {
   void replace_copy();
   void salvage();
   void empty_store();
+  void await_others();
   void try_log();
   void install();
   void finish_install(bool repaired);
@@ -180,6 +191,7 @@ class Recovery {
   std::optional<Position> trimmed_while_installing_;
 
   std::unique_ptr<io::Alarm> stepper_;
+  std::unique_ptr<io::Alarm> retry_;  // ends kAwaitingOthers
 };
 
 }  // namespace lockstep::node

@@ -144,7 +144,7 @@ TEST_F(RecoveryTest, DamagedFilesGoOnlyOnceAPeerOffersAndASecondDamageHasAllChec
     EXPECT_FALSE(recovery.accepts_offer());
     EXPECT_EQ(actions(), salvage);
     EXPECT_EQ(recovery.phase(), kClearing);
-    EXPECT_EQ(after_disk(), "save, pause, barrier");
+    EXPECT_EQ(after_disk(), "pause, barrier");
     begin_fetch();
     EXPECT_TRUE(recovery.accepts_offer());
     EXPECT_EQ(after(kInstalled), "save, open");
@@ -262,6 +262,29 @@ TEST_F(RecoveryTest, AFetchThatEndsAfterItWasGivenUpIsNotInstalled) {
   begin_fetch();
   recovery.on_trimmed(300);
   EXPECT_EQ(after(kInstalled), "pause, barrier");
+}
+
+TEST_F(RecoveryTest, ADoubtedCopyMakesRoomOnlyOnceEnoughOthersHaveTheirs) {
+  start(kDoubted);
+  begin_fetch();
+  EXPECT_TRUE(recovery.must_keep_own_copy());
+  EXPECT_EQ(after(kNoRoomForBoth), "pause");
+  recovery.on_other_copies(false);
+  EXPECT_EQ(actions(), "");
+  EXPECT_EQ(recovery.phase(), kAwaitingOthers);
+  recovery.on_other_copies(true);
+  begin_fetch();
+  EXPECT_FALSE(recovery.must_keep_own_copy());
+}
+
+TEST_F(RecoveryTest, ACopyThatProvedIntactIsTakenBackIfNoOtherFitsBesideIt) {
+  start(kUnreadable);
+  begin_fetch();
+  EXPECT_FALSE(recovery.accepts_offer());
+  EXPECT_EQ(actions(), "salvage all");
+  after_disk();
+  begin_fetch();
+  EXPECT_EQ(after(kNoRoomForBoth), "save, open");
 }
 
 }  // namespace

@@ -35,7 +35,7 @@ void Node::on_drift(Identity::Health health, const Status& cause) {
 void Node::explain_dispute() const {
   log_error(
       "the nodes' copies differ and no majority says which is right, so this node keeps its own and does not serve. To "
-      "choose one: stop all nodes, delete the file `node` in its directory, replace the others' directories by copies "
+      "choose one: stop all nodes, make a file `chosen` in its directory, replace the others' directories by copies "
       "of it, and start them");
 }
 
@@ -53,14 +53,20 @@ void Node::watch_replay() {
                      log_->replicas());
 }
 
-void Node::cut_replay_short(SlowReplay::Checkpointed checkpointed) {
-  if (!replays() || checkpointed.by_any <= applied()) return;
+void Node::cut_replay_short(OtherCopies::Count others) {
+  if (!replays() || others.checkpointed_by_any <= applied()) return;
   own_copy_size_ = total_of(copy_->machine().cache().sizes());
   log_info("applying the log from position {} would take long, so this node copies a peer", applied());
-  recovery_.on_slow_replay(checkpointed.by_most <= applied());
+  recovery_.on_slow_replay(others.checkpointed_by_most <= applied());
+}
+
+void Node::count_other_copies() {
+  if (!recovery_.depends_on_other_copies()) return;
+  other_copies_.count(log_->replicas(), [this](auto others) { recovery_.on_other_copies(others.are_enough); });
 }
 
 void Node::ask_where_log_ends() {
+  count_other_copies();
   log_->request_barrier();
   announce();
 }
@@ -87,14 +93,11 @@ void Node::stop_fetch() {
 }
 
 Result<store::Options> Node::prepare_to_fill() {
-  if (recovery_.must_keep_own_copy()) {
-    if (!fits_beside_own_copy(seeker_->offer())) {
-      recovery_.on_offer_does_not_fit();
-      return failure("it does not fit beside this node's own copy, which too few others could replace");
-    }
-    seeker_->keep_old_state();
+  if (recovery_.may_resume_replay() && recovery_.must_keep_own_copy() && !fits_beside_own_copy(seeker_->offer())) {
+    recovery_.on_offer_does_not_fit();
+    return failure("it does not fit beside this node's own copy, which too few others could replace");
   }
-  if (recovery_.has_wrong_checkpoint()) seeker_->distrust_old_state();
+  seeker_->treat_old_state({.is_wrong = recovery_.has_wrong_checkpoint(), .must_stay = recovery_.must_keep_own_copy()});
   RETURN_IF_ERROR(check_size_for(seeker_->offer()));
   if (!recovery_.accepts_offer()) return failure("the damaged files must go first");
   store::Options options = store_options();

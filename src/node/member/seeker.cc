@@ -83,10 +83,10 @@ void Seeker::fetch_ranges(View zone) {
   };
   const auto done = [this](const Status& status) {
     const bool has_garbage = static_cast<catchup::RangeFetch&>(*fetch_).has_garbage();
-    if (!absl::IsResourceExhausted(status) || !has_garbage || old_ == OldCheckpoint::kIrreplaceable)
+    if (!absl::IsResourceExhausted(status) || !has_garbage || progress().keeps_old_checkpoint)
       return fetched(status);
     log_info("the changes do not fit beside what this node holds, so it fetches all the data afresh");
-    old_ = OldCheckpoint::kInTheWay;
+    old_.is_in_the_way = true;
     donors_.clear();
     retry_->this_turn();
   };
@@ -102,7 +102,7 @@ void Seeker::fetch_as_legacy() {
     auto& fetch = static_cast<catchup::legacy::Fetch&>(*fetch_);
     const auto options = on_offer();
     RETURN_IF_ERROR(options.status());
-    if (old_ == OldCheckpoint::kIrreplaceable) fetch.keep_old_state();
+    if (old_.must_stay) fetch.keep_old_state();
     file_jobs_.open_store(gate_, *options, [&fetch](FileJobs::Opened store) { fetch.fill(std::move(store)); });
     return nullptr;
   };
@@ -123,7 +123,7 @@ void Seeker::fetched(const Status& status) {
   if (absl::IsDeadlineExceeded(status)) patience_factor_ *= 2;
   if (absl::IsOutOfRange(status)) return tell_(Result::kTooLarge);
   if (const auto usage = store_usage(); absl::IsResourceExhausted(status) && usage && usage->overfull)
-    return tell_(Result::kNoRoom);
+    return tell_(progress().keeps_old_checkpoint ? Result::kNoRoomForBoth : Result::kNoRoom);
   if (fetch_->offered() && absl::IsDataLoss(status)) tell_(Result::kStoreDamaged);
   retry_->after(donors_.empty() ? kPauseBetweenRounds : 0ms);
 }

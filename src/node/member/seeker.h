@@ -15,6 +15,7 @@ class Seeker {
     kInstalled,
     kStoreDamaged,  // it goes on, and the store must be salvaged before it is next opened
     kNoRoom,        // in the store, beside what it holds. It has stopped
+    kNoRoomForBoth,  // the new copy and a whole old one that had to stay. It has stopped
     kTooLarge,      // for this node's memory. It has stopped
     kNoDonor,       // none has made an offer for a while; it goes on
   };
@@ -30,13 +31,11 @@ class Seeker {
   // Of the fetch that is under way.
   View offer() const { return fetch_->offer(); }
   void limit_chunks(size_t bytes) { fetch_->limit_chunks(bytes); }
-  void keep_old_state() { old_ = OldCheckpoint::kIrreplaceable; }
-  void distrust_old_state() { old_ = std::max(old_, OldCheckpoint::kWrong); }
+  void treat_old_state(store::Intake::OldCheckpoint old) { old_ = {old.is_wrong, old.must_stay, old_.is_in_the_way}; }
   uint64_t chunks_received() const { return progress().chunks; }
   std::optional<store::Usage> store_usage() const { return progress().usage; }
 
  private:
-  using OldCheckpoint = store::Intake::OldCheckpoint;
   enum class Way : uint8_t { kOwnZone, kAllZones, kLegacy };
 
   catchup::Fetch::Progress progress() const { return fetch_ ? fetch_->progress() : catchup::Fetch::Progress(); }
@@ -62,7 +61,7 @@ class Seeker {
   std::deque<Bytes> donors_;
   std::deque<Bytes> asked_;
   Way way_ = Way::kOwnZone;  // of the next try with these donors
-  OldCheckpoint old_ = OldCheckpoint::kSound;
+  store::Intake::OldCheckpoint old_;
   int64_t patience_factor_ = 1;
   uint64_t bytes_received_ = 0;
   std::shared_ptr<Gate> gate_;

@@ -5,7 +5,7 @@
 // a majority of the nodes serves and has later ones. Otherwise it stays on disk until the copy is whole.
 #pragma once
 
-#include "log/replica/admin.h"
+#include "node/member/other_copies.h"
 
 namespace lockstep::node {
 
@@ -17,25 +17,18 @@ class SlowReplay {
     uint64_t stored_bytes = 0;
   };
 
-  struct Checkpointed {  // by nodes that serve
-    Position by_any = 0;
-    Position by_most = 0;
-  };
-
-  SlowReplay(io::Loop& loop, wire::Endpoint& endpoint, Callback<void(Checkpointed)> on_slow)
-      : loop_(loop), endpoint_(endpoint), on_slow_(std::move(on_slow)) {}
+  SlowReplay(io::Loop& loop, wire::Endpoint& endpoint, Callback<void(OtherCopies::Count)> on_slow)
+      : loop_(loop), other_copies_(loop, endpoint), on_slow_(std::move(on_slow)) {}
 
   void watch(const Progress& progress, const std::vector<Bytes>& replicas);  // often, while it replays
   void end() { began_.reset(); }
 
  private:
   io::Loop& loop_;
-  wire::Endpoint& endpoint_;
-  Callback<void(Checkpointed)> on_slow_;
+  OtherCopies other_copies_;
+  Callback<void(OtherCopies::Count)> on_slow_;
   std::optional<Instant> began_;
   uint64_t entries_left_ = 0;  // then
-  std::optional<log::Admin> admin_;
-  bool asking_ = false;
 };
 
 }  // namespace lockstep::node

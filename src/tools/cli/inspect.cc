@@ -42,7 +42,7 @@ class Inspect final : public Verb {
       return transfer::Errand::run(system, [&](transfer::Errand& errand) { check_backup(errand, directory_); });
     }
     RETURN_IF_ERROR(disk.lock_directory(directory_));
-    const bool has_store = std::ranges::binary_search(*names, View("store"));  // `node` is deleted to choose a copy
+    const bool has_store = std::ranges::binary_search(*names, View("store"));  // `node` may be lost
     return of_node || has_store ? inspect_node(disk) : inspect_replica(disk);
   }
 

@@ -18,7 +18,7 @@ std::unique_ptr<catchup::Fetch> fetch_ranges(io::Env& env, std::unique_ptr<wire:
   std::vector<std::unique_ptr<wire::Link>> donors;
   donors.push_back(std::move(donor));
   const auto fill = [&env, store](catchup::RangeFetch& fetch) {
-    fetch.fill(store, store::Intake::find(env.disk, store), store::Intake::OldCheckpoint::kWrong);
+    fetch.fill(store, store::Intake::find(env.disk, store), {.is_wrong = true});
     return Status();
   };
   return std::make_unique<catchup::RangeFetch>(env, std::move(donors), catchup::Ask{at_least}, fill, std::move(done));

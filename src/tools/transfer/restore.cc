@@ -213,6 +213,9 @@ Status run_restore(Errand& errand, const RestoreOptions& options, Guard* guard) 
   must(disk.lock_directory(options.directory));
 
   const store::Options store = store_in(options.directory + "/store", options.memory_bytes);
+  // Until the end, the store passes for a copy of the old cluster's, which it need not be.
+  must(disk.make_directory(store.directory));
+  must(io::write_sealed(disk, store.directory, node::Identity::kRestoringFileName, {}));
   if (hindsight && hindsight->rehearsal()) {
     copy_snapshot(errand, archive, store.directory);
     hindsight->begin_rehearsal(disk, options.directory);
@@ -233,6 +236,8 @@ Status run_restore(Errand& errand, const RestoreOptions& options, Guard* guard) 
   }
   const Restored restored = make_new_cluster(errand, store);
   must(node::Identity{.cluster = restored.cluster}.write(disk, options.directory));
+  must(disk.remove(fmt::format("{}/{}", store.directory, node::Identity::kRestoringFileName)));
+  must(disk.sync_directory(store.directory));
   must(io::write_sealed(disk, options.directory, node::Identity::kRestoredFileName, serialize(restored)));
   fmt::print("restored position {} ({}) into {}\n", restored.position, format_time(restored.time), options.directory);
   if (rdb_path.empty()) {

@@ -13,6 +13,7 @@ class Fetch {
     size_t first_donor = 0;  // to offer, by its place among them
     size_t donors_used = 0;
     std::optional<store::Usage> usage;  // once the store is open
+    bool keeps_old_checkpoint = false;
   };
 
   virtual ~Fetch() = default;

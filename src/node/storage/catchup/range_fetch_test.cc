@@ -97,7 +97,7 @@ struct Rig {
     receiver.apply(log.size());
   }
 
-  void start(OldCheckpoint old = OldCheckpoint::kSound, Bytes zone = "east") {
+  void start(OldCheckpoint old = {}, Bytes zone = "east") {
     receiver.close();
     outcome.reset();
     std::vector<std::unique_ptr<wire::Link>> links;
@@ -135,7 +135,7 @@ struct Rig {
                                << std::get<0>(wrong.begin()->first)
                                << (right.contains(wrong.begin()->first) ? "" : ", which should be gone");
   }
-  void catch_up(OldCheckpoint old = OldCheckpoint::kSound) {
+  void catch_up(OldCheckpoint old = {}) {
     start(old);
     ASSERT_EQ(finish(), Status());
     expect_right_copy();
@@ -268,7 +268,7 @@ TEST_F(CatchUp, NothingIsKeptOfACheckpointThatIsWrongOrOfAnotherHistory) {
   };
   stray();
   donors_apply();
-  catch_up(OldCheckpoint::kWrong);
+  catch_up({.is_wrong = true});
 
   receiver.cluster = 2;
   stray();
@@ -280,6 +280,41 @@ TEST_F(CatchUp, NothingIsKeptOfACheckpointThatIsWrongOrOfAnotherHistory) {
   for (Peer& donor : donors) donor.driver->store().forget_before({donor.applied, ++donor.term});
   donors_apply();
   catch_up();
+}
+
+// The donors have left their horizons alone, as release 0.5.0 did at `recover`.
+TEST_F(CatchUp, AnUnfinishedCopyWithWritesThatAnOrderGaveUpStartsOver) {
+  write(kKeys, 2, 7);
+  donors_apply();
+  start();
+  ASSERT_TRUE(run_until_received(kDataBytes / 3));
+  for (Peer& donor : donors) donor.donor->hang_up();
+  EXPECT_NE(finish(), Status());
+  ASSERT_EQ(receiver.inspect().checkpoint, store::kUnfinished);
+
+  log.back() = {};
+  log.emplace_back();
+  for (Peer& donor : donors) {
+    donor.close();
+    ASSERT_EQ(store::destroy(donor.env, donor.options), Status());
+    donor.open();
+    donor.apply(1);
+    donor.term += uint64_t{100} << 32;
+  }
+  donors_apply();
+  catch_up();
+}
+
+TEST_F(CatchUp, ADoubtedCheckpointThatMustStayOutlastsASalvageAndAnInterruption) {
+  world.chaos().force("a small copy saves its progress", 1);
+  all_apply();
+  receiver.close();
+  ASSERT_EQ(store::salvage(receiver.env.disk, "store", std::nullopt, true), Status());
+  start({.is_wrong = true, .must_stay = true});
+  ASSERT_TRUE(run_until_received(kDataBytes / 2));
+  for (Peer& donor : donors) donor.donor->hang_up();
+  EXPECT_NE(finish(), Status());
+  expect_right_copy();
 }
 
 TEST_F(CatchUp, StoresThatBeganWithoutAHistoryGiveAndTakeWholeCopiesFirst) {
@@ -321,7 +356,7 @@ TEST_F(CatchUp, AnIrreplaceableCheckpointStaysWholeThroughAnInterruption) {
   all_apply();
   write(kKeys, 1, 1000, 2);
   donors_apply();
-  start(OldCheckpoint::kIrreplaceable);
+  start({.must_stay = true});
   ASSERT_TRUE(run_until_received(kDataBytes / 2));
   for (Peer& donor : donors) donor.donor->hang_up();
   EXPECT_NE(finish(), Status());
@@ -363,7 +398,7 @@ TEST_F(CatchUp, NamesThatShareAHashMayTakeMoreThanAMessageHolds) {
 
 TEST_F(CatchUp, DonorsOfAnotherZoneDecline) {
   donors_apply();
-  start(OldCheckpoint::kSound, "west");
+  start({}, "west");
   EXPECT_NE(finish(), Status());
   EXPECT_EQ(progress.bytes, 0);
 }
@@ -378,7 +413,7 @@ TEST_F(CatchUp, ChangesThatDoNotFitBesideTheOldDataFitInItsPlace) {
   world.run_until([&] { return outcome.has_value(); }, 60s);
   EXPECT_TRUE(outcome == Status() || fetch->has_garbage());
   finish().IgnoreError();
-  catch_up(OldCheckpoint::kInTheWay);
+  catch_up({.is_in_the_way = true});
   EXPECT_LT(peak_disk_bytes, receiver.options.disk_bytes / 8 * 7);
 }
 

@@ -1,4 +1,8 @@
 // What a store knows of its past, so that it can give a peer just what has changed since an earlier checkpoint.
+//
+// A position alone names no state: a restore begins another cluster, and an operator's order (`recover` or `rebuild`)
+// may give up entries and use their positions again. `History::covers` is the one test of whether saved records, be they
+// a node's or a tool's, are of a state that led to the present one.
 #pragma once
 
 #include <algorithm>
@@ -7,8 +11,11 @@
 
 namespace lockstep::store {
 
-// A checkpoint's place in the log. The term tells it from the same position in a history that a rebuild has cut off.
+// A checkpoint's place in the log. The term tells it from the same position in a history that an order has cut off.
 struct Mark {
+  static constexpr int kRoundBits = 32;             // of the term. Its epoch is above them
+  static constexpr uint64_t kEpochsPerOrder = 100;  // at least, in the releases that left the horizon alone at `recover`
+
   Position position = 0;  // 0: it is not known
   uint64_t term = 0;      // never 0 in a checkpoint's
   ClusterId cluster = 0;  // 0: any
@@ -17,6 +24,9 @@ struct Mark {
   bool is_known() const { return position != 0; }
   bool reaches(Mark other) const {
     return position >= other.position && term >= other.term && (other.cluster == 0 || other.cluster == cluster);
+  }
+  bool may_descend_from(Mark other) const {
+    return reaches(other) && (term >> kRoundBits) - (other.term >> kRoundBits) < kEpochsPerOrder;
   }
   bool is_later_than(Mark other) const { return reaches(other) && *this != other; }
   void raise_to(Mark other) {
@@ -51,12 +61,12 @@ struct Since {
 
 struct History {
   Mark mark;     // of the last checkpoint
-  Mark horizon;  // the runs have every erasure that came after this
+  Mark horizon;  // the runs have every erasure that came after this, and no order came after it
   FIELDS(mark, horizon)
 
   bool covers(Since since) const {
     return mark.is_known() &&
-           (!since.needs_erasures() || (since.erasures.reaches(horizon) && mark.reaches(since.erasures)));
+           (!since.needs_erasures() || (since.erasures.reaches(horizon) && mark.may_descend_from(since.erasures)));
   }
 };
 

@@ -83,10 +83,21 @@ Result<Inspection> inspect(io::Disk& disk, View directory) {
   return inspection;
 }
 
+Status check_whole(io::Disk& disk, View directory) {
+  const Result<Inspection> found = inspect(disk, directory);
+  RETURN_IF_ERROR(found.status());
+  if (found->checkpoint == kUnfinished) return failure("it is unfinished");
+  for (const auto& run : found->runs) {
+    for (const Inspection::TableFacts& table : run) RETURN_IF_ERROR(table.damage);
+  }
+  return {};
+}
+
 Status salvage(io::Disk& disk, View directory, std::optional<uint64_t> suspect, bool is_wrong) {
   RETURN_IF_ERROR(disk.make_directory(directory));
-  Manifest manifest = load_manifest(disk, directory).value_or(Manifest());
-  if (!manifest.history.mark.is_known() || (is_wrong && !manifest.coverage)) manifest = {};
+  const Result<Manifest> found = load_manifest(disk, directory);
+  Manifest manifest = found.value_or(Manifest());
+  const bool is_useless = !manifest.history.mark.is_known() || (is_wrong && !manifest.coverage);
   manifest.make_unfinished();
   for (size_t run = 0; run < manifest.runs.size(); ++run) {
     const std::vector<TableId>& tables = manifest.runs[run].tables;
@@ -95,6 +106,9 @@ Status salvage(io::Disk& disk, View directory, std::optional<uint64_t> suspect, 
       if (!inspect_table(disk, directory, tables[place]).damage.ok()) leave_out(disk, directory, manifest, run, place);
     }
   }
+  if (found.ok() && manifest.table_numbers() == found->table_numbers()) return {};
+  if (is_useless) manifest = {};
+  manifest.make_unfinished();
   RETURN_IF_ERROR(save_manifest(disk, directory, manifest));
   return remove_strays(disk, directory, manifest);
 }

@@ -77,7 +77,7 @@ Result<Intake::Found> Intake::find(io::Disk& disk, const Options& options) {
 Intake::Intake(io::Env& env, Options options, Found found, OldCheckpoint old, Owner& owner)
     : env_(env),
       options_(std::move(options)),
-      old_(old),
+      keeps_old_checkpoint_(old.must_stay && is_whole(found.manifest.checkpoint)),
       owner_(owner),
       no_spares_(env, options_.directory, 0, [] {}),
       factory_{env.disk, options_.directory, no_spares_, 1, 0, false},
@@ -93,9 +93,9 @@ Intake::Intake(io::Env& env, Options options, Found found, OldCheckpoint old, Ow
   for (const Manifest::RunEntry& run : manifest_.runs) {
     for (const TableId& id : run.tables) in_force_.add(id, file_bytes_.at(id.number));
   }
-  const bool is_wrong = old == OldCheckpoint::kWrong && !manifest_.coverage;
+  const bool is_wrong = old.is_wrong && !manifest_.coverage;
   manifest_.make_unfinished();
-  if (is_wrong || old == OldCheckpoint::kInTheWay || !newest().is_known()) start_over();
+  if (is_wrong || old.is_in_the_way || !newest().is_known()) start_over();
 }
 
 Intake::~Intake() = default;
@@ -158,7 +158,7 @@ void Intake::advance() {
       write(transfer);
     }
   }
-  if (saving_ || stopped_ || old_ == OldCheckpoint::kIrreplaceable || unsaved_bytes_ == 0) return;
+  if (saving_ || stopped_ || keeps_old_checkpoint_ || unsaved_bytes_ == 0) return;
   if (unsaved_bytes_ >= kBytesPerSave || env_.chaos.sometimes("a small copy saves its progress"))
     save(with_layers(), [this] { advance(); });
 }
@@ -176,7 +176,7 @@ void Intake::seek_room(uint64_t bytes) {
   const uint64_t limit_bytes = has_no_garbage() ? live_bytes_max(options_) : usual_bytes_max(options_);
   const bool would_help =
       disk_bytes_ > in_force_.file_bytes && in_force_.file_bytes + unfinished_bytes() + bytes <= limit_bytes;
-  if (!would_help || (started_over_ && old_ == OldCheckpoint::kIrreplaceable)) {
+  if (!would_help || (started_over_ && keeps_old_checkpoint_)) {
     stopped_ = overfull_ = true;
     return owner_.on_no_room();
   }
@@ -267,7 +267,7 @@ Manifest Intake::with_layers() const {
 void Intake::suspend(Task done) {
   stopped_ = true;
   const uint64_t worth_bytes = saved_.coverage || saved_.runs.empty() ? 1 : kBytesWorthSaving;
-  if (old_ == OldCheckpoint::kIrreplaceable || unsaved_bytes_ < worth_bytes) return done();
+  if (keeps_old_checkpoint_ || unsaved_bytes_ < worth_bytes) return done();
   save(with_layers(), std::move(done));
 }
 

@@ -23,11 +23,10 @@ class Intake {
   // Blocks. DataLoss: the manifest is damaged, or a table is missing.
   static Result<Found> find(io::Disk& disk, const Options& options);
 
-  enum class OldCheckpoint : uint8_t {
-    kSound,
-    kIrreplaceable,  // it stays whole on disk until the new one is
-    kWrong,          // nothing of it is kept, but an unfinished copy resumes
-    kInTheWay,       // nothing at all is kept
+  struct OldCheckpoint {
+    bool is_wrong = false;       // nothing of it is used, but an unfinished copy resumes
+    bool must_stay = false;      // if it is whole, it stays so on disk until the new one is
+    bool is_in_the_way = false;  // nothing at all is used
   };
 
   // Neither call may destroy the intake.
@@ -48,6 +47,7 @@ class Intake {
   const Coverage& coverage() const { return *manifest_.coverage; }
   Mark newest() const { return manifest_.history.mark; }  // no record is of a later checkpoint
   Mark newest_found() const { return newest_found_; }     // likewise, of those that it had at first
+  bool keeps_old_checkpoint() const { return keeps_old_checkpoint_; }
   bool is_idle() const { return free_writers_.size() == writers_.size(); }
   // Then it holds nothing but live records, and starting over would need as much room.
   bool has_no_garbage() const { return manifest_.runs.empty() && layers_.size() <= 1 && !has_differences_; }
@@ -87,7 +87,7 @@ class Intake {
 
   io::Env& env_;
   const Options options_;
-  const OldCheckpoint old_;
+  const bool keeps_old_checkpoint_;
   Owner& owner_;
   Spares no_spares_;
   TableFactory factory_;

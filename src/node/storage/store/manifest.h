@@ -9,6 +9,9 @@
 
 namespace lockstep::store {
 
+// False for the checkpoint bytes of a new store too.
+inline bool is_whole(View checkpoint) { return !checkpoint.empty() && checkpoint != kUnfinished; }
+
 struct Manifest {
   struct RunEntry {
     Point floor;

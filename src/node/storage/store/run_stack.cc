@@ -65,7 +65,7 @@ void RunStack::spill(Tables tables, std::span<const Space> dropped) {
 }
 
 void RunStack::checkpoint(Mark mark) {
-  const bool begins_history = !history_.mark.is_known() || mark.cluster != history_.mark.cluster;
+  const bool begins_history = !history_.mark.is_known() || !mark.may_descend_from(history_.mark);
   if (std::exchange(spills_lack_erasures_, false) || begins_history) forget_before(mark);
   history_.mark = mark;
   Runs runs = *runs_;

@@ -1,5 +1,7 @@
 #include "node/storage/catchup/legacy/fetch.h"
 
+#include "node/storage/store/manifest.h"
+
 namespace lockstep::catchup::legacy {
 namespace {
 
@@ -45,7 +47,7 @@ void Fetch::fill(Result<std::unique_ptr<store::Store>> store) {
   store_ = *std::move(store);
   store_->start(*this);
   const auto base = store_->snapshot();
-  unfinished_ = base->checkpoint().empty() || base->checkpoint() == store::kUnfinished;
+  unfinished_ = !store::is_whole(base->checkpoint());
   lane_.set_base(store_->snapshot());
   on_progress();
 }
@@ -104,7 +106,7 @@ void Fetch::on_slow_write() {
 void Fetch::write(bool last) {
   writing_ = std::exchange(gathering_, std::make_unique<Changes>());
   writing_->seal();
-  writing_->may_be_held = unfinished_;  // no old state can give way to it
+  writing_->may_be_held = unfinished_ || keeps_old_state_;  // no old state can give way to it
   bytes_since_checkpoint_ += writing_->bytes();
   // A whole old state stays the checkpoint until the new one replaces it, unless the disk has no room for both.
   if (last) {
