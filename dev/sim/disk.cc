@@ -33,6 +33,7 @@ class Disk::File final : public io::File {
     disk_.open_.insert(number_);
   }
   ~File() override {
+    if (disk_.syncs_fail_ && (alignment_ == 1 || disk_.lacks_.direct_io)) contents().strand_unsynced();
     if (!disk_.image_.names.contains(normal(path_))) disk_.loop_.note_wait("the closing of " + path_);
     disk_.open_.erase(disk_.open_.find(number_));
     const auto saved = disk_.image_.saved_names.find(path_);
@@ -57,12 +58,9 @@ class Disk::File final : public io::File {
   }
 
   Status sync() override {
-    if (disk_.syncs_fail_) return absl::InternalError(fmt::format("cannot sync {}: Input/output error", path_));
-    spend(disk_.timing_.sync);
-    RETURN_IF_ERROR(disk_.luck(path_));
-    contents().sync();
-    disk_.note_change();
-    return absl::OkStatus();
+    if (sync_failure_.ok()) sync_failure_ = try_to_sync();
+    if (!sync_failure_.ok()) contents().strand_unsynced();
+    return sync_failure_;
   }
 
   Status resize(uint64_t size) override {
@@ -84,6 +82,15 @@ class Disk::File final : public io::File {
   void spend(const Delay& delay) {
     disk_.loop_.note_wait(path_);
     disk_.loop_.spend(disk_.loop_.timeline().draw(delay));
+  }
+
+  Status try_to_sync() {
+    if (disk_.syncs_fail_) return absl::InternalError(fmt::format("cannot sync {}: Input/output error", path_));
+    spend(disk_.timing_.sync);
+    RETURN_IF_ERROR(disk_.luck(path_));
+    contents().sync();
+    disk_.note_change();
+    return absl::OkStatus();
   }
 
   using Sectors = decltype(Disk::bad_sectors_)::iterator;
@@ -120,6 +127,7 @@ class Disk::File final : public io::File {
   const uint64_t number_;
   const Bytes path_;
   const size_t alignment_;
+  Status sync_failure_;
 };
 
 class Disk::Reader final : public io::AsyncReader {
@@ -174,6 +182,7 @@ Result<std::unique_ptr<io::File>> Disk::open(View path, io::Access access) {
   RETURN_IF_ERROR(luck(path, true));
   const auto found = image_.names.find(normal(path));
   if (found == image_.names.end()) return missing(path);
+  if (access == io::Access::kDirect) image_.files[found->second].forget_stranded();
   return handle(found->second, path, access);
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <utility>
 
 namespace lockstep::sim {
 
@@ -62,7 +63,22 @@ void FileContents::sync() {
   changed_.clear();
 }
 
+void FileContents::strand_unsynced() {
+  stranded_.insert(stranded_.end(), changed_.begin(), changed_.end());
+  changed_.clear();
+}
+
+void FileContents::forget_stranded() {
+  if (stranded_.empty()) return;
+  for (const size_t index : std::exchange(stranded_, {})) {
+    if (index < seen_.pages.size() && std::ranges::count(changed_, index) == 0)
+      seen_.pages[index] = index < saved_.pages.size() ? saved_.pages[index] : nullptr;
+  }
+  seen_.resize(std::exchange(seen_.size, seen_.pages.size() * kPageBytes));  // which clears the last page's rest
+}
+
 void FileContents::lose_power(Rng& rng) {
+  forget_stranded();
   enum Kept : uint8_t { kNothing, kEverything, kPrefix, kScattering, kChoices };
   if (changed_.empty() && seen_.size == saved_.size) return;
   const auto kept = static_cast<Kept>(rng.below(kChoices));

@@ -19,6 +19,8 @@ class FileContents {
   void write(uint64_t offset, View bytes);
   void resize(uint64_t size);
   void sync();
+  void strand_unsynced();  // it is still seen, but no sync saves it unless it is written again
+  void forget_stranded();
 
   void lose_power(Rng& rng);  // keeps none, all, a prefix or a scattering of what was not synced
   void flip_bit(uint64_t offset, int bit);
@@ -37,6 +39,7 @@ class FileContents {
   Version seen_;
   Version saved_;
   std::vector<size_t> changed_;  // pages in which the two may differ
+  std::vector<size_t> stranded_;
 };
 
 }  // namespace lockstep::sim

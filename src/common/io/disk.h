@@ -1,6 +1,11 @@
 // Files. Their calls block, so while serving they belong on a Worker, or go through an AsyncReader. All are
 // thread-safe. A crash keeps any part of what was not synced, and of creations, renames and removals in an unsynced
 // directory.
+//
+// After a failed sync, what was unsynced may never reach the disk, though reads still show it. Then:
+// - Every later sync of that File fails too, and so does one that was under way.
+// - A sync of another File may succeed. So sync through the one that wrote, unless direct I/O is known to be in use.
+// - A File that is then opened for direct access shows only what the disk has. A buffered one may still show more.
 #pragma once
 
 #include <span>

@@ -46,6 +46,13 @@ Result<size_t> bypass_page_cache(int descriptor, View path) {
   return std::min<size_t>(std::max(facts.stx_dio_offset_align, facts.stx_dio_mem_align), kBlockBytes);
 }
 
+// Linux marks a page that it could not write as clean, and keeps it in the cache.
+Status drop_cached_pages(int descriptor, View path) {
+  const Status synced = outcome(fdatasync(descriptor), "sync", path);  // a dirty page would stay
+  const int error = posix_fadvise(descriptor, 0, 0, POSIX_FADV_DONTNEED);
+  return error == 0 ? synced : system_error("drop the cached pages of", path, error);
+}
+
 Result<Descriptor> drain(View pipe) {
   std::ifstream in(Bytes(pipe), std::ios::binary);
   if (!in) return system_error("open", pipe);
@@ -60,8 +67,8 @@ Result<Descriptor> drain(View pipe) {
 
 class LocalFile final : public SystemFile {
  public:
-  LocalFile(Descriptor descriptor, View path, size_t alignment)
-      : SystemFile(std::move(descriptor), path), alignment_(alignment) {}
+  LocalFile(Descriptor descriptor, View path, size_t alignment, bool is_cached = true)
+      : SystemFile(std::move(descriptor), path), alignment_(alignment), is_cached_(is_cached) {}
 
   Result<size_t> read(uint64_t offset, std::span<char> into) override {
     const ssize_t length = read_fully(number(), offset, into);
@@ -78,7 +85,13 @@ class LocalFile final : public SystemFile {
     }
     return absl::OkStatus();
   }
-  Status sync() override { return outcome(fdatasync(number()), "sync", path()); }
+  // Linux tells only one sync of a descriptor that a cached page could not be written, whoever wrote that page.
+  Status sync() override {
+    std::unique_lock turn(sync_mutex_, std::defer_lock);
+    if (is_cached_) turn.lock();
+    if (sync_error_ == 0 && fdatasync(number()) != 0) sync_error_ = errno;
+    return sync_error_ == 0 ? Status() : system_error("sync", path(), sync_error_);
+  }
   Status resize(uint64_t size) override {
     return outcome(ftruncate(number(), static_cast<off_t>(size)), "resize", path());
   }
@@ -90,7 +103,10 @@ class LocalFile final : public SystemFile {
   size_t alignment() const override { return alignment_; }
 
  private:
-  size_t alignment_;
+  const size_t alignment_;
+  const bool is_cached_;
+  std::mutex sync_mutex_;
+  std::atomic<int> sync_error_ = 0;
 };
 
 class LocalDisk final : public Disk {
@@ -217,12 +233,14 @@ class LocalDisk final : public Disk {
   Result<std::unique_ptr<File>> open_with(int flags, View path, Access access) {
     Descriptor descriptor(::open(Bytes(path).c_str(), flags | O_CLOEXEC | O_NOCTTY, kFileMode));
     if (!descriptor) return system_error("open", path);
-    const size_t alignment = access == Access::kDirect ? make_direct(*descriptor, path) : 1;
-    return std::make_unique<LocalFile>(std::move(descriptor), path, alignment);
+    if (access == Access::kBuffered) return std::make_unique<LocalFile>(std::move(descriptor), path, 1);
+    const std::optional<size_t> alignment = make_direct(*descriptor, path);
+    if (!alignment && (flags & O_TRUNC) == 0) RETURN_IF_ERROR(drop_cached_pages(*descriptor, path));
+    return std::make_unique<LocalFile>(std::move(descriptor), path, alignment.value_or(kBlockBytes), !alignment);
   }
 
-  // Returns the file's alignment. On a file system without direct access it is left buffered.
-  size_t make_direct(int descriptor, View path) {
+  // Returns the file's alignment, or none on a file system without direct access, where it is left buffered.
+  std::optional<size_t> make_direct(int descriptor, View path) {
     std::call_once(device_found_, [&] { device_.fit_to(descriptor); });
     const Result<size_t> alignment = bypass_page_cache(descriptor, path);
     if (alignment.ok()) return *alignment;
@@ -231,7 +249,7 @@ class LocalDisk final : public Disk {
                   message_of(alignment.status()));
     }
     posix_fadvise(descriptor, 0, 0, POSIX_FADV_RANDOM);  // those who want to read ahead do it themselves
-    return kBlockBytes;
+    return std::nullopt;
   }
 
   // A pipe gives its bytes once, so they are kept in a file in memory for each later opening.

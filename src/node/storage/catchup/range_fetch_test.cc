@@ -317,6 +317,19 @@ TEST_F(CatchUp, ADoubtedCheckpointThatMustStayOutlastsASalvageAndAnInterruption)
   expect_right_copy();
 }
 
+TEST_F(CatchUp, WithoutDirectIoNoCopyIsFinishedOnTablesThatMissedTheDisk) {
+  sim::Disk& disk = receiver.machine.disk();
+  disk.withhold_direct_io();
+  donors_apply();
+  start();
+  ASSERT_TRUE(run_until_received(kDataBytes / 4));
+  disk.fail_syncs(true);
+  run_until_received(kDataBytes / 4 * 3);
+  disk.fail_syncs(false);
+  world.run_for(10s);
+  EXPECT_NE(outcome, Status());
+}
+
 TEST_F(CatchUp, StoresThatBeganWithoutAHistoryGiveAndTakeWholeCopiesFirst) {
   const auto reopen_all = [&](store::Mark (*mark_of)(View)) {
     for (Peer* peer : {&receiver, &donors[0], &donors[1], &donors[2]}) {
