@@ -16,6 +16,7 @@ from datasets import contents, fill
 from harness import PROGRAM, Process, RedisServer, encode, lockstep, wait_until
 from harness.counting import Counting
 from harness.faults import kill_leader_and_each_node
+from harness.process import build_library
 from harness.releases import OUTDATED, form_with_outdated_nodes, release
 
 
@@ -608,3 +609,52 @@ def test_a_node_refuses_what_a_restore_left_unfinished(make_cluster, tmp_path):
     assert "has not finished" in refusal("inspect", "--dir", tmp_path / "node")
     listen = ["--listen", node.address, "--peer-listen", node.peer_address]
     assert "has not finished" in refusal("node", "--dir", tmp_path / "node", *listen, *cluster.admin_flags)
+
+
+def test_a_follower_that_is_stopped_while_the_log_is_down_says_how_far_it_got(cluster, tmp_path):
+    with following(cluster, tmp_path / "backup") as follower:
+        wait_until(lambda: "following" in follower.output())
+        for replica in cluster.logs:
+            replica.kill()
+        follower.signal(signal.SIGTERM)
+        assert follower.wait(60) == 1
+        assert re.search(r"stopping.*the backup has positions? \d+", follower.output())
+
+
+def test_a_backup_does_not_go_by_a_leader_that_no_majority_confirms(cluster, tmp_path):
+    assert back_up(cluster, tmp_path / "backup").returncode == 0
+    leader = cluster.leader()
+    for replica in cluster.logs:  # for all that the backup can tell, these have gone on behind a cut
+        if replica is not leader:
+            replica.kill()
+    assert "no leader" in refusal("backup", *cluster.admin_flags, "--dir", tmp_path / "backup")
+
+
+@pytest.mark.parametrize("damage", ["emptied", "rotated", "flipped"])
+def test_a_following_backup_that_was_damaged_is_no_success(make_cluster, tmp_path, damage):
+    cluster, backup = make_cluster(logs=1, nodes=1), tmp_path / "backup"
+    cluster.client()("SET", "gold", 1)
+    with following(cluster, backup) as follower:
+        wait_until(lambda: "following" in follower.output())
+        cluster.client()("SET", "gold", 2)
+        wait_until(lambda: any(path.stat().st_size for path in backup.glob("*.log")))
+        path = max(backup.rglob("*.table" if damage == "flipped" else "*.log"))
+        saved = path.read_bytes()
+        if damage == "rotated":
+            path.rename(tmp_path / "rotated")
+        path.write_bytes(bytes([saved[0] ^ 1]) + saved[1:] if damage == "flipped" else b"")
+        if damage == "flipped":  # it notices the others by itself
+            follower.signal(signal.SIGTERM)
+        assert follower.wait() == 1
+        assert "can restore" not in follower.output()
+
+
+def test_a_first_backup_whose_log_file_could_not_grow_can_be_run_again(make_cluster, tmp_path):
+    cluster, backup = make_cluster(logs=1, nodes=1), tmp_path / "backup"
+    cluster.client()("SET", "gold", 1)
+    command = [PROGRAM, "backup", *cluster.admin_flags, "--dir", backup]
+    settings = [f"LD_PRELOAD={build_library('failed_append', tmp_path)}"]
+    with Process(["env", *settings, *command], tmp_path / "first.out") as first:
+        wait_until(lambda: cluster.client()("SET", "save", os.urandom(1 << 20)) and not first.running)
+        assert first.wait() == 1 and "No space" in first.output()
+    assert back_up(cluster, backup).returncode == 0

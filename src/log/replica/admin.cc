@@ -136,15 +136,6 @@ Status outcome_in(const Result<AdminReply>& reply) {
   return outcome == nullptr ? feed::garbled() : Status(outcome->code, outcome->message);
 }
 
-// Or it may have been deposed without knowing, and know nothing of the members that were added since.
-bool is_followed(const Standing& leader, const Survey& survey) {
-  const size_t in_its_term = std::ranges::count_if(survey, [&](const auto& answer) {
-    const auto& [address, standing] = answer;
-    return standing.ok() && standing->term == leader.term && std::ranges::count(leader.replicas, standing->address) > 0;
-  });
-  return in_its_term >= raft::majority_of(leader.replicas.size());
-}
-
 // Whether another replica finds that one silent too, so that it is not merely far from here.
 bool is_missed(const raft::Address& replica, const Survey& survey) {
   if (const Standing* leader = leader_in(survey))
@@ -169,6 +160,17 @@ const Standing* leader_in(const Survey& survey) {
     return other.second.ok() && other.second->cluster == leader->cluster && other.second->term > leader->term;
   });
   return past >= raft::majority_of(leader->replicas.size()) ? nullptr : leader;
+}
+
+bool is_followed(const Standing& leader, const Survey& survey) {
+  const size_t in_its_term = std::ranges::count_if(leader.replicas, [&](const raft::Address& replica) {
+    return std::ranges::any_of(survey, [&](const auto& answer) {
+      const Result<Standing>& standing = answer.second;
+      return standing.ok() && standing->address == replica && standing->cluster == leader.cluster &&
+             standing->term == leader.term && standing->trusted;
+    });
+  });
+  return in_its_term >= raft::majority_of(leader.replicas.size());
 }
 
 bool is_of_stranger(const Result<Standing>& answer) { return absl::IsOutOfRange(answer.status()); }

@@ -53,7 +53,14 @@ void Archive::check_presence(std::span<const Bytes> snapshot_files) const {
     fail("{} has been removed, so the backup cannot be restored. Start a new one in another directory", path);
   };
   for (const Bytes& name : snapshot_files) check(fmt::format("{}/{}", snapshot_directory(), name));
-  for (const Contents::LogFile& file : contents_.log) check(path_of(file));
+  for (const Contents::LogFile& listed : contents_.log) {
+    check(path_of(listed));
+    const std::unique_ptr<io::File> file = must(disk_.open(path_of(listed), io::Access::kBuffered));
+    std::array<char, sizeof(BlockHeader)> start{};  // zeros, if it was emptied and then appended to
+    must(file->read(0, start));
+    if (file->size() < listed.bytes || (listed.bytes > 0 && load<BlockHeader>(start.data()).bytes == 0))
+      fail("{} has been cut short, so the backup cannot be restored. Start a new one in another directory", path_of(listed));
+  }
 }
 
 bool Archive::whole() const { return !contents_.checkpoint.empty(); }
@@ -100,12 +107,15 @@ void Archive::append(const feed::Entry& entry) {
 void Archive::write_block() {
   if (!file_ || contents_.log.back().bytes >= kFileBytes) {
     if (file_) must(file_->sync());
-    file_ = must(disk_.create(path_of(contents_.log.emplace_back(block_first_)), io::Access::kBuffered));
+    file_ = must(disk_.create(path_of({block_first_}), io::Access::kBuffered));
+    contents_.log.emplace_back(block_first_);
     must(disk_.sync_directory(directory_));
   }
-  block_.insert(0, bytes_of(BlockHeader{block_.size(), hash64(block_)}));
-  must(file_->write(contents_.log.back().bytes, block_));
-  contents_.log.back().bytes += block_.size();
+  const BlockHeader header{block_.size(), hash64(block_)};
+  uint64_t& end = contents_.log.back().bytes;
+  must(file_->write(end, bytes_of(header)));
+  must(file_->write(end + sizeof header, block_));
+  end += sizeof header + block_.size();
   block_.clear();
 }
 
@@ -122,7 +132,9 @@ void Archive::replay(Visitor<bool(feed::Entry entry)> visit) const {
 void Archive::replay(std::span<const Contents::LogFile> files, Position next,
                      Visitor<bool(feed::Entry entry)> visit) const {
   for (const Contents::LogFile& listed : files) {
-    const std::unique_ptr<io::File> file = must(disk_.open(path_of(listed), io::Access::kBuffered));
+    const Result<std::unique_ptr<io::File>> opened = disk_.open(path_of(listed), io::Access::kBuffered);
+    if (!opened.ok()) fail("{}; nothing past position {} can be restored", message_of(opened.status()), next - 1);
+    const std::unique_ptr<io::File>& file = *opened;
     for (uint64_t offset = 0; offset < listed.bytes;) {
       const auto expect = [&](bool condition) {
         if (condition) return;
@@ -143,6 +155,7 @@ void Archive::replay(std::span<const Contents::LogFile> files, Position next,
       offset += sizeof header + header.bytes;
     }
   }
+  if (next <= contents_.last) fail("{} lacks entries; nothing past position {} can be restored", directory_, next - 1);
 }
 
 }  // namespace lockstep::transfer

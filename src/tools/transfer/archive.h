@@ -35,7 +35,7 @@ class Archive {
   machine::Checkpoint snapshot() const { return must(machine::Checkpoint::decode(contents_.checkpoint)); }
   Bytes snapshot_directory() const { return directory_ + "/snapshot"; }
   void check_snapshot(View directory) const;                         // the backup's own, or a copy of it
-  void check_presence(std::span<const Bytes> snapshot_files) const;  // of those and the log's; reads none of them
+  void check_presence(std::span<const Bytes> snapshot_files) const;  // of those and the log's; it is quick
   struct End {
     Position position = 0;
     UnixMs time = 0;

@@ -12,6 +12,7 @@ namespace lockstep::transfer {
 namespace {
 
 constexpr Duration kBetweenCommits = 500ms;
+constexpr int kHeadTriesMax = 5;  // an election may replace the last entry
 
 Status lost_history() {
   return failure(
@@ -55,13 +56,23 @@ class Recorder final : private LogTail::Owner {
     reporter_->survey([this](const log::Survey& survey) {
       is_reporting_ = false;
       const log::Standing* leader = log::leader_in(survey);
-      if (leader != nullptr && !goal_) goal_ = {leader->cluster, leader->last.position, leader->wall_time};
+      if (leader != nullptr && log::is_followed(*leader, survey) && !goal_) goal_ = {leader->cluster, leader->last.position, leader->wall_time};
     });
   }
 
   void reach(Position position) {
     tail_.reach(position);
     record_for(0s);
+  }
+
+  // After an order, the log may end at a position that the backup has from another history.
+  void reach_head(Origin& origin) {
+    for (int tries = 0; tries < kHeadTriesMax; ++tries) {
+      const Origin::Head head = origin.head();
+      reach(std::max(head.commit, archive_.snapshot().position));
+      if (tail_.expect({head.term, head.commit})) return;
+    }
+    must(lost_history());
   }
 
  private:
@@ -96,8 +107,9 @@ class Recorder final : private LogTail::Owner {
   std::optional<Origin::Head> goal_;  // whose time is reported once the backup has reached it
 };
 
-// Reads all of the backup on a thread of its own, since that may take longer than the log keeps its entries.
-void check_while_recording(Errand& errand, const Bytes& directory, Recorder& recorder) {
+// Reads all of the backup on a thread of its own, since that may take longer than the log keeps its entries. Returns
+// what it has found to be restorable, which leaves out what a recorder adds meanwhile.
+Bytes check(Errand& errand, const Bytes& directory, Recorder* recorder) {
   const Archive archive = Archive::open_whole(errand.env().disk, directory);
   std::atomic<bool> wanted = true;
   Status damage;
@@ -120,10 +132,25 @@ void check_while_recording(Errand& errand, const Bytes& directory, Recorder& rec
   while (!done) {
     const Instant commit_due = errand.now() + kBetweenCommits;
     errand.wait([&] { return done || errand.now() >= commit_due; });
-    recorder.record_for(0s);
+    if (recorder != nullptr) recorder->record_for(0s);
     errand.progress([] { return "checking the backup"; });
   }
   if (!damage.ok()) fail("{}. Start a new backup in another directory", message_of(damage));
+  return archive.describe();
+}
+
+void follow_log(Origin& origin, const Archive& archive, Recorder& recorder) {
+  Errand& errand = origin.errand;
+  const std::vector<Bytes> snapshot_files = must(errand.env().disk.list(archive.snapshot_directory()));
+  errand.stop_gently();
+  log_info("following the log; the backup has {}", archive.describe());
+  while (!errand.asked_to_stop()) {
+    recorder.record_for(kBetweenCommits);
+    archive.check_presence(snapshot_files);
+    recorder.report(origin);
+  }
+  // The log may be down, and then this is the last word on how far the backup reaches.
+  log_info("stopping once the latest writes are copied; the backup has {}", archive.describe());
 }
 
 }  // namespace
@@ -135,7 +162,9 @@ void run_backup(Origin origin, const Bytes& directory, bool follow) {
   must(disk.make_directory(directory));
   must(disk.lock_directory(directory));
   Archive archive(disk, directory);
-  if (!archive.exists() && !must(disk.list(directory)).empty()) fail("{} is not empty, and is not a backup", directory);
+  std::vector<Bytes> names = must(disk.list(directory));
+  std::erase(names, fmt::format("{}.new", Contents::kFileName));  // of a first run that failed at once
+  if (!archive.exists() && !names.empty()) fail("{} is not empty, and is not a backup", directory);
   if (archive.exists() && archive.contents().cluster != head.cluster)
     fail("{} is a backup of another cluster", directory);
   if (archive.whole() && archive.end().position > head.commit) must(lost_history());
@@ -146,24 +175,18 @@ void run_backup(Origin origin, const Bytes& directory, bool follow) {
     const machine::Checkpoint snapshot = origin.fetch(archive.snapshot_directory(), head.commit);
     recorder.match(snapshot.roster.bookmark().stamp);
     archive.set_snapshot(snapshot);
-    archive.commit();
+    recorder.record_for(0s);
   }
   recorder.reach(head.commit);
-  check_while_recording(errand, directory, recorder);
+  Bytes restorable = check(errand, directory, &recorder);
   if (follow) {
-    const std::vector<Bytes> snapshot_files = must(disk.list(archive.snapshot_directory()));
-    log_info("following the log; the backup has {}", archive.describe());
-    errand.stop_gently();
-    while (!errand.asked_to_stop()) {
-      recorder.record_for(kBetweenCommits);
-      archive.check_presence(snapshot_files);
-      recorder.report(origin);
-    }
-    recorder.reach(std::max(origin.head().commit, archive.snapshot().position));  // a rebuilt log may be shorter
+    follow_log(origin, archive, recorder);
+    recorder.reach_head(origin);
+    restorable = check(errand, directory, nullptr);
   } else {
     origin.tell_of_backup(head.time);
   }
-  fmt::print("{} can restore {}\n", directory, archive.describe());
+  fmt::print("{} can restore {}\n", directory, restorable);
 }
 
 }  // namespace lockstep::transfer

@@ -63,10 +63,10 @@ Origin::Head Origin::head() {
     if (cluster == 0) admin.beware_of_strangers();
     const log::Survey survey = await_survey(errand, admin);
     // A new leader may not know yet how much is committed, but all of that is in its log.
-    if (const log::Standing* leader = learn_from(survey)) {
+    if (const log::Standing* leader = learn_from(survey); leader != nullptr && log::is_followed(*leader, survey)) {
       endpoint.set_cluster(cluster = leader->cluster);
       return {cluster,           leader->last.position, leader->wall_time, leader->first,
-              leader->log_bytes, leader->retain_bytes,  leader->rebuilds};
+              leader->log_bytes, leader->retain_bytes,  leader->rebuilds, leader->last.term};
     }
     for (const auto& [address, standing] : survey) {
       if (absl::IsPermissionDenied(standing.status())) must(standing.status());
@@ -74,7 +74,7 @@ Origin::Head Origin::head() {
     if (errand.now() <= deadline) continue;
     if (std::ranges::any_of(survey, log::is_of_stranger, &log::Survey::value_type::second))
       must(log::lack_of_leader(survey));
-    fail("the log has no leader that answers; see `lockstep status`");
+    fail("the log has no leader that answers, and that most replicas confirm; see `lockstep status`");
   }
 }
 

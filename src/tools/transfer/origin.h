@@ -16,12 +16,13 @@ struct Origin {
 
   struct Head {
     ClusterId cluster = 0;
-    Position commit = 0;  // no write acknowledged before the call is past it
+    Position commit = 0;  // no write acknowledged before the call is past it, as a majority has confirmed
     UnixMs time = 0;      // by the leader's clock
     Position first = 0;   // the oldest that is retained
     uint64_t log_bytes = 0;
     uint64_t retain_bytes = 0;
     std::vector<raft::Stamp> rebuilds;  // see raft::Membership
+    raft::Term term;  // of the entry at `commit`, which a later leader may yet replace
   };
   Head head();
   void tell_of_backup(UnixMs backed_up_to) const;              // see log::Inquire
