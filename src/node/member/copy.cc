@@ -20,6 +20,7 @@ constexpr size_t kBulkBytes = 128 * kKiB;  // of its own writes in flight
 // A busy node gives a peer as many bytes as it has memory a second: a larger machine has more data, and more to spare.
 constexpr uint64_t kTransferBytesPerSecondMin = 64 * kMiB;
 constexpr Duration kMembersReturnWithin = 10s;
+constexpr Duration kWritesUnderOldLimitsArriveWithin = 10s;
 
 }  // namespace
 
@@ -255,6 +256,11 @@ void Copy::receive(feed::Entry entry, machine::Outbox& outbox) {
   machine_->receive(std::move(entry), &outbox);
 }
 
+bool Copy::owes_size_check() const {
+  return lowered_limits_ && (!introduced_ || fit_ != Fit::kGood || large_entry_ > sizes_checked_through_ ||
+                             loop_.now() - lag() < introduced_at_ + kWritesUnderOldLimitsArriveWithin);
+}
+
 void Copy::inherit_size_check() {
   lowered_limits_ = true;
   large_entry_ = machine_->state().position;
@@ -311,10 +317,12 @@ void Copy::introduce() {
     owner_.on_too_much();
   } else if (machine::can_upgrade(state) || !counted) {
     lowered_limits_ = lowered_limits_ || machine::is_smaller_than_all(state, memory_bytes_);
-    say_memory(memory_bytes_);
+    // Once the limits are its own, nothing in the data tells a restarted node that it has to check.
+    if (introduced_ || !lowered_limits_ || owner_.remember_size_check()) say_memory(memory_bytes_);
   } else if (state.catalog.behaviour < machine::kOldestServedBehaviour) {
     warn_of_outdated_members();
   } else if (!std::exchange(introduced_, true)) {
+    introduced_at_ = loop_.now();
     owner_.on_rest();
   }
 }

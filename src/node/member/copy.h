@@ -39,6 +39,8 @@ class Copy final : private machine::Machine::Listener {
     virtual void on_choice(bool own) = 0;  // see kChosen
     virtual void on_too_large() = 0;       // for this node's memory
     virtual void on_too_much() = 0;        // for its disk
+    // Records on disk that a size check is owed. False until that is durable, and then the applier is resumed.
+    virtual bool remember_size_check() = 0;
     virtual void on_growth(size_t bytes) = 0;
     virtual void on_large_message(size_t bytes) = 0;
     // Null unless the node is serving, and so may propose.
@@ -72,8 +74,8 @@ class Copy final : private machine::Machine::Listener {
   bool is_introduced() const { return introduced_; }
   bool is_newcomer() const;  // see machine::is_newcomer. A node stays one until it is introduced
   // It has proposed lower limits, and has not yet found that all values written before them fit this node.
-  bool owes_size_check() const { return lowered_limits_ && !introduced_; }
-  void inherit_size_check();  // from the copy that this one replaces
+  bool owes_size_check() const;
+  void inherit_size_check();  // from the copy that this one replaces, or from the node's last run
   // A write had better wait outside the log than in it, where it would end in doubt.
   bool holds_writes(Instant now) const {
     return throttle_.holds(now) || machine_->cache().nearly_congested() || machine_->admission().holds_writes(now);
@@ -162,6 +164,7 @@ class Copy final : private machine::Machine::Listener {
   Instant members_return_by_;    // after a rebuild
   bool lowered_limits_ = false;  // or has proposed to
   bool introduced_ = false;
+  Instant introduced_at_;
   bool came_as_newcomer_ = false;
   bool upgrade_unchecked_ = false;  // since the last upgrade, or this node last asked for an audit
   bool upgrade_proposed_ = false;

@@ -11,6 +11,8 @@ struct Identity {
   static constexpr View kFileName = "node";
   // What `init --from` needs. It is there only until a node joins, for no log may begin there again.
   static constexpr View kRestoredFileName = "restored";
+  // It is there while the node owes a size check: see Copy::owes_size_check.
+  static constexpr View kUncheckedFileName = "unchecked";
   // In the store's directory, from the beginning of a restore until the store belongs to the new cluster.
   static constexpr View kRestoringFileName = "restoring";
   // An operator makes it, with any contents. The node removes it once the log has the choice.

@@ -59,6 +59,8 @@ Status Node::start() {
   origin_ = std::make_shared<feed::Origin>(env_.disk, options_.directory,
                                            [this](Task write) { file_jobs_.run_at_once(std::move(write), nullptr); });
   if (disputed()) explain_dispute();
+  has_unchecked_file_ = owes_size_check_ =
+      !absl::IsNotFound(io::read_sealed(env_.disk, options_.directory, Identity::kUncheckedFileName).status());
   catchup::Tail::clear(env_.disk, options_.directory + "/tail");
   if (!recovery_.is_damaged()) {
     const auto gate = std::make_shared<Gate>(env_);
@@ -388,6 +390,7 @@ void Node::tick() {
   fit_disk();
   if (tail_) pace_entries();
   if (copy_) copy_->digests().drop_unwanted();
+  update_unchecked_file();
   go_past_skip();
   if (!recovery_.gives_up_replay()) watch_replay();
   count_other_copies();

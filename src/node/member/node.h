@@ -110,6 +110,7 @@ class Node final : public machine::Backend,
   Duration lease_left() override { return lease_.left(env_.loop.now()); }
   void on_too_large() override { refuse_as_too_small("--memory", options_.memory_bytes); }
   void on_too_much() override { refuse_as_too_small("--disk", options_.self.disk_bytes); }
+  bool remember_size_check() override;
   void on_growth(size_t bytes) override { fit_memory(bytes); }
   void on_large_message(size_t bytes) override {
     memory_.on_large_message(bytes);
@@ -185,6 +186,7 @@ class Node final : public machine::Backend,
   bool fits_beside_own_copy(View checkpoint) const;
   void brake(uint64_t room_bytes, uint64_t steps);
   void refuse_as_too_small(View flag, uint64_t bytes);
+  void update_unchecked_file();
 
   void settle();
   void review_probation();
@@ -240,9 +242,10 @@ class Node final : public machine::Backend,
   Task on_left_;
   std::vector<uint64_t> lost_;  // tickets submitted while there was no log to send them to
 
-  bool refused_ = false;              // to go on: it is too small, or was told to skip what it may not
-  bool owes_size_check_ = false;      // as the last copy did when it was closed
-  bool offered_as_newcomer_ = false;  // by the last checkpoint that a peer offered
+  bool refused_ = false;                    // to go on: it is too small, or was told to skip what it may not
+  bool owes_size_check_ = false;            // as the last copy did when it was closed, or the node's last run
+  std::optional<bool> has_unchecked_file_;  // none while it is being written or removed
+  bool offered_as_newcomer_ = false;        // by the last checkpoint that a peer offered
   std::optional<Resignation> resignation_;
   std::unique_ptr<io::Worker> tail_worker_ = env_.loop.worker("tail", io::Urgency::kPrompt);
   size_t tails_leaving_ = 0;           // whose files are still there

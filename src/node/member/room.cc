@@ -89,6 +89,31 @@ bool Node::fits_beside_own_copy(View checkpoint) const {
          index_fits(both, options_.memory_bytes);
 }
 
+bool Node::remember_size_check() {
+  update_unchecked_file();
+  return has_unchecked_file_.value_or(false);
+}
+
+void Node::update_unchecked_file() {
+  const bool owed = copy_ ? copy_->owes_size_check() : owes_size_check_;
+  if (has_unchecked_file_.value_or(owed) == owed) return;
+  has_unchecked_file_.reset();
+  auto updated = std::make_shared<Status>();
+  file_jobs_.run_at_once(
+      [&disk = env_.disk, directory = options_.directory, owed, updated] {
+        if (owed) {
+          *updated = io::write_sealed(disk, directory, Identity::kUncheckedFileName, {});
+        } else {  // if it stays, that only costs a check
+          disk.remove(fmt::format("{}/{}", directory, Identity::kUncheckedFileName)).IgnoreError();
+        }
+      },
+      [this, owed, updated] {
+        if (!updated->ok()) return on_fatal_(*updated);
+        has_unchecked_file_ = owed;
+        if (usable()) copy_->machine().applier().resume();
+      });
+}
+
 // A newcomer gives up its seat, or trimming would wait for it as for a member that is down.
 void Node::refuse_as_too_small(View flag, uint64_t bytes) {
   if (std::exchange(refused_, true)) return;

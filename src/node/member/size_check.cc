@@ -47,10 +47,13 @@ bool SizeCheck::is_needed(const machine::Machine& machine, uint64_t memory_bytes
 SizeCheck::SizeCheck(machine::Machine& machine, std::unique_ptr<io::Worker> worker, uint64_t memory_bytes,
                      Callback<void(const Status&)> done)
     : record_bytes_max_(keyspace::record_bytes_max(memory_bytes)), done_(std::move(done)), worker_(std::move(worker)) {
-  if (machine.state().catalog.behaviour < 2 || index_fits(total_of(machine.cache().sizes()), memory_bytes)) {
+  const cache::SpaceSize total = total_of(machine.cache().sizes());
+  if (machine.state().catalog.behaviour >= 2 && !index_fits(total, memory_bytes)) {
+    worker_->run(nullptr, [this] { done_(absl::OutOfRangeError("its index is too large")); });
+  } else if (may_hold_too_large(total, memory_bytes)) {
     machine.checkpoint([this](const machine::Machine::SnapshotPtr& snapshot) { read(snapshot, {}); });
   } else {
-    worker_->run(nullptr, [this] { done_(absl::OutOfRangeError("its index is too large")); });
+    worker_->run(nullptr, [this] { done_({}); });
   }
 }
 

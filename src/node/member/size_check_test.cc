@@ -99,6 +99,24 @@ TEST_F(SmallNewcomer, IsRefusedTooIfItHasToCopyAPeerToGetPastThatWrite) {
   expect_refusal(small);
 }
 
+TEST_F(SmallNewcomer, IsRefusedTooIfItLosesPowerOnceItHasLoweredTheLimits) {
+  sim::Member& small = join_during({"HSET", "save", "blob"});
+  ASSERT_TRUE(world.run_until([&] { return limiting_memory() == 64 * kMiB; }, 2s));
+  small.crash(true);
+  expect_refusal(small);
+}
+
+TEST_F(SmallNewcomer, OwesNoCheckOnceItHasServedForAWhile) {
+  sim::Member& small = join_during({"SET", "save"});
+  const auto is_unchecked = [&] {
+    return io::read_sealed(small.machine.disk(), "data", Identity::kUncheckedFileName).ok();
+  };
+  EXPECT_TRUE(is_unchecked());
+  ASSERT_TRUE(serves(small));
+  world.run_for(11s);
+  EXPECT_FALSE(is_unchecked());
+}
+
 TEST_F(SmallNewcomer, ServesIfThatValueIsStoredInPieces) {
   EXPECT_TRUE(serves(join_during({"SET", "save"})));
   EXPECT_TRUE(world.run_until([&] { return limiting_memory() == 64 * kMiB; }, 1s));
