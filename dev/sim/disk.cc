@@ -182,6 +182,7 @@ Result<std::unique_ptr<io::File>> Disk::open(View path, io::Access access) {
   RETURN_IF_ERROR(luck(path, true));
   const auto found = image_.names.find(normal(path));
   if (found == image_.names.end()) return missing(path);
+  if (bad_inodes_.contains(found->second)) return absl::ErrnoToStatus(EIO, fmt::format("cannot open {}", path));
   if (access == io::Access::kDirect) image_.files[found->second].forget_stranded();
   return handle(found->second, path, access);
 }
@@ -283,6 +284,8 @@ void Disk::flip_bit(View path, uint64_t offset, int bit) {
 }
 
 void Disk::spoil_sector(View path, uint64_t offset) { bad_sectors_.emplace(image_.names.at(normal(path)), offset); }
+
+void Disk::spoil_inode(View path) { bad_inodes_.insert(image_.names.at(normal(path))); }
 
 std::vector<Bytes> Disk::paths() const {
   std::vector<Bytes> all;

@@ -60,6 +60,7 @@ class Disk final : public io::Disk {
   void fail_at_random(double chance, bool reads_too = true) { flakiness_ = {chance, reads_too}; }
   void hang(bool hung) { loop_.set_disk_hung(hung); }  // for calls on workers
   void spoil_sector(View path, uint64_t offset);       // it cannot be read until it is written or cut off
+  void spoil_inode(View path);                         // the file cannot be opened any more
   void flip_bit(View path, uint64_t offset, int bit = 0);
   std::vector<Bytes> paths() const;  // of all files, sorted
   uint64_t used_bytes() const;
@@ -88,6 +89,7 @@ class Disk final : public io::Disk {
   DiskImage image_;
   std::multiset<uint64_t> open_;
   std::set<std::pair<uint64_t, uint64_t>> bad_sectors_;  // by file and offset
+  std::set<uint64_t> bad_inodes_;
   uint64_t files_made_ = 0;
   uint64_t changes_ = 0;
   uint64_t capacity_bytes_ = UINT64_MAX;

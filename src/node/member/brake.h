@@ -17,7 +17,7 @@ class Brake {
  public:
   // `steps` counts the copy's progress, in chunks. Returns whether writes should wait.
   bool holds(Instant now, uint64_t room_bytes, uint64_t steps) {
-    if (!run_) run_ = {.began = now, .half_bytes = room_bytes / 2, .steps = steps, .moves_until = now + kCreditMax};
+    if (!run_) run_ = {.began = now, .half_bytes = room_bytes / 2, .steps = steps, .moves_until = now};
     const int64_t new_steps = static_cast<int64_t>(steps - std::min(steps, std::exchange(run_->steps, steps)));
     run_->moves_until = std::min(std::max(run_->moves_until, now) + new_steps * kCreditPerStep, now + kCreditMax);
     if (room_bytes > run_->half_bytes) return false;

@@ -43,5 +43,11 @@ TEST(Brake, HalfOfTheRoomIsFree) {
   EXPECT_FALSE(brake.holds(Instant() + kTick, kRoomBytes / 2 + 1, 1));
 }
 
+TEST(Brake, ACopyThatHasNotBegunHoldsNobody) {
+  Brake brake;
+  EXPECT_FALSE(brake.holds({}, 0, 7));
+  EXPECT_FALSE(brake.holds(Instant() + kTick, 0, 7));
+}
+
 }  // namespace
 }  // namespace lockstep::node

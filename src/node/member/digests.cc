@@ -33,11 +33,11 @@ void Digests::fail(Wanted wanted, const Status& cause) {
 void Digests::give_way(const store::Usage& usage, uint64_t disk_bytes) {
   const auto is_in_the_way = [&](const Wanted& wanted) {
     const uint64_t taken = wanted.room_bytes - std::min(wanted.room_bytes, usage.room_bytes);
-    return usage.short_of_disk || taken > std::max(usage.room_bytes, disk_bytes / 16);
+    return usage.short_of_disk || usage.short_of_memory || taken > std::max(usage.room_bytes, disk_bytes / 16);
   };
   while (!wanted_.empty() && wanted_.begin()->second.abandoned != nullptr && is_in_the_way(wanted_.begin()->second)) {
     fail(std::move(wanted_.extract(wanted_.begin()).mapped()),
-         absl::ResourceExhaustedError("writes needed the disk space that the digest held"));
+         absl::ResourceExhaustedError("writes needed the disk space that the digest held, or its memory"));
   }
 }
 

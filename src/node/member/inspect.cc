@@ -58,7 +58,9 @@ Result<Description> inspect(io::Disk& disk, View directory, bool each_file) {
   } else if (identity.health == Identity::Health::kDisputed) {
     note_damage(failure("the node's copy differs from another's, and no majority says which is right"), out);
   } else if (identity.health != Identity::Health::kSound) {
-    note_damage(failure("the node has marked its copy as wrong, or has lost the file `node`, and has not yet repaired it"), out);
+    note_damage(
+        failure("the node has marked its copy as wrong, or has lost the file `node`, and has not yet repaired it"),
+        out);
   }
 
   const Result<store::Inspection> store = store::inspect(disk, fmt::format("{}/store", directory));

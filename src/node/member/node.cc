@@ -67,7 +67,7 @@ Status Node::start() {
     RETURN_IF_ERROR(adopt_copy(gate, store::open(gate->env(), store_options())));
   }
   endpoint_.serve(wire::Service::kSnapshot, [this](std::unique_ptr<wire::Link> link) {
-    if (outbox_if_current() == nullptr || disputed()) return;
+    if (outbox_if_current() == nullptr || disputed() || copy_->machine().usage().is_making_room) return;
     catchup::Donor& donor = copy_->donor();
     behaviour() >= kBehaviourWithHistory ? donor.accept(std::move(link)) : donor.accept_legacy(std::move(link));
   });

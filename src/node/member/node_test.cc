@@ -563,6 +563,19 @@ TEST_F(ThreeNodes, OneWithASectorThatCannotBeReadOrIsTornRepairsItselfWhateverTh
   }
 }
 
+TEST_F(ThreeNodes, OneWithTablesThatCannotBeOpenedRepairsItself) {
+  ask(1, {"SET", "gold", "value"});
+  write_past_the_logs_start();
+  sim::Member& member = cluster.node(0);
+  member.crash(false);
+  for (const Bytes& path : member.machine.disk().paths()) {
+    if (path.ends_with(".table")) member.machine.disk().spoil_inode(path);
+  }
+  member.start();
+  ASSERT_TRUE(heals()) << member.last_words;
+  EXPECT_EQ(get(0, "gold"), "value");
+}
+
 TEST_F(ThreeNodes, AllServeAgainAfterTheirDisksFailedEveryReadForAWhile) {
   ask(1, {"SET", "gold", "value"});
   write_past_the_logs_start();

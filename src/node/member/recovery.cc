@@ -5,14 +5,15 @@
 namespace lockstep::node {
 namespace {
 
-constexpr Duration kFullCheckWithin = 24h;  // of the last damage, since a disk that fails twice may have lost more
+constexpr Duration kFullCheckWithin = 24h;    // of the last damage, since a disk that fails twice may have lost more
 constexpr Duration kOthersAwaitedFor = 5min;  // after which the data may have shrunk, or the donors be gone
 
 }  // namespace
 
 Recovery::Recovery(io::Loop& loop, Driver& driver)
     : loop_(loop), driver_(driver), stepper_(loop.alarm([this] { take(next_step_); })), retry_(loop.alarm([this] {
- if (phase_ == Phase::kAwaitingOthers) schedule(Step::kReplaceCopy); })) {}
+        if (phase_ == Phase::kAwaitingOthers) schedule(Step::kReplaceCopy);
+      })) {}
 
 // Whether the cluster might still need the copy that is being replaced. A vote or a trim has shown that it does not.
 bool Recovery::may_be_needed() const { return (doubts_own_copy() || attempt_.outgrown) && health_ < Health::kOutvoted; }

@@ -147,7 +147,7 @@ class Recovery {
     bool must_salvage = false;
     bool has_emptied_store = false;  // for lack of room
     bool outgrown = false;
-    bool is_optional = false;  // the node's own copy would do
+    bool is_optional = false;     // the node's own copy would do
     bool keeps_own_copy = false;  // in an optional fetch
     bool others_are_enough = false;
     bool awaits_chosen_copy = false;  // its own, made from the log, does only if no member has another

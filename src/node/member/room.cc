@@ -1,5 +1,5 @@
-// Keeping a node within its disk while snapshots, or the log's tail, take room beside its data; and refusing one that
-// is too small for its cluster.
+// Keeping a node within its disk and memory while snapshots, or the log's tail, take room beside its data; and refusing
+// one that is too small for its cluster.
 #include "common/base/logging.h"
 #include "common/base/size.h"
 #include "node/machine/capacity.h"
@@ -32,14 +32,13 @@ void Node::fit_disk() {
   if (copy_) copy_->machine().store().leave_room(overflow_bytes + (tail_ || tails_leaving_ > 0 ? tail_bytes_max() : 0));
   if (copy_ && usage->overfull && copy_->machine().cache().stored_bytes() > disk_bytes / 32 * 17) return on_too_much();
   if (copy_) copy_->digests().give_way(*usage, disk_bytes);
-  if (copy_ && usage->short_of_disk) {
+  if (copy_ && (usage->short_of_disk || usage->short_of_memory)) {
     copy_->donor().hang_up();
-    abandon_dump("the node is short of disk");
+    abandon_dump(usage->short_of_disk ? "the node is short of disk" : "the node is short of memory");
   }
-  if (usage && usage->short_of_disk &&
-      (announced_state_ == feed::NodeState::kServing || !long_reads_->are_worth_waiting_for())) {
+  const bool writes_can_wait = announced_state_ != feed::NodeState::kServing && long_reads_->are_worth_waiting_for();
+  if (usage && (usage->short_of_memory || (usage->short_of_disk && !writes_can_wait)))
     long_reads_->give_up_checkpoints();
-  }
 
   const std::shared_ptr<machine::Dump> dump = dump_.lock();
   if (copy_ && (copy_->donor().is_giving() || (dump && dump->holds_snapshot()) || long_reads_->holds_checkpoints())) {

@@ -83,8 +83,7 @@ void Seeker::fetch_ranges(View zone) {
   };
   const auto done = [this](const Status& status) {
     const bool has_garbage = static_cast<catchup::RangeFetch&>(*fetch_).has_garbage();
-    if (!absl::IsResourceExhausted(status) || !has_garbage || progress().keeps_old_checkpoint)
-      return fetched(status);
+    if (!absl::IsResourceExhausted(status) || !has_garbage || progress().keeps_old_checkpoint) return fetched(status);
     log_info("the changes do not fit beside what this node holds, so it fetches all the data afresh");
     old_.is_in_the_way = true;
     donors_.clear();

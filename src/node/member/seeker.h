@@ -13,11 +13,11 @@ class Seeker {
  public:
   enum class Result : uint8_t {
     kInstalled,
-    kStoreDamaged,  // it goes on, and the store must be salvaged before it is next opened
-    kNoRoom,        // in the store, beside what it holds. It has stopped
+    kStoreDamaged,   // it goes on, and the store must be salvaged before it is next opened
+    kNoRoom,         // in the store, beside what it holds. It has stopped
     kNoRoomForBoth,  // the new copy and a whole old one that had to stay. It has stopped
-    kTooLarge,      // for this node's memory. It has stopped
-    kNoDonor,       // none has made an offer for a while; it goes on
+    kTooLarge,       // for this node's memory. It has stopped
+    kNoDonor,        // none has made an offer for a while; it goes on
   };
 
   using Prepare = Callback<lockstep::Result<store::Options>()>;  // for the store to be filled, once there is an offer

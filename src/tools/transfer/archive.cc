@@ -59,7 +59,8 @@ void Archive::check_presence(std::span<const Bytes> snapshot_files) const {
     std::array<char, sizeof(BlockHeader)> start{};  // zeros, if it was emptied and then appended to
     must(file->read(0, start));
     if (file->size() < listed.bytes || (listed.bytes > 0 && load<BlockHeader>(start.data()).bytes == 0))
-      fail("{} has been cut short, so the backup cannot be restored. Start a new one in another directory", path_of(listed));
+      fail("{} has been cut short, so the backup cannot be restored. Start a new one in another directory",
+           path_of(listed));
   }
 }
 

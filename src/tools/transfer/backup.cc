@@ -56,7 +56,8 @@ class Recorder final : private LogTail::Owner {
     reporter_->survey([this](const log::Survey& survey) {
       is_reporting_ = false;
       const log::Standing* leader = log::leader_in(survey);
-      if (leader != nullptr && log::is_followed(*leader, survey) && !goal_) goal_ = {leader->cluster, leader->last.position, leader->wall_time};
+      if (leader != nullptr && log::is_followed(*leader, survey) && !goal_)
+        goal_ = {leader->cluster, leader->last.position, leader->wall_time};
     });
   }
 

@@ -66,7 +66,7 @@ Origin::Head Origin::head() {
     if (const log::Standing* leader = learn_from(survey); leader != nullptr && log::is_followed(*leader, survey)) {
       endpoint.set_cluster(cluster = leader->cluster);
       return {cluster,           leader->last.position, leader->wall_time, leader->first,
-              leader->log_bytes, leader->retain_bytes,  leader->rebuilds, leader->last.term};
+              leader->log_bytes, leader->retain_bytes,  leader->rebuilds,  leader->last.term};
     }
     for (const auto& [address, standing] : survey) {
       if (absl::IsPermissionDenied(standing.status())) must(standing.status());

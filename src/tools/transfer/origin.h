@@ -22,7 +22,7 @@ struct Origin {
     uint64_t log_bytes = 0;
     uint64_t retain_bytes = 0;
     std::vector<raft::Stamp> rebuilds;  // see raft::Membership
-    raft::Term term;  // of the entry at `commit`, which a later leader may yet replace
+    raft::Term term;                    // of the entry at `commit`, which a later leader may yet replace
   };
   Head head();
   void tell_of_backup(UnixMs backed_up_to) const;              // see log::Inquire

@@ -51,9 +51,12 @@ void RangeFetch::set_patience(Duration patience) {
 }
 
 Fetch::Progress RangeFetch::progress() const {
-  return {bytes_received_, chunks_received_, first_donor_.value_or(0),
+  return {bytes_received_,
+          chunks_received_,
+          first_donor_.value_or(0),
           static_cast<size_t>(std::ranges::count_if(lanes_, &Lane::was_used)),
-          intake_ ? std::optional(intake_->usage()) : std::nullopt, intake_ && intake_->keeps_old_checkpoint()};
+          intake_ ? std::optional(intake_->usage()) : std::nullopt,
+          intake_ && intake_->keeps_old_checkpoint()};
 }
 
 void RangeFetch::on_offer(Lane& lane) {
@@ -75,8 +78,7 @@ void RangeFetch::fill(const store::Options& options, Result<store::Intake::Found
   if (!found.ok()) return end(found.status());
   // What a second donor gives would need a difference on top, for which there may be no room.
   for (Lane& lane : lanes_) {
-    if (old.is_in_the_way && &lane != &lanes_[*first_donor_])
-      lane.end(failure("only one donor is wanted"));
+    if (old.is_in_the_way && &lane != &lanes_[*first_donor_]) lane.end(failure("only one donor is wanted"));
   }
   const store::Stock& stock = lanes_[*first_donor_].offer().stock;
   const uint64_t count =

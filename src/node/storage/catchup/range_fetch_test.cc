@@ -330,6 +330,17 @@ TEST_F(CatchUp, WithoutDirectIoNoCopyIsFinishedOnTablesThatMissedTheDisk) {
   EXPECT_NE(outcome, Status());
 }
 
+TEST_F(CatchUp, TheTablesOfASpaceThatWasDroppedMeanwhileLeaveTheDisk) {
+  write(10, 1, 10, 2);
+  all_apply();
+  log.emplace_back().dropped = {1};
+  donors_apply();
+  catch_up();
+  EXPECT_LT(receiver.machine.disk().used_bytes(), kDataBytes / 10);
+  receiver.close();
+  expect_right_copy();
+}
+
 TEST_F(CatchUp, StoresThatBeganWithoutAHistoryGiveAndTakeWholeCopiesFirst) {
   const auto reopen_all = [&](store::Mark (*mark_of)(View)) {
     for (Peer* peer : {&receiver, &donors[0], &donors[1], &donors[2]}) {

@@ -1,8 +1,8 @@
 // What a store knows of its past, so that it can give a peer just what has changed since an earlier checkpoint.
 //
 // A position alone names no state: a restore begins another cluster, and an operator's order (`recover` or `rebuild`)
-// may give up entries and use their positions again. `History::covers` is the one test of whether saved records, be they
-// a node's or a tool's, are of a state that led to the present one.
+// may give up entries and use their positions again. `History::covers` is the one test of whether saved records, be
+// they a node's or a tool's, are of a state that led to the present one.
 #pragma once
 
 #include <algorithm>
@@ -13,8 +13,9 @@ namespace lockstep::store {
 
 // A checkpoint's place in the log. The term tells it from the same position in a history that an order has cut off.
 struct Mark {
-  static constexpr int kRoundBits = 32;             // of the term. Its epoch is above them
-  static constexpr uint64_t kEpochsPerOrder = 100;  // at least, in the releases that left the horizon alone at `recover`
+  static constexpr int kRoundBits = 32;  // of the term. Its epoch is above them
+  static constexpr uint64_t kEpochsPerOrder =
+      100;  // at least, in the releases that left the horizon alone at `recover`
 
   Position position = 0;  // 0: it is not known
   uint64_t term = 0;      // never 0 in a checkpoint's

@@ -248,12 +248,16 @@ uint64_t Merger::garbage_limit() const {
   return std::max(least, std::min(tolerated, garbage_room() / 2));
 }
 
-// Merging what a snapshot holds frees nothing, and its output would take the room that writes need. Once that is gone,
-// the snapshot's owner gives way.
+// Merging what a snapshot holds frees nothing, and its output would take the disk or memory that writes need. Once that
+// is gone, the snapshot's owner gives way.
 bool Merger::waits_for_snapshot(const Merge& merge) const {
-  if (merge.leg || short_of_disk()) return false;
-  if (stack_.disk_bytes() + merge.output_bytes < options_.disk_bytes / 8 * 5) return false;
-  const Tables& oldest = (*stack_.runs())[stack_.index_of(merge.output_id) + merge.input_count]->contents().tables;
+  if (merge.leg || short_of_disk() || short_of_memory()) return false;
+  const RunSpan inputs = RunSpan(*stack_.runs()).subspan(stack_.index_of(merge.output_id) + 1, merge.input_count);
+  uint64_t index_bytes = stack_.memory_bytes();
+  for (const auto& input : inputs) index_bytes += input->index_bytes();
+  if (stack_.disk_bytes() + merge.output_bytes < options_.disk_bytes / 8 * 5 && index_bytes < index_bytes_max(options_))
+    return false;
+  const Tables& oldest = inputs.back()->contents().tables;
   const auto holds_it = [&](const auto& snapshot) {
     return !snapshot.first.expired() && oldest.front()->id().number < snapshot.second;
   };

@@ -43,6 +43,8 @@ class Merger {
   uint64_t spare_bytes_max() const;
   uint64_t disk_bytes() const { return stack_.disk_bytes() + factory_.spares.bytes(); }
   bool short_of_disk() const { return disk_bytes() + waiting_write_bytes_.value_or(0) > usual_bytes_max(options_); }
+  bool short_of_memory() const;
+  bool is_idle() const { return merges_.empty(); }
 
  private:
   struct Merge {
@@ -72,7 +74,6 @@ class Merger {
   uint64_t leaving_bytes() const { return stack_.leaving_bytes() + factory_.spares.bytes(); }
   bool waits_for_snapshot(const Merge& merge) const;
   double pressure() const;  // of garbage and runs, from 0 to 1
-  bool short_of_memory() const;
   bool behind() const { return pressure() >= 1 || short_of_memory(); }
   uint64_t debt_for(uint64_t written_bytes) const;
   bool any_overdue() const;

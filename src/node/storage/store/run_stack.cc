@@ -167,6 +167,12 @@ uint64_t RunStack::leaving_bytes() const {
   return bytes;
 }
 
+uint64_t RunStack::leaving_memory_bytes() const {
+  uint64_t bytes = memory_bytes_;
+  for (const auto& run : *runs_) bytes -= run->index_bytes();
+  return bytes;
+}
+
 void RunStack::adopt(const Tables& tables) {
   for (const auto& table : tables) {
     disk_bytes_ += table->file_bytes();

@@ -49,6 +49,7 @@ class RunStack {
   uint64_t disk_bytes() const { return disk_bytes_; }
   uint64_t leaving_bytes() const;  // on disk but in no run: held by a snapshot or the manifest
   uint64_t memory_bytes() const { return memory_bytes_; }
+  uint64_t leaving_memory_bytes() const;
 
  private:
   bool join_newest(Runs& runs) const;

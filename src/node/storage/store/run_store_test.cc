@@ -483,6 +483,26 @@ TEST_F(BesideLargeValues, RewritingTinyKeysKeepsTheIndexWithinTheMemory) {
   EXPECT_LT(most_memory_bytes_, node_.options.memory_bytes / 4 * 3);
 }
 
+TEST(RunStore, ASnapshotKeepsNoSecondIndexThatTheMemoryLacksRoomFor) {
+  constexpr uint64_t kKeys = 360'000;
+  Node node(1);
+  const uint64_t fixed_bytes = node.store().usage().memory_bytes;
+  for (uint64_t first = 0; first < kKeys; first += 4000) node.put(1, first, 4000, 1);
+  node.world.run_for(10s);
+  auto snapshot = node.store().snapshot();
+  uint64_t most_bytes = 0;
+  uint64_t least_room_bytes = UINT64_MAX;
+  for (uint64_t first = 0; first < 2 * kKeys; first += 4000) {
+    node.put(1, first % kKeys, 4000, 1);
+    const Usage usage = node.store().usage();
+    most_bytes = std::max(most_bytes, usage.memory_bytes - fixed_bytes);
+    if (snapshot) least_room_bytes = std::min(least_room_bytes, usage.room_bytes);
+    if (usage.short_of_memory) snapshot.reset();
+  }
+  EXPECT_LT(most_bytes, node.options.memory_bytes / 2);
+  EXPECT_EQ(least_room_bytes, 0) << "by which its owner slows the writes first";
+}
+
 TEST(RunStore, WritesALoadInKeyOrderOnce) {
   Node node(1);
   Records records;

@@ -27,7 +27,9 @@ class Fetch final : public catchup::Fetch, private Lane::Owner, private store::S
   void keep_old_state() { keeps_old_state_ = true; }  // as the checkpoint, to the end
   void set_patience(Duration patience) override { lane_.set_patience(patience); }
   Progress progress() const override {
-    return {lane_.bytes_received(), chunks_received_, 0, 1, store_ ? std::optional(store_->usage()) : std::nullopt, keeps_old_state_ && !unfinished_};
+    return {
+        lane_.bytes_received(),          chunks_received_, 0, 1, store_ ? std::optional(store_->usage()) : std::nullopt,
+        keeps_old_state_ && !unfinished_};
   }
 
  private:
