@@ -405,8 +405,8 @@ void Node::ask_for_slowdown() {
   const Instant now = env_.loop.now();
   const bool closed_in = copy_ && lease_.is_current(now) && copy_->lag() < kClosedIn;
   if (closed_in || !lease_.hears_log(now)) slowdown_requester_.end();
-  if (!copy_ || !lease_.hears_log(now)) slowdown_requester_.begin(now);
-  if (probation_.is_on()) slowdown_requester_.end();
+  // A return may bring a lease for a moment, and so probation, before the node has closed in. It then goes on asking.
+  if (!probation_.is_on() && (!copy_ || !lease_.hears_log(now))) slowdown_requester_.begin(now);
   const uint64_t steps = copy_ ? copy_->machine().state().version : seeker_ ? seeker_->chunks_received() : 0;
   if (!slowdown_requester_.asks(now, steps) || !outbox_ || disputed()) return;
   ++counters_.slowdown_requests;

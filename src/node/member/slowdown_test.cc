@@ -104,6 +104,15 @@ TEST_F(Returning, AlsoIfTheClientsDoNotWaitForTheirReplies) {
   EXPECT_LT(time_until_it_serves(), 20s);
 }
 
+TEST_F(Returning, OneGoesOnAskingUntilItHasClosedIn) {
+  relentless = true;
+  period = 20ms;
+  return_after(4s, 12ms);
+  const auto has_closed_in = [&] { return late().node()->lease().left(late().machine.env().loop.now()) > 1s; };
+  write_for(20s, has_closed_in);
+  EXPECT_TRUE(has_closed_in());
+}
+
 TEST_F(Returning, MeanwhileANewSubscriberIsCountedEverywhereAtOnce) {
   return_after(4s, 100ms);
   write_for(20s, [&] { return late().figure("comeback_pleas") > 2; });
