@@ -252,8 +252,8 @@ class Node final : public machine::Backend,
   std::optional<catchup::Tail> tail_;  // while it exists, entries go through it
   std::optional<Seeker> seeker_;
   std::optional<OwnCopyCheck> own_copy_check_;
-  SlowReplay slow_replay_{env_.loop, endpoint_, [this](auto others) { cut_replay_short(others); }};
-  OtherCopies other_copies_{env_.loop, endpoint_};
+  OtherCopies other_copies_{env_.loop, endpoint_, options_.self.peer_address};
+  SlowReplay slow_replay_{env_.loop, other_copies_, [this](auto others) { cut_replay_short(others); }};
   bool has_fetched_ = false;                  // or begun to, since it last was current
   cache::SpaceSize own_copy_size_;            // when it cut a replay short
   std::optional<Position> choice_logged_at_;  // the highest of all while it is on its way

@@ -7,10 +7,11 @@ namespace {
 
 constexpr Duration kBetweenQuestions = 500ms;
 
-OtherCopies::Count count_in(const log::Standing& leader) {
+OtherCopies::Count count_in(const log::Standing& leader, View own_address) {
   std::vector<Position> checkpoints(leader.dropped ? leader.dropped->size() : 0);
   for (const log::NodeStanding& node : leader.nodes) {
-    const bool serves = node.vitals && node.vitals->report.state == feed::NodeState::kServing &&
+    const bool serves = node.member.peer_address != own_address && node.vitals &&
+                        node.vitals->report.state == feed::NodeState::kServing &&
                         std::chrono::milliseconds(node.silent_ms) < log::Census::kUnreachableAfter;
     if (node.holder) checkpoints.push_back(serves ? node.vitals->report.checkpointed : 0);
   }
@@ -28,7 +29,7 @@ void OtherCopies::count(const std::vector<Bytes>& replicas, Callback<void(Count)
   asks_again_at_ = Instant::max();
   admin_.emplace(loop_, endpoint_, replicas).survey([this, done = std::move(done)](const log::Survey& survey) mutable {
     asks_again_at_ = loop_.now() + kBetweenQuestions;
-    if (const log::Standing* leader = log::leader_in(survey)) done(count_in(*leader));
+    if (const log::Standing* leader = log::leader_in(survey)) done(count_in(*leader, own_address_));
   });
 }
 

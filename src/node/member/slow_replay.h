@@ -17,15 +17,15 @@ class SlowReplay {
     uint64_t stored_bytes = 0;
   };
 
-  SlowReplay(io::Loop& loop, wire::Endpoint& endpoint, Callback<void(OtherCopies::Count)> on_slow)
-      : loop_(loop), other_copies_(loop, endpoint), on_slow_(std::move(on_slow)) {}
+  SlowReplay(io::Loop& loop, OtherCopies& other_copies, Callback<void(OtherCopies::Count)> on_slow)
+      : loop_(loop), other_copies_(other_copies), on_slow_(std::move(on_slow)) {}
 
   void watch(const Progress& progress, const std::vector<Bytes>& replicas);  // often, while it replays
   void end() { began_.reset(); }
 
  private:
   io::Loop& loop_;
-  OtherCopies other_copies_;
+  OtherCopies& other_copies_;
   Callback<void(OtherCopies::Count)> on_slow_;
   std::optional<Instant> began_;
   uint64_t entries_left_ = 0;  // then
