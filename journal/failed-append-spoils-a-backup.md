@@ -14,6 +14,8 @@ The failure was noted, but the commit after the snapshot did not look at it. Tha
 
 Every commit after the first goes through the recorder, which refuses after a failure. The header stays outside the buffer, and a file is listed only once it exists.
 
+Another tester found that a failure of the very first write left `contents.new`, for which later runs refused the directory as a stranger's. That name is now passed over.
+
 ## Tests
 
 `test_a_first_backup_whose_log_file_could_not_grow_can_be_run_again`.

@@ -653,6 +653,7 @@ def test_a_first_backup_whose_log_file_could_not_grow_can_be_run_again(make_clus
     cluster, backup = make_cluster(logs=1, nodes=1), tmp_path / "backup"
     cluster.client()("SET", "gold", 1)
     command = [PROGRAM, "backup", *cluster.admin_flags, "--dir", backup]
+    assert subprocess.run(["prlimit", "--fsize=0", *command], capture_output=True).returncode == 1
     settings = [f"LD_PRELOAD={build_library('failed_append', tmp_path)}"]
     with Process(["env", *settings, *command], tmp_path / "first.out") as first:
         wait_until(lambda: cluster.client()("SET", "save", os.urandom(1 << 20)) and not first.running)
