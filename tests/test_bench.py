@@ -169,6 +169,19 @@ def test_one_node_of_many_gets_its_own_operations_and_the_others_writes(cluster,
     assert result["writes"]["count"] == counts[1]
 
 
+def test_a_node_that_stands_for_many_has_their_connections_for_watches(cluster, tmp_path):
+    first, second = cluster.nodes[:2]
+    bench("load", first, "--players", PLAYERS, check=True)
+    report(f"{first.address},{second.address}", tmp_path, "--one-of", 12, "--rate", 100, "--verify", "nothing")
+    assert int(second.client().info()["total_connections_received"]) >= 11 * 16
+
+
+def test_failures_are_counted_by_their_error(redis_server, tmp_path):
+    redis_server.client()("CONFIG", "SET", "maxmemory", 1)
+    flags = ("--only", "custom", "--write", "SET k v", "--operations", 100, "--seconds", 60, "--verify", "nothing")
+    assert report(redis_server, tmp_path, *flags)["result"]["failures"] == {"OOM": 100}
+
+
 def test_passwords(tmp_path):
     (tmp_path / "password").write_bytes(b"sesame\r\n")
     with RedisServer(tmp_path, ["--requirepass", "sesame"]) as server:

@@ -67,6 +67,25 @@ def test_a_node_that_does_not_know_the_clusters_rules_yet_rejects_no_transaction
     wait_until(lambda: newcomer.client(strict=True)("DBSIZE") == 0, "a read to show that no part of it ran")
 
 
+def test_a_node_that_does_not_know_the_clusters_limits_yet_rejects_no_command_for_them(make_cluster):
+    cluster = make_cluster(logs=1, nodes=1, node_flags=["--memory", "512mb"])
+    cluster.logs[0].kill()
+    newcomer = cluster.add_node()
+    newcomer.start()
+    newcomer.wait_for("catching_up")
+    large = ["MSET", "a", VALUE, "b", VALUE[: 3 * MIB]]
+    client = newcomer.client()
+    assert client.ask(*large).prefix == "LOADING"
+    assert client.ask("GET", "a").prefix == "LOADING"
+    *replies, refusal = newcomer.client().pipeline([["MULTI"], large, ["EXEC"]])
+    assert replies == ["OK", "QUEUED"] and refusal.prefix == "LOADING"
+
+    cluster.logs[0].start()
+    cluster.wait_until_serving()
+    wait_until(lambda: newcomer.client().ask(*large) == "OK", "the command to run")
+    assert newcomer.client().ask("MSET", "a", VALUE, "b", VALUE).prefix == "ERR"
+
+
 def test_many_clients_move_the_largest_values_at_once(node):
     def work(_):
         with ExitStack() as clients:

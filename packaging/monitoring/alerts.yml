@@ -76,7 +76,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} refuses over 1% of its commands."
-          description: "It is overloaded, full or cut off. Its clients' errors say which."
+          description: "It is overloaded, catching up or cut off. Its clients' errors say which."
       - alert: LockstepWritesAreSlow
         expr: rate(lockstep_node_slow_writes_total[5m]) > 0.01 * rate(lockstep_node_writes_total[5m])
         for: 10m

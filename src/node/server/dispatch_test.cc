@@ -121,6 +121,17 @@ TEST(Dispatch, APauseHoldsAPipelineThatIsUnderWay) {
   EXPECT_EQ(writer.replies.back(), ":30000\r\n");
 }
 
+TEST(Dispatch, AShortPauseOnlyDelaysAPipelineThatIsLargerThanTheBuffers) {
+  for (const View pause : {"CLIENT PAUSE 300 WRITE", "CLIENT PAUSE 3000 ALL", "CLIENT PAUSE 10000 WRITE"}) {
+    testing::Front front(1, {.buffer_bytes = kMiB});
+    auto& writer = front.connect();
+    front.connect()(pause);
+    const size_t count = writer.send(many_increments(50'000));
+    ASSERT_TRUE(front.world.run_until([&] { return writer.replies.size() == count; }, 20s)) << pause;
+    EXPECT_EQ(writer.replies.back(), ":50000\r\n") << pause;
+  }
+}
+
 TEST(Dispatch, APauseRefusesWhatItCannotHoldAndClosesNothingInPlaceOfAnAnswer) {
   testing::Front front(1, {.buffer_bytes = kMiB});
   auto& large = front.connect();

@@ -21,11 +21,13 @@ class Pause {
   void begin_for(View host, Duration length);
 
   bool active() const { return writes_until_ != kNever; }
+  bool lasts_long() const { return writes_until_ > loop_.now() + kShortMax; }  // from now on
   bool holds_any() const { return active() || !hosts_until_.empty(); }
   bool holds(const Call& call) const { return holds_any() && covers(call); }
 
  private:
   static constexpr Instant kNever = Instant::min();
+  static constexpr Duration kShortMax = 10s;
 
   bool covers(const Call& call) const;
   void review();

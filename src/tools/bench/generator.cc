@@ -14,6 +14,7 @@ constexpr int64_t kSlicesMax = 6000;
 constexpr Duration kSendingGrace = 2s;  // after the end, for what is still waiting
 constexpr Duration kPauseWhenDown = 100ms;
 constexpr uint64_t kWatchingPerMultiplexed = 4;  // connections
+constexpr uint32_t kNodesStoodForMax = 32;       // more connections would only take the process's descriptors
 
 constexpr double kProbesPerSecond = 200;
 constexpr View kProbePrefix = "bench:probe:";
@@ -60,7 +61,10 @@ void Generator::connect(uint32_t node, uint64_t count) {
     }
   };
   add(turn.size(count), is_background(node) ? Traffic::kMultiplexedPipeline : parts_.traffic.pipeline, false);
-  if (is_multiplexed(node)) add(turn.size(count * kWatchingPerMultiplexed), 1, true);
+  // A watched trade keeps its connection for a round of the log. So a node that takes the trades of many needs the
+  // connections of them all, or the trades would queue here.
+  const uint64_t stands_for = is_background(node) ? std::min(parts_.traffic.one_of - 1, kNodesStoodForMax) : 1;
+  if (is_multiplexed(node)) add(turn.size(count * kWatchingPerMultiplexed * stands_for), 1, true);
 }
 
 // The clients of a node that is down connect to the others. Those are further away, so it takes twice the connections.
@@ -168,7 +172,7 @@ uint32_t Generator::pick_node(uint32_t except) {
 }
 
 void Generator::dispatch(Op& op, uint32_t node, Instant now) {
-  Pool& pool = Game::is_watching(op) && is_multiplexed(node) ? nodes_[node].watching : nodes_[node].common;
+  Pool& pool = needs_own_connection(op, node) ? nodes_[node].watching : nodes_[node].common;
   std::deque<Connection*>& roomy = pool.roomy;
   while (!roomy.empty()) {
     Connection& connection = *roomy.front();
@@ -183,7 +187,7 @@ void Generator::dispatch(Op& op, uint32_t node, Instant now) {
     }
     if (had_room) return;
   }
-  if (waiting_ >= kWaitingMax) return finish(op, node, Outcome::kUnsent, now);
+  if (waiting_ >= kWaitingMax) return fail_unsent(op, node, now);
   ++waiting_;
   pool.waiting.push_back(op);
 }
@@ -241,7 +245,8 @@ void Generator::on_replies(Connection& connection, Op& op, const Replies& replie
     (verdict.outcome == Outcome::kWrong ? stats_.wrong : stats_.errors)
         .add(fmt::format("{}: {}", parts_.target.endpoints[connection.node()], verdict.complaint));
   }
-  finish(op, connection.node(), verdict.outcome, now);
+  const View error_code = View(verdict.complaint).substr(0, verdict.complaint.find(' '));
+  finish(op, connection.node(), verdict.outcome, now, verdict.outcome == Outcome::kWrong ? "wrong reply" : error_code);
 }
 
 void Generator::on_down(Connection& connection, View cause, bool lasting) {
@@ -253,10 +258,15 @@ void Generator::on_down(Connection& connection, View cause, bool lasting) {
 
 void Generator::on_lost(Connection& connection, Op& op) {
   if (!is_probe(op.kind)) parts_.game.lose(op);
-  finish(op, connection.node(), Outcome::kLost, loop_.now());
+  finish(op, connection.node(), Outcome::kLost, loop_.now(), "no reply");
 }
 
-void Generator::finish(const Op& op, uint32_t node, Outcome outcome, Instant now) {
+void Generator::fail_unsent(const Op& op, uint32_t node, Instant now) {
+  finish(op, node, Outcome::kUnsent, now,
+         needs_own_connection(op, node) ? "no free connection for WATCH" : "no free connection");
+}
+
+void Generator::finish(const Op& op, uint32_t node, Outcome outcome, Instant now, View cause_of_failure) {
   --open_;
   if (is_probe(op.kind)) return;
   const bool write = parts_.mix.of(op.kind).writes;
@@ -271,6 +281,7 @@ void Generator::finish(const Op& op, uint32_t node, Outcome outcome, Instant now
   }
   if (op.due < phase_.measured_from()) return;
   ++stats_.outcomes[static_cast<size_t>(outcome)];
+  if (!succeeded(outcome)) ++stats_.failures[Bytes(cause_of_failure)];
   const auto slice = static_cast<size_t>((op.due - phase_.measured_from()) / slice_);
   if (slice >= stats_.series.size()) stats_.series.resize(slice + 1);
   stats_.series[slice].add(write, outcome, latency);
@@ -285,7 +296,7 @@ void Generator::give_up_waiting(Pool& pool, uint32_t node, Instant now) {
     Op op = pool.waiting.front();
     pool.waiting.pop_front();
     --waiting_;
-    op.due < too_old ? finish(op, node, Outcome::kUnsent, now) : dispatch(op, pick_node(), now);
+    op.due < too_old ? fail_unsent(op, node, now) : dispatch(op, pick_node(), now);
   }
 }
 

@@ -89,6 +89,7 @@ class Generator final : Connection::Owner {
   void connect(uint32_t node, uint64_t count);
   bool is_background(uint32_t node) const { return parts_.traffic.one_of > 1 && node > 0; }
   bool is_multiplexed(uint32_t node) const { return parts_.traffic.multiplexed || is_background(node); }
+  bool needs_own_connection(const Op& op, uint32_t node) const { return Game::is_watching(op) && is_multiplexed(node); }
   void leave_home();
   void tick();
   void watch();
@@ -103,7 +104,8 @@ class Generator final : Connection::Owner {
   void keep_busy(uint32_t node);
   void give_up_waiting(Pool& pool, uint32_t node, Instant now);
   void send(Connection& connection, Op& op, Instant now);
-  void finish(const Op& op, uint32_t node, Outcome outcome, Instant now);
+  void finish(const Op& op, uint32_t node, Outcome outcome, Instant now, View cause_of_failure = {});
+  void fail_unsent(const Op& op, uint32_t node, Instant now);
   void on_probe(Connection& connection, Op& op, const Replies& replies, Instant now);
 
   void on_room(Connection& connection) override;

@@ -56,7 +56,9 @@ Bytes trial_text(const Trial& trial, const Mix& mix) {
   for (size_t outcome = 0; outcome < kOutcomeNames.size(); ++outcome) {
     outcomes.push_back(fmt::format("{} {}", stats.outcomes[outcome], kOutcomeNames[outcome]));
   }
-  text += fmt::format("outcomes: {}\n{}", fmt::join(outcomes, ", "), lines("error", stats.errors));
+  text += fmt::format("outcomes: {}\n", fmt::join(outcomes, ", "));
+  for (const auto& [cause, count] : stats.failures) text += fmt::format("{} failed: {}\n", count, cause);
+  text += lines("error", stats.errors);
   if (trial.writes.count() > 0) text += fmt::format("longest write pause: {} ms\n", write_pause_ms(trial));
   if (trial.phase.rate == 0) return text;
   return text + fmt::format("{} (it started operations {:.2f} ms late at p99)\n",
@@ -125,6 +127,7 @@ Json detail(const Trial& trial, const Mix& mix, const Target& target) {
     if (stats.kinds[i].count() > 0) json["classes"][mix.classes()[i].name] = to_json(stats.kinds[i]);
   }
   for (size_t i = 0; i < target.endpoints.size(); ++i) json["nodes"][target.endpoints[i]] = node_json(trial, i);
+  json["failures"] = stats.failures;
   json["errors"] = to_json(stats.errors);
   json["series"] = series(trial);
   return json;

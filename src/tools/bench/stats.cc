@@ -38,6 +38,7 @@ void Stats::merge(const Stats& other) {
   merge_each(series, other.series, &Slice::merge);
   merge_each(outcomes, other.outcomes, [](uint64_t& sum, uint64_t more) { sum += more; });
   merge_each(write_beat, other.write_beat, [](uint64_t& bits, uint64_t more) { bits |= more; });
+  for (const auto& [cause, count] : other.failures) failures[cause] += count;
   finished_in_time += other.finished_in_time;
   busy_us = std::max(busy_us, other.busy_us);
   visibility.merge(other.visibility);

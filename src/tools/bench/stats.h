@@ -2,6 +2,7 @@
 #pragma once
 
 #include <bit>
+#include <map>
 #include <vector>
 
 #include "common/base/serial.h"
@@ -99,13 +100,14 @@ struct Stats {
   std::vector<Latencies> kinds;  // of operations that succeeded, from when they were due
   std::vector<Portion<Latencies>> nodes;
   std::vector<uint64_t> outcomes;
-  uint64_t finished_in_time = 0;     // succeeded inside the measured period
-  int64_t busy_us = 0;               // from its start until the last of those
-  Latencies visibility;              // from a write's reply until another node's reply shows it
-  Latencies lag;                     // from when an operation was due until the generator got to it
-  std::vector<Slice> series;         // by when they were due
-  std::vector<uint64_t> write_beat;  // a bit for each millisecond in which a write was acknowledged
-  Findings wrong;                    // also during the warm-up
+  std::map<Bytes, uint64_t> failures;  // by cause: the first word of an error, or why there was no reply
+  uint64_t finished_in_time = 0;       // succeeded inside the measured period
+  int64_t busy_us = 0;                 // from its start until the last of those
+  Latencies visibility;                // from a write's reply until another node's reply shows it
+  Latencies lag;                       // from when an operation was due until the generator got to it
+  std::vector<Slice> series;           // by when they were due
+  std::vector<uint64_t> write_beat;    // a bit for each millisecond in which a write was acknowledged
+  Findings wrong;                      // also during the warm-up
   Findings errors;
 
   static Stats sized(size_t kinds, size_t nodes);
@@ -117,7 +119,8 @@ struct Stats {
   uint64_t total() const;
   uint64_t failed() const;
 
-  FIELDS(kinds, nodes, outcomes, finished_in_time, busy_us, visibility, lag, series, write_beat, wrong, errors)
+  FIELDS(kinds, nodes, outcomes, failures, finished_in_time, busy_us, visibility, lag, series, write_beat, wrong,
+         errors)
 };
 
 }  // namespace lockstep::bench

@@ -47,7 +47,8 @@ struct PendingRequest {
 
   uint32_t bytes = 0;  // of input; 0 until it is whole
   bool first_try = true;
-  bool set_back = false;  // it has met an error that is no headway
+  bool is_oversized = false;  // and not yet answered. The parser says so only once
+  bool set_back = false;      // it has met an error that is no headway
   std::unique_ptr<Job> job;
 
   // If its command has called `Pipeline::ask`.

@@ -201,7 +201,8 @@ class Pipeline {
   Instant clock_start();
   void note_headway(Instant now);
   resp::RequestParser::Result parse_first(const commands::Command*& command);
-  void reject_unparsed(resp::RequestParser::Found found);
+  bool answer_oversized();                                 // false if it has to wait
+  Flow refuse_skipped(machine::Refusal cause, View text);  // the request that the parser skips
   void finish_request();
 
   // reads.cc

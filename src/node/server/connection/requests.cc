@@ -1,4 +1,5 @@
 // How a pipeline takes its input, and goes from one request to the next.
+#include "node/machine/behaviour.h"
 #include "node/server/clients.h"
 #include "node/server/connection/pipeline.h"
 #include "node/server/dispatch.h"
@@ -68,7 +69,7 @@ void Pipeline::end_wait(bool can_read_on) {
   if (std::exchange(wait_, Wait::kInput) != Wait::kPause) return;
   restart_clock();
   // It would not learn that its client has gone, and would keep its memory for the whole pause.
-  if (!can_read_on && clients_.pause.active()) refuse_received();
+  if (!can_read_on && clients_.pause.lasts_long()) refuse_received();
 }
 
 size_t Pipeline::request_held_bytes() const {
@@ -115,12 +116,16 @@ resp::RequestParser::Result Pipeline::parse_first(const commands::Command*& comm
 }
 
 bool Pipeline::run_next() {
+  if (first_.is_oversized) return answer_oversized();
   const commands::Command* command = nullptr;
   const auto [found, consumed] = parse_first(command);
   if (found != Found::kRequest) {
     inbox_.take(consumed);
-    reject_unparsed(found);
-    return found == Found::kOversized;
+    if (found == Found::kMalformed) {
+      reply().error(parser_.error());
+      close();
+    }
+    return found == Found::kOversized && answer_oversized();
   }
   first_.bytes = consumed;
   if (home_->arguments.views.empty()) {
@@ -148,17 +153,37 @@ bool Pipeline::run_next() {
   return flow == Flow::kDone;
 }
 
-void Pipeline::reject_unparsed(Found found) {
-  if (found == Found::kMalformed) {
-    reply().error(parser_.error());
-    close();
-  } else if (found == Found::kOversized && !session_.logged_in) {
+// A node that is catching up may not know the cluster's limits yet. If they may be higher, the request is worth sending
+// again.
+bool Pipeline::answer_oversized() {
+  const resp::RequestLimits& limits = clients_.options.request_limits;
+  const bool may_rise =
+      limits.bytes < request_limits_in(clients_.options.memory_bytes, machine::kBehaviourVersion).bytes;
+  first_.is_oversized = true;
+  if (session_.logged_in && may_rise && !require_loop()) return false;
+  if (!session_.logged_in) {
     reply().error("NOAUTH Authentication required. A request this long is not read before that.");
-  } else if (found == Found::kOversized) {
-    reject(connection_, fmt::format("ERR request too large: the limits are {} bytes and {} arguments",
-                                    clients_.options.request_limits.bytes, clients_.options.request_limits.arguments));
+  } else if (!may_rise || clients_.read_refusal() != machine::Refusal::kLoading) {
+    reject(connection_, fmt::format("ERR request too large: the limits are {} bytes and {} arguments", limits.bytes,
+                                    limits.arguments));
+  } else if (refuse_skipped(machine::Refusal::kLoading, {}) != Flow::kDone) {
+    return false;
   }
-  if (found == Found::kOversized) session_.count_down_skip();
+  first_.is_oversized = false;
+  session_.count_down_skip();
+  return true;
+}
+
+// In a transaction, it is left to EXEC to say so.
+Flow Pipeline::refuse_skipped(machine::Refusal cause, View text) {
+  if (session_.in_multi()) {
+    session_.transaction->shed();
+    reply().status("QUEUED");
+    return Flow::kDone;
+  }
+  const Flow flow = refuse(cause, text);
+  first_.set_back = false;  // the request ends here
+  return flow;
 }
 
 void Pipeline::finish_request() {
@@ -183,13 +208,7 @@ void Pipeline::abandon_upload() {
     refuse(machine::Refusal::kTryAgain, kNoMemory);
     return close();
   }
-  if (session_.in_multi()) {
-    session_.transaction->shed();
-    reply().status("QUEUED");
-  } else {
-    refuse(machine::Refusal::kTryAgain, kNoMemory);
-    first_.set_back = false;  // the request ends here
-  }
+  refuse_skipped(machine::Refusal::kTryAgain, kNoMemory);
   wake();
 }
 
