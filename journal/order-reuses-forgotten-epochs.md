@@ -18,3 +18,4 @@ A wrong clock must not lose data either. So a replica without a leader discards 
 **Cost.** Terms after an order have nine digits. Each message between replicas grows by about 10 bytes for each order that there has been.
 
 **Tests.** `GivenUp.AnOrderPassesTheEpochsOfForgottenOnes` and `AMajoritysOrderStandsThoughItsClocksWereBehind`.
+The model of recovery now has both orders, and finds this bug when it is planted. Some of the simulator's runs end with one of them, under load; those give nothing up.

@@ -24,7 +24,7 @@ constexpr bool has(Set set, int member) { return (set & only(member)) != 0; }
 constexpr int epoch_of(Term term) { return term / kRounds; }
 
 // Any entry may also carry a client's write.
-enum class Kind : uint8_t { kWrite, kLead, kJoin, kAdmit, kDrop, kExclude, kReadmit };
+enum class Kind : uint8_t { kWrite, kLead, kJoin, kAdmit, kDrop, kExclude, kReadmit, kRebuild };
 struct Entry {
   Set path = only(0);  // itself and all before it
   Term term = 0;
@@ -60,6 +60,8 @@ struct State {
   Index shown = 0;  // the furthest entry that a serving node has seen
   Set committed = only(0);
   uint8_t restarts = 0;
+  uint8_t orders = 0;
+  Index last_order = 0;
   bool broken = false;
 
   std::string_view bytes() const { return {reinterpret_cast<const char*>(this), sizeof(State)}; }
@@ -111,6 +113,7 @@ class Successors {
       if (!is_last) leads ? propose(r) : stand(r);
       if (may_restart) restart_replica(r);
     }
+    if (!is_last && now_.orders < bounds_.orders) rebuild();
     for (int n = 0; n < bounds_.nodes; ++n) {
       for (int entry = 1; entry <= now_.newest; ++entry) deliver(entry, n);
       if (may_restart) restart_node(n);
@@ -141,6 +144,7 @@ class Successors {
     for (int entry = 1; entry <= log; ++entry) {
       if (!now_.holds(log, entry)) continue;
       if (is_about(entry, Kind::kDrop, n)) seat = {kNone, rule_ == Rule::kReturnNeedsNoAdmission};
+      if (now_.entries[entry].kind == Kind::kRebuild) seat = {kNone, false};
       if (is_about(entry, Kind::kJoin, n)) seat.join = entry;
       seat.admitted |= is_about(entry, Kind::kAdmit, n);
     }
@@ -261,6 +265,49 @@ class Successors {
       }
       if ((voters & ~trusted) == 0) visit_(elected(now_, r, voters, term + 1), {"% is elected by &", {r, voters}});
       for (Set witnesses = 0; witnesses < only(bounds_.nodes); ++witnesses) recover(r, voters, witnesses, term);
+      if (now_.orders < bounds_.orders) recover_by_order(r, voters, term);
+    }
+  }
+
+  // It must lose nothing if no voter's disk has gone back.
+  void recover_by_order(int r, Set voters, Term known) const {
+    State next = now_;
+    if ((voters & replicas_where([](const Replica& voter) { return voter.went_back; })) != 0)
+      give_up_all_but(next, now_.replicas[r].log);
+    visit_(ordered(next, r, voters, known), {"% recovers with & by order", {r, voters}});
+  }
+
+  // The replicas begin anew from what one node has seen. It must lose nothing if no node has ever seen more.
+  void rebuild() const {
+    for (int n = 0; n < bounds_.nodes; ++n) {
+      const Node& node = now_.nodes[n];
+      if (!node.serving) continue;
+      State next = now_;
+      give_up_all_but(next, node.seen);
+      next.replicas.fill({.went_back = true});
+      next.replicas[0].log = node.seen;
+      next = ordered(next, 0, only(bounds_.replicas) - 1, node.epoch * kRounds);
+      next.entries[next.newest].kind = Kind::kRebuild;
+      visit_(next, {"the log is rebuilt from node #", {n}});
+    }
+  }
+
+  State ordered(State next, int r, Set voters, Term known) const {
+    if (rule_ != Rule::kOrdersStepFromKnownEpochs) known = std::ranges::max(now_.entries, {}, &Entry::term).term;
+    next = elected(next, r, voters, (epoch_of(known) + 2) * kRounds);
+    // Replicas would take each other's entries for their own.
+    next.broken |= std::ranges::count(now_.entries, next.replicas[r].term, &Entry::term) > 0;
+    ++next.orders;
+    next.last_order = next.newest;
+    return next;
+  }
+
+  // The nodes that have seen any other entry are emptied.
+  void give_up_all_but(State& next, int log) const {
+    next.committed &= now_.entries[log].path;
+    next.shown = std::bit_width<Set>(now_.entries[log].path & now_.entries[now_.shown].path) - 1;
+    for (Node& node : next.nodes) {
+      if (!now_.holds(log, node.seen)) node = kStartingNode;
     }
   }
 
@@ -377,6 +424,7 @@ class Successors {
     replica.trust = Trust::kUntrusted;
     replica.has_farewell = false;
     visit_(next, {intact, {r}});
+    if (!now_.holds(now_.shown, now_.last_order)) return;
     if (is_majority(only(r) | replicas_where([](const Replica& other) { return other.went_back; }))) return;
     for (Index entry = 0; entry <= now_.newest; ++entry) {
       replica = {entry, now_.entries[entry].term, Trust::kUntrusted, true};

@@ -1,6 +1,9 @@
 // A model of how the log recovers from old disks (docs/log.md), and a search of all its states within given bounds.
 // It checks that no leader lacks an entry that a serving data node has seen, and so may have acknowledged.
 //
+// An operator's order may give such entries up, but only where the manual says so. No disk goes back between an order
+// and the first node's seeing it, for only clocks guard that time.
+//
 // Elections and rejoins are single steps here, and there are no timers, so any step may come at any time. The rules are
 // compared in journal/exclusion-of-a-lost-replica.md.
 #pragma once
@@ -19,6 +22,7 @@ enum class Rule {
   kDroppedNodeServesOn,
   kReturnNeedsNoAdmission,
   kWitnessesHeedOldEpochs,
+  kOrdersStepFromKnownEpochs,  // by a fixed margin, and not by the date
 
   // Each of these adds a way to do without some witnesses. From exclusions on, they are for three replicas.
   kTrustedCandidate,    // it needs none
@@ -35,6 +39,7 @@ struct Bounds {
   int nodes = 2;     // at most 3
   int entries = 3;   // at most 7, in all branches of the log together
   int restarts = 1;  // of replicas and nodes together, all before the last entry is logged
+  int orders = 0;    // by an operator, to recover or to rebuild
 };
 
 struct Finding {

@@ -35,7 +35,9 @@ void Invariants::observe_replicas() {
     const raft::State* state = replica.consensus();
     if (state == nullptr) continue;
     if (replica.replica()->consensus()->leader() != nullptr) check_leader(replica, *state);
-    trimmed_ = std::max(trimmed_, state->log.base().stamp.position);
+    // A rebuilt log begins at one node's checkpoint, and takes no writes until it says that enough nodes have that.
+    if (!state->log.base().membership.seats.empty() || state->log.latest().base_is_shared)
+      trimmed_ = std::max(trimmed_, state->log.base().stamp.position);
     if (const Position commit = state->log.commit(); state->log.stamp_at(commit).term == state->term())
       committed_[state->term()] = std::max(committed_[state->term()], commit);
     if (state->log.commit() <= members_as_of_) continue;

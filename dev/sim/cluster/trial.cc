@@ -1,6 +1,7 @@
 #include "sim/cluster/trial.h"
 
 #include "sim/cluster/audience.h"
+#include "sim/cluster/disaster.h"
 #include "sim/cluster/faults.h"
 #include "sim/cluster/invariants.h"
 #include "sim/cluster/large_jobs.h"
@@ -37,7 +38,8 @@ class Run {
   Trial run() {
     watch();
     recover();
-    for (int round = 0; round < kRounds && !verdict_.broken(); ++round) {
+    for (int round = 0; round <= kRounds && !verdict_.broken(); ++round) {
+      if (round == kRounds && !ends_in_disaster()) break;
       workload_.set_running(true);
       queue_.set_running(true);
       reconnectors_.set_running(true);
@@ -45,7 +47,7 @@ class Run {
       multiplexers_.set_running(true);
       large_jobs_.set_running(true);
       if (round == 0 && world_.rng().chance(0.15)) outlast_a_fault();
-      faults_.strike_for(world_.between(1s, 6s));
+      round < kRounds ? faults_.strike_for(world_.between(1s, 6s)) : outlast_a_disaster();
       faults_.heal();
       recover();
       workload_.set_running(false);
@@ -98,6 +100,19 @@ class Run {
          [&] { return workload_.acknowledged() > before + kWritesOfService && cluster_.serves(); });
     faults_.heal();
     recover();
+  }
+
+  // Damage that lies undiscovered would be a further loss.
+  bool ends_in_disaster() {
+    const auto may_be_corrupt = [&](const Member* member) { return faults_.may_be_corrupt(*member); };
+    return std::ranges::none_of(cluster_.members(), may_be_corrupt) && world_.rng().chance(0.15);
+  }
+
+  void outlast_a_disaster() {
+    world_.run_for(world_.between(100ms, 1s));
+    const Status order = world_.rng().chance(0.5) ? lose_zone_and_recover(cluster_) : lose_log_and_rebuild(cluster_);
+    verdict_.require(order.ok(), "an operator's order failed: {}{}", message_of(order), cluster_.describe());
+    world_.run_for(world_.between(0s, 2s));
   }
 
   // Asks every node, again if one of them is not ready.

@@ -49,6 +49,7 @@ struct Copy {
   Stamp last;             // be it only in a checkpoint from before a restart
   AddressTag origin = 0;  // the member whose directory it is, if it knows
   Position checkpointed = 0;
+  UnixMs time = 0;  // of the last entry that it has applied
 };
 using Copies = std::map<NodeStart, Copy>;
 

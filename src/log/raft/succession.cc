@@ -25,7 +25,10 @@ std::vector<Address> former_replicas(const State& state) {
 bool a_node_is_ahead(const State& state) {
   const std::vector<Stamp>& rebuilds = state.log.latest().rebuilds;
   return std::ranges::any_of(state.copies, [&](const auto& copy) {
-    const bool given_up = !rebuilds.empty() && copy.second.last.term < rebuilds.back().term;
+    // No order gives up what is written after it, as it may be by replicas that have forgotten the order. A rebuilt log
+    // has no time of its own until it has members.
+    const bool is_later = copy.second.time > state.log.latest_time() && !state.log.latest().seats.empty();
+    const bool given_up = !rebuilds.empty() && copy.second.last.term < rebuilds.back().term && !is_later;
     return !given_up && !state.log.holds(copy.second.last);
   });
 }

@@ -82,7 +82,7 @@ TEST_P(GivenUp, AMajoritysOrderStandsThoughItsClocksWereBehind) {
 
 TEST_P(GivenUp, AReplicaThatReturnsDoesNotTrimByItsCheckpoints) {
   branch_off({0});
-  write_entries(2s);
+  write_entries(800ms);
   for (const size_t i : {1, 2}) cluster().node(i)->checkpoint();
   world().run_for(1s);
   replica(2).pause();
@@ -124,8 +124,10 @@ TEST_P(GivenUp, ANodeThatSleptThroughARebuildIsRefusedThoughItHadSavedNoneOfIt) 
   for (const size_t i : {0, 1}) node(i).start();
   ASSERT_EQ(cluster().rebuild().status(), Status());
   ASSERT_TRUE(cluster().settles_within(5s));
+  const uint64_t expulsions = cluster().ledger().expulsions;
   node(2).resume();
   world().run_for(5s);
+  EXPECT_EQ(cluster().ledger().expulsions, expulsions) << "a real node would go back to its checkpoint";
   EXPECT_THAT(cluster().node(2)->refusal().message(), HasSubstr("entries that the log does not have"));
 }
 
@@ -154,6 +156,25 @@ TEST_P(GivenUp, AReplicaThatHasForgottenAnOrderLearnsItFromTheOthers) {
   node(2).start();
   world().run_for(3s);
   EXPECT_THAT(cluster().node(2)->refusal().message(), HasSubstr("entries that the log does not have"));
+}
+
+TEST_P(GivenUp, NothingIsThatWasWrittenAfterAnOrderOfWhichNoNodeHeard) {
+  begin();
+  world().run_for(1s);
+  for (size_t i = 0; i < 3; ++i) {
+    node(i).pause();
+    replica(i).kill();
+  }
+  for (const size_t i : {0, 1}) replica(i).start();
+  ASSERT_EQ(cluster().recover(), Status());
+  for (const size_t i : {0, 1}) replica(i).kill();
+  replica(1).disk().wipe();
+  for (const size_t i : {1, 2}) replica(i).start();
+  for (size_t i = 0; i < 3; ++i) node(i).resume();
+  ASSERT_TRUE(cluster().settles_within(10s));
+  replica(0).start();
+  world().run_for(3s);
+  EXPECT_TRUE(cluster().settles_within(10s)) << report();
 }
 
 TEST_P(GivenUp, ARemovalIsNotByALaterOrder) {

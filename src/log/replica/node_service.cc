@@ -80,7 +80,8 @@ void NodeService::on_hello(Guest& guest, feed::Hello hello) {
   guest.in_lobby = true;
   guest.checkpointed = hello.vitals.report.checkpointed;
   host_.wake();
-  core_.copies_in_touch()[guest.caller.start()] = {guest.caller.claim(), hello.origin, guest.checkpointed};
+  core_.copies_in_touch()[guest.caller.start()] = {guest.caller.claim(), hello.origin, guest.checkpointed,
+                                                   guest.caller.bookmark.time};
   core_.witnesses_in_touch()[guest.caller.start()] = {guest.caller.epoch, hello.vitals.seen};
   if (guest.caller.incarnation != 0) {
     census_.hear(hello.vitals, guest.heard);
