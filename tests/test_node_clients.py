@@ -15,14 +15,14 @@ SCRIPTS = ROOT / "tests/node"
 def run_script():
     node_js = installed.node()
 
-    def run(name, cluster, faults=None):
+    def run(name, cluster, faults=None, timeout=120):
         command = [*node_js, SCRIPTS / name, *(str(node.port) for node in cluster.nodes)]
         with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as script:
             try:
                 if faults:
                     assert script.stdout.readline() == b"ready\n"
                     faults(cluster)
-                print(script.communicate(timeout=300)[0].decode())
+                print(script.communicate(timeout=timeout)[0].decode())
             finally:
                 script.kill()
         assert script.returncode == 0
@@ -55,7 +55,7 @@ def test_the_wrapper_waits_on_a_live_node_and_leaves_a_silent_one(cluster, run_s
 
 
 def test_ioredis_rebuilds_a_board_of_a_million_in_one_pipeline(cluster, run_script):
-    run_script("board.js", cluster)
+    run_script("board.js", cluster, timeout=300)
 
 
 def test_a_long_wait_of_the_wrapper_outlasts_lost_connections(make_cluster, run_script):

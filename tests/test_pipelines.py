@@ -286,11 +286,12 @@ def test_a_client_that_never_reads_does_not_hang_one_that_reads_late(make_cluste
 GROW = "redis.call('SET', KEYS[1], string.rep(string.rep('v', 1024), ARGV[1]))"
 
 
-@pytest.mark.parametrize("kib, reads_late", [(200, False), (4096, True)])
+@pytest.mark.parametrize("reads_late", [False, True])
+@pytest.mark.parametrize("kib", [200, 4096])
 @pytest.mark.parametrize("how", ["trim", "script", "copy", "rename"])
 def test_no_read_is_in_doubt_when_its_own_writes_turn_from_small_to_huge(make_cluster, how, kib, reads_late):
     client = make_cluster(logs=1, nodes=1, node_flags=["--memory", "128mb"]).client()
-    sizes = [1] * 400 + [kib] * min(250, 100_000 // kib)
+    sizes = [1] * 600 + [kib] * min(250, 200_000 // kib)
     commands = []
     for index, size in enumerate(sizes):
         value = b"v" * 1024 * size
