@@ -15,7 +15,7 @@ each = printf '%s\n' $(1) | xargs -r
 configure = cmake --preset $(1) --log-level=WARNING >/dev/null
 compile = $(call configure,$(1)) && cmake --build build/$(1) -j $(JOBS) --target $(2)
 
-.PHONY: run build profile quick-build install uninstall deb test lint format unit-test simulate sanitized-test thread-test fuzz system-test valkey-test chart-test releases clean packages test-packages
+.PHONY: run build profile quick-build install uninstall deb test lint format unit-test simulate sanitized-test thread-test fuzz system-test open-bugs valkey-test chart-test releases clean packages test-packages
 .NOTPARALLEL:
 
 run: quick-build
@@ -81,6 +81,10 @@ fuzz: test-packages
 pytest = $(PYTHON) -m pytest -n $$((($(JOBS) + 3) / 4))
 system-test: build releases test-packages
 	$(pytest) $(TESTS)
+
+# Most of these measure time, so they run one by one, and `test` leaves them out.
+open-bugs: build releases test-packages
+	$(PYTHON) -m pytest -m '' $(or $(TESTS),tests/open_bugs)
 
 # Debian 12 has no Valkey, whose newer commands Redis 7.0 lacks.
 VALKEY := $(CURDIR)/build/valkey/bin/valkey-server

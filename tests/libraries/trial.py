@@ -4,18 +4,21 @@ import subprocess
 import threading
 import time
 from collections import Counter, defaultdict
-from contextlib import suppress
+from contextlib import closing, suppress
 from dataclasses import dataclass, field
+from pathlib import Path
 from typing import Callable, Iterator, Sequence
 
 from harness import Client, Process, wait_until
 
-from .installed import Library
-from .servers import Servers
+from .installed import Library, libraries
+from .servers import Lockstep, Servers
 
 # These are the same in every driver.
 PIPELINE_KEYS = 5
 SCANNED_KEYS = 100
+
+ONE_NODE = ["restart", "disconnect", "crash"]  # the events that need no second server
 
 
 @dataclass
@@ -45,6 +48,11 @@ class Tally:
     longest_wait_s: float = 0
     stuck: set[str] = field(default_factory=set)  # workers that had not gone on when the trial gave up waiting
     errors: Counter[str] = field(default_factory=Counter)
+
+    @property
+    def hung_scans(self) -> int:
+        """Those for which the driver replaced a client of GLIDE."""
+        return self.errors["BrokenClient"]
 
 
 class Driver:
@@ -217,3 +225,20 @@ class Trial:
 
 def rows(results: dict[str, dict[str, Tally]]) -> Iterator[tuple[str, str, Tally]]:
     return ((library, event, tally) for library, tallies in results.items() for event, tally in tallies.items())
+
+
+def failures_in_trial(
+    directory: Path,
+    way: str,
+    events: Sequence[str],
+    chosen: Callable[[str], bool] = lambda name: True,
+    patience_s: float = 60,
+) -> Callable[[str], list[tuple[str, str]]]:
+    """Gives a function that names the libraries and events for which a field of the tally is not zero or empty."""
+    with closing(Lockstep(directory, way)) as servers:
+        trial = Trial(servers, [library for library in libraries() if chosen(library.name)], patience_s=patience_s)
+        results = trial.run(events)
+    for library, event, tally in rows(results):
+        print(library, event, tally)
+    assert all(tallies["calm"].pipelines and not tallies["calm"].stuck for tallies in results.values())
+    return lambda kind: [(library, event) for library, event, tally in rows(results) if getattr(tally, kind)]

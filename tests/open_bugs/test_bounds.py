@@ -1,0 +1,56 @@
+"""No client may use up what others need."""
+
+import time
+from contextlib import ExitStack, suppress
+
+from harness import wait_until
+
+from . import expect, open_bug
+from .clients import allow_many_connections, ask, figure, insist, prefix, settle, within
+
+
+@open_bug("Stuck clients that a node has closed go on counting toward its limit on connections")
+def test_closed_subscribers_give_up_their_places(make_cluster):
+    allow_many_connections()
+    (node,) = make_cluster(logs=1, nodes=1, node_flags=["--memory", "64mb"]).nodes
+    admin = node.client()
+
+    def lets_in():
+        with suppress(ConnectionError):
+            return ask(node, "PING") == "PONG"
+
+    with ExitStack() as subscribers:
+        for _ in range(figure(admin, "maxclients") - figure(admin, "connected_clients")):
+            subscribers.enter_context(node.client())("SUBSCRIBE", "news")
+        end = time.monotonic() + 60
+        while admin("PUBLISH", "news", bytes(20_000)) and time.monotonic() < end:
+            time.sleep(0.001)
+        admin("CLIENT", "KILL", "TYPE", "pubsub")
+        expect(within(30, lets_in), f"{figure(admin, 'connected_clients')} of {figure(admin, 'maxclients')} clients")
+
+
+@open_bug("Any writer can use up the room for ONCE ids, and no deletion gives it back", steady=True)
+def test_a_new_once_id_has_room_in_an_emptied_cluster(make_cluster):
+    (node,) = make_cluster(logs=1, nodes=1, node_flags=["--disk", "64mb"]).nodes
+    for first in range(0, 200_000, 1000):
+        with node.client() as client:
+            replies = client.pipeline(("ONCE", name, 1, "SET", "key", 1) for name in range(first, first + 1000))
+        if "ONCE ids" in str(replies[-1]):
+            break
+    insist(node, "FLUSHALL")
+    reply = settle(node, "ONCE", "newcomer", 1, "SET", "key", 1)
+    expect(prefix(reply) != "OOM", reply)
+    assert reply == "OK"
+
+
+@open_bug("One subscriber with megabytes of patterns gets other clients' PUBLISH refused", steady=True)
+def test_no_subscriber_keeps_others_from_publishing(make_cluster):
+    (node,) = make_cluster(logs=1, nodes=1).nodes
+    subscriber, channel = node.client(), "c" * 200
+    insist(node, "PUBLISH", channel, "news")
+    for number in range(30):
+        subscriber("PSUBSCRIBE", f"*[{'x' * 100_000}]{number}*")
+    wait_until(lambda: ask(node, "PUBSUB", "NUMPAT") == 30, "the patterns to count")
+    reply = settle(node, "PUBLISH", channel, "news")
+    expect("patterns" not in str(reply), reply)
+    assert reply == 0

@@ -1,0 +1,87 @@
+"""An error must have a cause, and name it."""
+
+import random
+import time
+
+from harness import lockstep, wait_until
+from harness.releases import OLDEST_PEER, PEERS, form_with_old_node_first, release, set_program
+
+from . import expect, open_bug
+from .clients import ask, errors_in, figure, insist, prefix, repeating, within
+
+
+@open_bug("With no fault, a small read gets INDOUBT if its pipeline goes on to delete large values")
+def test_a_hot_read_is_answered_ahead_of_large_deletions(make_cluster):
+    (node,) = make_cluster(nodes=1, log_flags=["--retain", "512mb"]).nodes
+    client, images, value = node.client(), range(8), random.randbytes(9_000_000)
+    for _ in range(80):
+        for image in images:
+            insist(node, "SET", image, value)
+        time.sleep(0.3)
+        reply = client.pipeline([("INCR", "counter"), ("GET", "counter"), *(("DEL", image) for image in images)])[1]
+        expect(prefix(reply) != "INDOUBT", reply)
+        assert not prefix(reply)
+
+
+@open_bug("With no fault, a pipelined DBSIZE gets INDOUBT when thousands of keys expire together")
+def test_dbsize_is_answered_while_keys_expire(make_cluster):
+    (node,) = make_cluster(nodes=1).nodes
+    client, seller = node.client(), node.client()
+
+    def make_offers():
+        deadline = int(time.time() * 1000) + 700
+        seller.pipeline(("SET", f"offer:{offer}", 1, "PXAT", deadline) for offer in range(5000))
+        time.sleep(1)
+
+    batch, end = [("INCR", "counter"), ("DBSIZE",)] * 10, time.monotonic() + 40
+    with repeating(make_offers):
+        for command in batch * 4:  # so that the pipeline never runs dry
+            client.send(*command)
+        errors = {}
+        while "INDOUBT" not in errors and time.monotonic() < end:
+            errors = errors_in(client.pipeline(batch)[1::2])
+    expect("INDOUBT" not in errors, errors)
+
+
+@open_bug("A transaction that watches an absent key is discarded when many other keys are deleted", steady=True)
+def test_deleting_other_keys_does_not_touch_a_watched_one(make_cluster):
+    (node,) = make_cluster(logs=1, nodes=1).nodes
+    watcher = node.client()
+    watcher("WATCH", "absent")
+    for first in range(0, 200_000, 5000):
+        keys = range(first, first + 5000)
+        insist(node, "MSET", *(word for key in keys for word in (key, 1)))
+        insist(node, "DEL", *keys)
+    reply = watcher.pipeline([("MULTI",), ("SET", "absent", 1), ("EXEC",)])[-1]
+    expect(reply is not None, "it was discarded")
+    assert reply == ["OK"]
+
+
+@open_bug("In a mass expiry, DBSIZE in a script gets TRYAGAIN or is too much work")
+def test_a_script_counts_the_keys_in_a_mass_expiry(make_cluster):
+    (node,) = make_cluster(logs=1, nodes=1, node_flags=["--memory", "64mb", "--read-delay-ms", 1]).nodes
+    deadline = int(time.time()) + 30
+    offers = "for i = 1, 5000 do redis.call('SET', ARGV[1] .. ':' .. i, 1, 'EXAT', ARGV[2]) end"
+    for batch in range(200):
+        insist(node, "EVAL", offers, 0, batch, deadline)
+    time.sleep(deadline + 0.1 - time.time())
+    reply = ask(node, "EVAL", "return redis.call('DBSIZE')", 0)
+    expect(not prefix(reply), reply)
+    assert reply == 0
+
+
+@open_bug("A node that is too old for the cluster waits for ever, and does not say why, if the log has been trimmed")
+def test_an_old_node_says_that_it_must_be_upgraded(make_cluster):
+    cluster = make_cluster(form=False, logs=1, log_flags=["--retain", "4mb"])
+    old = cluster.nodes[2]
+    set_program(release(OLDEST_PEER), old)
+    form_with_old_node_first(cluster, old)
+    lockstep("remove-node", old.peer_address, *cluster.admin_flags, check=True)
+    old.stop()
+    wait_until(lambda: figure(cluster.client(), "behaviour_version") > PEERS[OLDEST_PEER], "the new behaviour")
+    for _ in range(500):
+        insist(cluster.nodes[0], "SET", "save", random.randbytes(100_000))
+    old.start()
+    expect(within(30, lambda: not old.running), old.output().splitlines()[-1])
+    old.wait()
+    assert "upgrade" in old.output()
