@@ -111,6 +111,19 @@ fast was not enough either. A subtree without a place now displaces a child of u
 A trace of four seeds shows the cause. The noise makes the leader seem to limp, and it hands over once, after about 1.7 s. Its successor sheds its subtrees, each of which displaces a lighter one by a level. A second later the tree is 4 deep again.
 No depth is promised just after a change of leader, so we left the placing alone, and the test too: it passes on its own seed.
 
+Looking at the depth every 100 ms showed more. The hand-over is no matter of chance: it came in all of 24 seeds, since a follower compares the leader's silences, which include the network's, with its own
+stalls, which do not. Chance decides where the six subtrees land. One to three found no room at the top, and hung a level lower. Small subtrees that leave a slow hop also take a place at any depth, seconds later.
+Each of the two made 5 levels, and we suppose that 6 takes two such steps. No cure that we tried helped, so none was kept:
+
+| change | seeds that ever had 5 levels |
+| --- | --- |
+| none | 3 of 24 |
+| the new leader sheds all its subtrees at once | 5 of 40 |
+| that, and a node that leaves a slow hop goes no deeper | 6 of 40 |
+| a subtree displaces one of under half its weight | 7 of 40 |
+
+To spare the hand-over, followers would have to time each other, so as to tell a noisy network from a leader with a bad link.
+
 ## What failed
 
 - *A slow parent will show as entries arriving after barriers.* Both were equally late, and its children stayed. A parent
