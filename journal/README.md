@@ -23,6 +23,7 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [Hundreds of nodes](hundreds-of-nodes.md)
 - [Hundreds of machines](hundreds-of-machines.md)
 - [Defaults at 256 GB and 3 TB](default-sizes.md)
+- [Ten minutes of one node of twelve](ten-minutes.md)
 
 ### The log
 
@@ -172,6 +173,43 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [`backup`, `export` and `restore` never ended on a full disk](tools-hang-on-a-full-disk.md)
 - [A useless backup or export passed for a good one](useless-backup-passes-for-good.md)
 - [Valkey 9.1's payloads and files were refused for an element of 16,378 bytes](valkey-91-packs-three-sizes-differently.md)
+- [A following backup lacked the last writes of nodes that died](backup-lacks-the-last-write.md)
+- [A backup went by a deposed leader](backup-trusts-a-deposed-leader.md)
+- [`changes` could not resume after a time of only messages](changes-cannot-resume-after-messages.md)
+- [`changes` dropped pending entries of a restored stream](changes-drop-pending-entries.md)
+- [`changes --from` skipped writes after a rebuild](changes-skip-writes-after-a-rebuild.md)
+- [A node's automatic drop counted as its consent to a skip](drop-counts-as-consent-to-skip.md)
+- [An import that was still checking flushed a later one](earlier-import-flushes-a-later-one.md)
+- [An import whose keys had been flushed said "has every write"](ended-import-claims-success.md)
+- [An export deleted what it then had to send again](export-deletes-before-it-replaces.md)
+- [An export said "has every write" after a command had failed](export-forgets-a-failed-command.md)
+- [An export could not reach a TLS Redis on its default settings](export-lacks-a-client-certificate.md)
+- [An export made values too large for a standby of the same size](export-makes-values-larger.md)
+- [An export said "has every write" of a target that had evicted keys](export-overlooks-evictions.md)
+- [An export sent a standby the same hopeless transaction for a minute](export-repeats-a-costly-transaction.md)
+- [One legal state of a stream stopped every export](export-stops-at-a-stream-set-back.md)
+- [An export to its own cluster deleted every write](export-to-its-own-cluster.md)
+- [One silent node of a standby stopped the export for a minute](export-waits-for-a-silent-node.md)
+- [One failed append spoiled a new backup for good](failed-append-spoils-a-backup.md)
+- [A standby in another region fell behind without bound](far-standby-falls-behind.md)
+- [A follower could not resume at a position that the log still had](follower-counts-positions.md)
+- [A follower's directory grew far past a node's disk](followers-store-never-merges.md)
+- [A following backup reported success, and could not be restored](following-backup-passes-though-damaged.md)
+- [A standby was stuck for good once the cluster had been full](full-standby-is-stuck.md)
+- [An import guessed whether a file was a shard's](import-guesses-at-shards.md)
+- [An import through a cluster port flushed, and then imported nothing](import-stops-at-moved.md)
+- [An import took an error for an empty cluster](import-takes-an-error-for-no-keys.md)
+- [A late write left a target's field without its deadline](late-field-loses-its-deadline.md)
+- [Quick imports were refused with a false cause](quick-imports-use-up-their-numbers.md)
+- [`import --replace` checked the room as if the cluster were empty](replace-counts-on-an-empty-cluster.md)
+- [After a skip, later writes did something else, and the restore exited with 0](skip-changes-later-writes-in-silence.md)
+- [A restore lost an EVALSHA in a very large transaction](skip-loses-evalsha-in-parts.md)
+- [Skipping a CONFIG SET took databases away, and flushed the wrong one](skip-takes-databases-away.md)
+- [After a restore, nodes with too small a disk were let in](small-disks-pass-after-a-restore.md)
+- [A standby got other text than was loaded](standby-gets-rewritten-libraries.md)
+- [After a password's rotation, a following tool ended at its next connection](tools-keep-an-old-password.md)
+- [Tools repeated passwords in their errors](tools-repeat-secrets.md)
+- [The directory of an interrupted restore joined the old cluster](unfinished-restore-joins-the-old-cluster.md)
 
 ### Client libraries and cluster mode
 
@@ -204,6 +242,30 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [The wrappers gave up, or were refused, though the cluster was well](wrappers-give-up-needlessly.md)
 - [The wrappers wrote something else than they were asked to](wrappers-misplace-writes.md)
 - [The wrappers waited for ever on a silent node](wrappers-wait-on-a-silent-node.md)
+- [The bench failed its own operations for want of connections](bench-starves-its-watched-trades.md)
+- [A jump of a node's clock ended a watch](clock-jump-ends-a-watch.md)
+- [A close that came before the reply ended a watch](close-before-the-reply-ends-a-watch.md)
+- [A node "repaired" its old cluster's copy in the restored cluster](copy-of-another-cluster-is-repaired.md)
+- [An outage of a node in an idle cluster left no watch behind](idle-outage-leaves-no-watch.md)
+- [A long write left healthy watches behind](long-write-leaves-watches-behind.md)
+- [MONITOR showed the password in a SENTINEL command](monitor-shows-sentinel-password.md)
+- [Abandoned seats filled the log](moved-nodes-stop-the-trimming.md)
+- [A pipelined WATCH ended the guard of an unread nil](next-watch-ends-the-guard.md)
+- [An EXEC that only read ended its watch at once](read-only-exec-ends-its-watch.md)
+- [A refused WATCH tied a client to a node that was cut off](refused-watch-ties-client-to-its-node.md)
+- [A node that was dropped, and then removed, joined again](removed-node-returns-after-a-drop.md)
+- [A script in a transaction got TRYAGAIN without end beside many watchers](script-bounces-beside-watchers.md)
+- [The strict port had no guard during an upgrade from 0.4.0](strict-port-unguarded-in-upgrade.md)
+- [A watched EXEC that got OOM passed for one that had run](undone-exec-passes-for-run.md)
+- [A watch began before a write that its client had seen](watch-begins-before-a-seen-write.md)
+- [A watch could be left behind only once](watch-left-behind-only-once.md)
+- [A watch left behind did not guard the keys that a script made up](watch-misses-keys-of-a-script.md)
+- [A watch ends only on evidence](watches-end-on-evidence.md)
+- [An option of ioredis ended the program](wrapper-dies-of-auto-pipelining.md)
+- [The Node.js wrapper gave up in a burst, and retried out of order](wrapper-gives-up-in-a-burst.md)
+- [A read of no keys made the Python wrapper lose sight of its own write](wrapper-reads-no-keys.md)
+- [The wrappers reported an error for a write that had run](wrapper-reports-an-error-for-a-write-that-ran.md)
+- [The Python wrapper reused a dead ancestor's numbers](wrapper-shares-numbers-with-forks.md)
 
 ### Upgrades
 
@@ -213,6 +275,7 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [A scan past a low work limit still made copies drift during an upgrade](scan-drifts-during-an-upgrade.md)
 - [A small node that joined was killed for memory](small-node-killed-by-old-work.md)
 - [An upgrade from 0.2.0 made large values unreadable on small nodes](upgrade-makes-values-unreadable.md)
+- [A rule that named a new command made copies differ in an upgrade](rule-names-a-new-command.md)
 
 ### Scripts
 
@@ -286,6 +349,23 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [`status` and `remove-node` misled while there was no leader](status-misleads-without-a-leader.md)
 - [One stray address joined a node to another cluster](stray-address-joins-another-cluster.md)
 - [With one replica down and another's clock slow, keys expired late, and then early](two-clocks-that-disagree.md)
+- [A damaged list of the crew passed for an empty one](damaged-crew-file.md)
+- [The simulator blamed a deposed leader for an entry that was committed after it](deposed-leader-lacks-an-inherited-entry.md)
+- [Half of a list was enough to join another cluster](half-of-the-list-is-a-stranger.md)
+- [A long line of waiters timed out beside its elements](long-line-times-out-beside-elements.md)
+- [A node whose writes were given up went back in silence](node-with-given-up-writes-goes-back.md)
+- [A replica that ran 0.4.0 at `recover` let in a node with given-up writes](older-replica-forgets-the-order.md)
+- [One directory was a majority for trimming](one-disk-is-a-majority.md)
+- [A returning replica overwrote the log that had gone on](order-reuses-forgotten-epochs.md)
+- [`replica add` said OK and added nothing, and `remove-node` never ended](orders-misreport-or-never-end.md)
+- [`recover` did not admit nodes that had been dropped](recover-does-not-admit-dropped-nodes.md)
+- [`recover` gave up writes that a running node had](recover-overlooks-a-running-node.md)
+- [With few seats left, the log trimmed on a minority](removal-ignores-dropped-nodes.md)
+- [One `ZUNIONSTORE` took its node past its memory](results-held-several-times.md)
+- [A replica trimmed by the checkpoints of a history that was given up](returning-replica-trims-unsaved-writes.md)
+- [After a power loss, one replica's small disk kept the cluster down](small-replica-keeps-nodes-out.md)
+- [An order of which no node had heard overwrote later writes](unseen-order-outranks-later-writes.md)
+- [Which disks count](which-disks-count.md)
 
 ### Users and settings
 
@@ -299,6 +379,8 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [A line that was no password let people in](note-taken-for-a-password.md)
 - [Any user could use, block and read any ONCE id](once-ids-open-to-every-user.md)
 - [A pool of TLS clients was turned away](tls-pool-is-turned-away.md)
+- [ONCE took a weak hash for an identity](once-takes-a-weak-hash-for-an-identity.md)
+- [A user got NOPERM for a channel, and went on hearing it](revoked-subscriber-keeps-listening.md)
 
 ### Subscribers and client caches
 
@@ -315,6 +397,9 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [A subscriber missed a message whose match was long](subscriber-misses-long-match.md)
 - [A tracking client was never told of a change to what it had read between two writes](tracked-read-between-writes.md)
 - [One wide write stalled a node with many broadcast caches](wide-write-stalls-a-node-with-many-caches.md)
+- [A tracking client was not told of the changes that its node had skipped](broadcast-misses-a-gap.md)
+- [A broadcast invalidation overtook an older reply](broadcast-overtakes-an-old-reply.md)
+- [UNSUBSCRIBE dropped messages that had been counted for the subscriber](unsubscribe-drops-messages.md)
 
 ### Pipelines, refusals and blocking commands
 
@@ -356,6 +441,19 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [A write was answered late behind a crowd of costly connections](write-waits-behind-other-clients.md)
 - [A client that wrote and never read hung one that read late](writers-that-never-read-hang-others.md)
 - [Writes were refused in silence under `CLIENT REPLY OFF`](writes-vanish-with-replies-off.md)
+- [A waiter on a distant node was passed by a younger one](far-waiter-is-passed.md)
+- [A flush of another database discarded a transaction](flush-elsewhere-touches-a-stream.md)
+- [A node that was catching up rejected a large command for good](large-write-at-a-new-node.md)
+- [A client that wrote large values never left a node that was cut off](large-writes-tie-client-to-its-node.md)
+- [On an idle cluster, a heavy write was refused because the last one had been slow](lone-heavy-write-is-refused.md)
+- [A short CLIENT PAUSE refused a deep pipeline](pause-refuses-a-deep-pipeline.md)
+- [A slow pipeline whose packets all ended with a command was closed, and ran twice](pipeline-in-whole-commands-is-closed.md)
+- [A removal that was pipelined behind a push took a waiter's element](pipelined-removal-passes-a-waiter.md)
+- [A pipelined read saw writes that were sent after it](read-sees-later-writes.md)
+- [A busy connection was refused for good after a short outage](refusals-outlast-their-cause.md)
+- [A lone pop under ONCE got NOTRUN in place of a close](resent-pop-gets-notrun.md)
+- [After a node's restart, its waiters passed older ones](restarted-node-knows-no-waiters.md)
+- [The promised union of a million members was too much work](union-of-a-million-is-refused.md)
 
 ### Copies, disks and catching up
 
@@ -382,6 +480,13 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [A node with a small disk joined, and all writes got `OOM`](small-disk-fills-the-cluster.md)
 - [STRICT was ignored before the node's own commands](strict-ignored-by-node-commands.md)
 - [WAIT never counted a node that was away when it began](wait-never-counts-a-returning-node.md)
+- [A half copy from before `recover` was brought up to date by difference](copy-of-another-history-is-built-on.md)
+- [A script that overwrote what it had written killed every node](erased-copies-keep-their-room.md)
+- [A catch-up across a flush left the flushed tables on the disk](flushed-tables-stay-after-a-catch-up.md)
+- [A node with a hung disk stopped everyone's writes, 5 s at a time](hung-receiver-brakes-all-writes.md)
+- [A small node that was killed escaped its size check](killed-node-escapes-its-size-check.md)
+- [One sync took the error of another, whose frame was then acknowledged](later-sync-takes-the-error.md)
+- [A table that could not be opened ended its node at every start](table-that-cannot-be-opened.md)
 
 ### Commands, cold data and memory
 
@@ -425,3 +530,20 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [A change that came back from disk was overrun](restored-change-overruns.md)
 - [The end of a very large write froze its node](eviction-circles-pinned-items.md)
 - [A transaction in parts got its node killed](parts-pass-the-memory.md)
+- [A lease of a few milliseconds kept a returning node out for good](brief-lease-ends-a-comeback.md)
+- [Clean stops left the only copies with a minority](clean-stops-shrink-the-cluster.md)
+- [KEYS saw half of a script that deleted many cold keys](keys-sees-half-a-script.md)
+- [Large jobs from several clients took a small node past its memory](large-jobs-side-by-side.md)
+- [A large reply under `ONCE` was held three times](large-reply-under-once.md)
+- [A large transaction on a client thread got its node killed](large-transaction-on-a-thread.md)
+- [A node crashed when its lease ended while it was sending queued writes](lease-ends-between-two-looks.md)
+- [A long write put a healthy node out of service](long-write-costs-a-lease.md)
+- [One damaged disk destroyed both sound copies](missing-file-passes-for-a-choice.md)
+- [A long read that writes had overtaken got the work limit of another node](overtaken-read-has-another-work-limit.md)
+- [A watched transaction ran twice when its reply died with a proxy](reply-dies-with-the-proxy.md)
+- [A resent script was not known for the same transaction](resent-script-has-other-bytes.md)
+- [After a failed sync, a restarted replica took its page cache for its disk](restart-trusts-unwritten-pages.md)
+- [A shutdown with a reply unread passed for a clean close](shutdown-passes-for-a-clean-close.md)
+- [A donor held its index twice, and passed `--memory`](snapshot-holds-the-index-twice.md)
+- [One window of writes for the whole cluster](write-window.md)
+- [Writes behind a long one were late, or in doubt](writes-behind-a-long-one.md)
