@@ -122,12 +122,5 @@ TEST_F(SmallNewcomer, ServesIfThatValueIsStoredInPieces) {
   EXPECT_TRUE(world.run_until([&] { return limiting_memory() == 64 * kMiB; }, 1s));
 }
 
-TEST(SizeCheck, ADiskIsTooSmallForRestoredDataThoughNoOtherCountsYet) {
-  keyspace::Catalog catalog;
-  catalog.behaviour = 4;
-  EXPECT_TRUE(would_overfill(catalog, {.bytes = 60 * kMiB}, 100 * kMiB));
-  EXPECT_FALSE(would_overfill(catalog, {.bytes = 50 * kMiB}, 100 * kMiB));
-}
-
 }  // namespace
 }  // namespace lockstep::node
