@@ -205,7 +205,6 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [After a skip, later writes did something else, and the restore exited with 0](skip-changes-later-writes-in-silence.md)
 - [A restore lost an EVALSHA in a very large transaction](skip-loses-evalsha-in-parts.md)
 - [Skipping a CONFIG SET took databases away, and flushed the wrong one](skip-takes-databases-away.md)
-- [After a restore, nodes with too small a disk were let in](small-disks-pass-after-a-restore.md)
 - [A standby got other text than was loaded](standby-gets-rewritten-libraries.md)
 - [After a password's rotation, a following tool ended at its next connection](tools-keep-an-old-password.md)
 - [Tools repeated passwords in their errors](tools-repeat-secrets.md)
@@ -245,15 +244,11 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [The bench failed its own operations for want of connections](bench-starves-its-watched-trades.md)
 - [A jump of a node's clock ended a watch](clock-jump-ends-a-watch.md)
 - [A close that came before the reply ended a watch](close-before-the-reply-ends-a-watch.md)
-- [A node "repaired" its old cluster's copy in the restored cluster](copy-of-another-cluster-is-repaired.md)
 - [An outage of a node in an idle cluster left no watch behind](idle-outage-leaves-no-watch.md)
 - [A long write left healthy watches behind](long-write-leaves-watches-behind.md)
-- [MONITOR showed the password in a SENTINEL command](monitor-shows-sentinel-password.md)
-- [Abandoned seats filled the log](moved-nodes-stop-the-trimming.md)
 - [A pipelined WATCH ended the guard of an unread nil](next-watch-ends-the-guard.md)
 - [An EXEC that only read ended its watch at once](read-only-exec-ends-its-watch.md)
 - [A refused WATCH tied a client to a node that was cut off](refused-watch-ties-client-to-its-node.md)
-- [A node that was dropped, and then removed, joined again](removed-node-returns-after-a-drop.md)
 - [A script in a transaction got TRYAGAIN without end beside many watchers](script-bounces-beside-watchers.md)
 - [The strict port had no guard during an upgrade from 0.4.0](strict-port-unguarded-in-upgrade.md)
 - [A watched EXEC that got OOM passed for one that had run](undone-exec-passes-for-run.md)
@@ -266,6 +261,9 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [A read of no keys made the Python wrapper lose sight of its own write](wrapper-reads-no-keys.md)
 - [The wrappers reported an error for a write that had run](wrapper-reports-an-error-for-a-write-that-ran.md)
 - [The Python wrapper reused a dead ancestor's numbers](wrapper-shares-numbers-with-forks.md)
+- [A watched transaction ran twice when its reply died with a proxy](reply-dies-with-the-proxy.md)
+- [A resent script was not known for the same transaction](resent-script-has-other-bytes.md)
+- [A shutdown with a reply unread passed for a clean close](shutdown-passes-for-a-clean-close.md)
 
 ### Upgrades
 
@@ -352,7 +350,6 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [A damaged list of the crew passed for an empty one](damaged-crew-file.md)
 - [The simulator blamed a deposed leader for an entry that was committed after it](deposed-leader-lacks-an-inherited-entry.md)
 - [Half of a list was enough to join another cluster](half-of-the-list-is-a-stranger.md)
-- [A long line of waiters timed out beside its elements](long-line-times-out-beside-elements.md)
 - [A node whose writes were given up went back in silence](node-with-given-up-writes-goes-back.md)
 - [A replica that ran 0.4.0 at `recover` let in a node with given-up writes](older-replica-forgets-the-order.md)
 - [One directory was a majority for trimming](one-disk-is-a-majority.md)
@@ -361,11 +358,15 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [`recover` did not admit nodes that had been dropped](recover-does-not-admit-dropped-nodes.md)
 - [`recover` gave up writes that a running node had](recover-overlooks-a-running-node.md)
 - [With few seats left, the log trimmed on a minority](removal-ignores-dropped-nodes.md)
-- [One `ZUNIONSTORE` took its node past its memory](results-held-several-times.md)
 - [A replica trimmed by the checkpoints of a history that was given up](returning-replica-trims-unsaved-writes.md)
 - [After a power loss, one replica's small disk kept the cluster down](small-replica-keeps-nodes-out.md)
 - [An order of which no node had heard overwrote later writes](unseen-order-outranks-later-writes.md)
 - [Which disks count](which-disks-count.md)
+- [Clean stops left the only copies with a minority](clean-stops-shrink-the-cluster.md)
+- [One sync took the error of another, whose frame was then acknowledged](later-sync-takes-the-error.md)
+- [Abandoned seats filled the log](moved-nodes-stop-the-trimming.md)
+- [A node that was dropped, and then removed, joined again](removed-node-returns-after-a-drop.md)
+- [After a failed sync, a restarted replica took its page cache for its disk](restart-trusts-unwritten-pages.md)
 
 ### Users and settings
 
@@ -381,6 +382,7 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [A pool of TLS clients was turned away](tls-pool-is-turned-away.md)
 - [ONCE took a weak hash for an identity](once-takes-a-weak-hash-for-an-identity.md)
 - [A user got NOPERM for a channel, and went on hearing it](revoked-subscriber-keeps-listening.md)
+- [MONITOR showed the password in a SENTINEL command](monitor-shows-sentinel-password.md)
 
 ### Subscribers and client caches
 
@@ -445,7 +447,6 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [A flush of another database discarded a transaction](flush-elsewhere-touches-a-stream.md)
 - [A node that was catching up rejected a large command for good](large-write-at-a-new-node.md)
 - [A client that wrote large values never left a node that was cut off](large-writes-tie-client-to-its-node.md)
-- [On an idle cluster, a heavy write was refused because the last one had been slow](lone-heavy-write-is-refused.md)
 - [A short CLIENT PAUSE refused a deep pipeline](pause-refuses-a-deep-pipeline.md)
 - [A slow pipeline whose packets all ended with a command was closed, and ran twice](pipeline-in-whole-commands-is-closed.md)
 - [A removal that was pipelined behind a push took a waiter's element](pipelined-removal-passes-a-waiter.md)
@@ -453,7 +454,7 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [A busy connection was refused for good after a short outage](refusals-outlast-their-cause.md)
 - [A lone pop under ONCE got NOTRUN in place of a close](resent-pop-gets-notrun.md)
 - [After a node's restart, its waiters passed older ones](restarted-node-knows-no-waiters.md)
-- [The promised union of a million members was too much work](union-of-a-million-is-refused.md)
+- [A long line of waiters timed out beside its elements](long-line-times-out-beside-elements.md)
 
 ### Copies, disks and catching up
 
@@ -481,12 +482,15 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [STRICT was ignored before the node's own commands](strict-ignored-by-node-commands.md)
 - [WAIT never counted a node that was away when it began](wait-never-counts-a-returning-node.md)
 - [A half copy from before `recover` was brought up to date by difference](copy-of-another-history-is-built-on.md)
-- [A script that overwrote what it had written killed every node](erased-copies-keep-their-room.md)
 - [A catch-up across a flush left the flushed tables on the disk](flushed-tables-stay-after-a-catch-up.md)
 - [A node with a hung disk stopped everyone's writes, 5 s at a time](hung-receiver-brakes-all-writes.md)
 - [A small node that was killed escaped its size check](killed-node-escapes-its-size-check.md)
-- [One sync took the error of another, whose frame was then acknowledged](later-sync-takes-the-error.md)
 - [A table that could not be opened ended its node at every start](table-that-cannot-be-opened.md)
+- [A lease of a few milliseconds kept a returning node out for good](brief-lease-ends-a-comeback.md)
+- [A node "repaired" its old cluster's copy in the restored cluster](copy-of-another-cluster-is-repaired.md)
+- [One damaged disk destroyed both sound copies](missing-file-passes-for-a-choice.md)
+- [After a restore, nodes with too small a disk were let in](small-disks-pass-after-a-restore.md)
+- [A donor held its index twice, and passed `--memory`](snapshot-holds-the-index-twice.md)
 
 ### Commands, cold data and memory
 
@@ -530,20 +534,16 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [A change that came back from disk was overrun](restored-change-overruns.md)
 - [The end of a very large write froze its node](eviction-circles-pinned-items.md)
 - [A transaction in parts got its node killed](parts-pass-the-memory.md)
-- [A lease of a few milliseconds kept a returning node out for good](brief-lease-ends-a-comeback.md)
-- [Clean stops left the only copies with a minority](clean-stops-shrink-the-cluster.md)
 - [KEYS saw half of a script that deleted many cold keys](keys-sees-half-a-script.md)
 - [Large jobs from several clients took a small node past its memory](large-jobs-side-by-side.md)
 - [A large reply under `ONCE` was held three times](large-reply-under-once.md)
 - [A large transaction on a client thread got its node killed](large-transaction-on-a-thread.md)
 - [A node crashed when its lease ended while it was sending queued writes](lease-ends-between-two-looks.md)
 - [A long write put a healthy node out of service](long-write-costs-a-lease.md)
-- [One damaged disk destroyed both sound copies](missing-file-passes-for-a-choice.md)
 - [A long read that writes had overtaken got the work limit of another node](overtaken-read-has-another-work-limit.md)
-- [A watched transaction ran twice when its reply died with a proxy](reply-dies-with-the-proxy.md)
-- [A resent script was not known for the same transaction](resent-script-has-other-bytes.md)
-- [After a failed sync, a restarted replica took its page cache for its disk](restart-trusts-unwritten-pages.md)
-- [A shutdown with a reply unread passed for a clean close](shutdown-passes-for-a-clean-close.md)
-- [A donor held its index twice, and passed `--memory`](snapshot-holds-the-index-twice.md)
 - [One window of writes for the whole cluster](write-window.md)
 - [Writes behind a long one were late, or in doubt](writes-behind-a-long-one.md)
+- [A script that overwrote what it had written killed every node](erased-copies-keep-their-room.md)
+- [On an idle cluster, a heavy write was refused because the last one had been slow](lone-heavy-write-is-refused.md)
+- [One `ZUNIONSTORE` took its node past its memory](results-held-several-times.md)
+- [The promised union of a million members was too much work](union-of-a-million-is-refused.md)
