@@ -7,6 +7,7 @@ import sys
 import pytest
 import yaml
 
+from chart.api import MEMBERS, Api
 from harness import ROOT, lockstep
 from history import network
 
@@ -16,6 +17,17 @@ needs_helm = pytest.mark.skipif("HELM" not in os.environ, reason="`make chart-te
 
 def helm(*arguments):
     return subprocess.run([os.environ["HELM"], *arguments], check=True, stdout=subprocess.PIPE, text=True).stdout
+
+
+def files(*arguments):
+    manifests = yaml.safe_load_all(helm("template", "game", CHART, *arguments))
+    return next(each["data"] for each in manifests if each and each["kind"] == "ConfigMap")
+
+
+@pytest.fixture
+def api(tmp_path):
+    with Api(tmp_path, files()) as api:
+        yield api
 
 
 def test_the_chart_is_of_this_release():
@@ -28,6 +40,55 @@ def test_the_chart_is_of_this_release():
 @pytest.mark.parametrize("values", ["", "zoneLabel=,tlsSecret=tls,existingSecret=mine,log.settings.retain=1gb"])
 def test_helm_finds_no_fault(values):
     assert "0 chart(s) failed" in helm("lint", "--strict", CHART, "--set", values)
+
+
+@needs_helm
+def test_the_program_takes_the_settings_of_every_value_that_the_manual_names(make_cluster, tmp_path):
+    node = {"count": 5, "cpu": 0.5, "memoryMb": 1048576, "volumeGb": 4000, "storageClass": "fast"}
+    log = {"count": 5, "storageClass": "fast", "settings": {"retain": "10gb", "drop-absent-after-s": 1000000}}
+    values = {"image": "mine", "zoneLabel": "", "existingSecret": "mine", "tlsSecret": "tls", "log": log, "node": node}
+    (tmp_path / "values.yaml").write_text(yaml.dump(values))
+    settings = files("-f", tmp_path / "values.yaml", "--set", "node.settings.disk=180gb")["lockstep.conf"].splitlines()
+    assert {"disk = 180gb", "memory = 1048576mb", "drop-absent-after-s = 1000000"} < set(settings)
+    (tmp_path / "lockstep.conf").write_text("\n".join(settings[settings.index("[log]") :]))
+    lockstep("status", "--config", tmp_path / "lockstep.conf", *make_cluster(logs=1, nodes=1).admin_flags)
+
+
+@needs_helm
+def test_an_operation_to_skip_keeps_its_last_zero(tmp_path, capfd):
+    (tmp_path / "values.yaml").write_text("node: {settings: {skip: '81234567.10'}}")
+    assert "skip = 81234567.10\n" in files("-f", tmp_path / "values.yaml")["lockstep.conf"]
+    (tmp_path / "values.yaml").write_text("node: {settings: {skip: 81234567.10}}")
+    with pytest.raises(subprocess.CalledProcessError):
+        files("-f", tmp_path / "values.yaml")
+    assert "in quotes" in capfd.readouterr().err
+
+
+@needs_helm
+def test_a_second_rendering_changes_no_secret(api):
+    assert helm("template", "game", CHART) == helm("template", "game", CHART)
+    assert api.run("secret") and api.run("secret")
+    assert [len(value.split()[-1]) for value in api.secrets["game"].values()] == [64, 32]
+
+
+@needs_helm
+def test_an_upgrade_restarts_no_member_while_a_replica_is_down_and_then_one_at_a_time(api):
+    manifests = filter(None, yaml.safe_load_all(helm("template", "game", CHART)))
+    assert {each["spec"]["updateStrategy"]["type"] for each in manifests if each["kind"] == "StatefulSet"} == {
+        "OnDelete"
+    }
+    api.states["game-log-1"] = ["gone"]
+    assert not api.run("roll", looks_max=10) and not api.restarted
+    api.states["game-log-1"] = ["ready"]
+    assert api.run("roll")
+    assert (api.restarted, api.most_away) == (MEMBERS, 1)
+
+
+@needs_helm
+def test_an_upgrade_begins_with_the_members_that_it_may_cure(api):
+    api.states |= {"game-log-2": ["unready"], "game-node-1": ["crashing"], "game-node-2": ["crashing"]}
+    assert api.run("roll")
+    assert api.restarted[:3] == ["game-node-1", "game-node-2", "game-log-2"]
 
 
 @needs_helm

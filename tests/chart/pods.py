@@ -3,7 +3,6 @@
 Mounts are imitated by putting a directory before their paths, and the API by a `curl` that answers from files.
 """
 
-import base64
 import json
 import os
 import re
@@ -72,8 +71,8 @@ class Release:
         self.directory = directory
         self.network = Network(directory)
         self.pods: dict[str, Pod] = {}
-        self._objects = list(yaml.safe_load_all(manifests))
-        self.secrets = {key: base64.b64decode(text).decode() for key, text in self.find("Secret")["data"].items()}
+        self._objects: list[Any] = list(filter(None, yaml.safe_load_all(manifests)))
+        self.secrets = {"secret": os.urandom(32).hex(), "passwords": f"default admin {os.urandom(16).hex()}"}
         write(directory / "hosts", "")
         subprocess.run(["mount", "--bind", directory / "hosts", "/etc/hosts"], check=True)
         write(directory / "bin/curl", f'#!/bin/sh\nfor url; do :; done\ncat "{directory}/${{url#https://*/}}"\n')

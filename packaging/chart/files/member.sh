@@ -1,12 +1,11 @@
 #!/bin/sh
-# What the chart's containers run: `member.sh start log|node`, `member.sh form` or `member.sh leave`.
+# What the members run: `member.sh start log|node`, `member.sh form` or `member.sh leave`.
 set -eu
 config=/etc/lockstep/config/lockstep.conf
-account=/var/run/secrets/kubernetes.io/serviceaccount
+. /etc/lockstep/config/api.sh
 
 ask_kubernetes() {  # PATH JQ-ARGUMENT...
-  answer=$(curl -fsS --max-time 5 --retry 2 --cacert "$account/ca.crt" -H "Authorization: Bearer $(cat "$account/token")" \
-    "https://kubernetes.default.svc$1")
+  answer=$(api "$1" --retry 2)
   shift
   printf '%s' "$answer" | jq -r "$@"
 }

@@ -5,20 +5,6 @@ metadata:
 data:
   lockstep.conf: |
     {{- include "lockstep.shared-settings" . | nindent 4 }}
-    [log]
-    {{- include "lockstep.log-settings" . | nindent 4 }}
-    [node]
-    {{- include "lockstep.node-settings" . | nindent 4 }}
-  member.sh: |
-    {{- .Files.Get "files/member.sh" | nindent 4 }}
-{{- if not .Values.existingSecret }}
-{{- $old := (lookup "v1" "Secret" .Release.Namespace .Release.Name).data | default dict }}
----
-apiVersion: v1
-kind: Secret
-metadata:
-  name: {{ .Release.Name }}
-data:
-  secret: {{ $old.secret | default (randBytes 32 | sha256sum | b64enc) }}
-  passwords: {{ $old.passwords | default (printf "default admin %s" (randAlphaNum 32) | b64enc) }}
-{{- end }}
+    {{- include "lockstep.settings" (dict "root" . "kind" "log") | nindent 4 }}
+    {{- include "lockstep.settings" (dict "root" . "kind" "node") | nindent 4 }}
+  {{- (.Files.Glob "files/*").AsConfig | nindent 2 }}

@@ -7,11 +7,11 @@ metadata:
 spec:
   template:
     spec:
-      {{- include "lockstep.pod" . | nindent 6 }}
+      {{- include "lockstep.pod-with-secret" . | nindent 6 }}
       automountServiceAccountToken: false
-      restartPolicy: OnFailure
+      {{- include "lockstep.job-placement" . | nindent 6 }}
       containers:
         - name: form
-          {{- include "lockstep.container" . | nindent 10 }}
+          {{- include "lockstep.container-with-secret" . | nindent 10 }}
           command: [sh, /etc/lockstep/config/member.sh, form]
 {{- end }}

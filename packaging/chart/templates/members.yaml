@@ -42,8 +42,10 @@ metadata:
 spec:
   serviceName: {{ $name }}
   replicas: {{ int $values.count }}
-  # After a stop of all, none is ready until the others run. Updates still take one at a time.
+  # After a stop of all, none is ready until the others run.
   podManagementPolicy: Parallel
+  # Under that policy Kubernetes would restart a pod while one with a lower number is down. So roll.yaml does it.
+  updateStrategy: {type: OnDelete, rollingUpdate: null}
   minReadySeconds: 10
   selector:
     matchLabels: {{ $labels }}
@@ -51,11 +53,11 @@ spec:
     metadata:
       labels: {{ $labels }}
       annotations:
-        checksum/settings: {{ include (printf "lockstep.%s-settings" $kind) $ | sha256sum }}
+        checksum/settings: {{ include "lockstep.settings" $member | sha256sum }}
         prometheus.io/scrape: "true"
         prometheus.io/port: {{ index $ports $kind "http" | quote }}
     spec:
-      {{- include "lockstep.pod" $ | nindent 6 }}
+      {{- include "lockstep.pod-with-secret" $ | nindent 6 }}
       serviceAccountName: {{ $.Release.Name }}
       terminationGracePeriodSeconds: 120
       nodeSelector: {{ toJson $values.nodeSelector }}
@@ -78,7 +80,7 @@ spec:
       {{- end }}
       containers:
         - name: {{ $kind }}
-          {{- include "lockstep.container" $ | nindent 10 }}
+          {{- include "lockstep.container-with-secret" $ | nindent 10 }}
             - {name: data, mountPath: /var/lib/lockstep}
           command: [sh, /etc/lockstep/config/member.sh, start, {{ $kind }}]
           env:
