@@ -31,3 +31,20 @@ def test_a_jump_of_the_leaders_clocks_moves_no_deadline(make_cluster, tmp_path, 
         assert time.time() >= sent + 0.75
         assert HOUR_S // 2 - 30 < client("STRICT", "TTL", "login") < HOUR_S // 2
     assert "The clock of " + leader.address in lockstep("status", *cluster.admin_flags).stdout
+
+
+def test_a_step_back_of_a_nodes_clocks_stops_no_timer(make_cluster, tmp_path):
+    cluster, clocks = make_cluster(logs=1, nodes=1, form=False), WrongClocks(tmp_path)
+    node = cluster.nodes[0]
+    node.command[:0] = clocks.wrapper(node.directory)
+    clocks.set_error(node.directory, HOUR_S)
+    cluster.form()
+    with cluster.client() as client:
+        clocks.set_error(node.directory, 0)
+        for _ in range(6):  # until the timer is overdue, without setting an earlier one
+            time.sleep(0.1)
+            client.ask("PING")
+        wait_until(lambda: client("SET", "visits", 1), "a write")
+        cluster.logs[0].pause()
+        assert client.ask("INCR", "visits").prefix in ("INDOUBT", "CLUSTERDOWN")
+        cluster.logs[0].resume()

@@ -6,6 +6,10 @@
 
 #include <array>
 #include <cstdlib>
+#include <map>
+#include <mutex>
+#include <thread>
+#include <utility>
 
 static long error_s() {
   std::array<char, 32> target{};
@@ -20,9 +24,43 @@ extern "C" int clock_gettime(clockid_t clock, timespec* time) {
 }
 
 // The loop sets its timer only to absolute times.
-extern "C" int timerfd_settime(int timer, int flags, const itimerspec* wanted, itimerspec* before) {
-  itimerspec on_true_clock = *wanted;
-  on_true_clock.it_value.tv_sec -= error_s();
-  if (on_true_clock.it_value.tv_sec < 1) on_true_clock.it_value.tv_sec = 1;
-  return static_cast<int>(syscall(SYS_timerfd_settime, timer, flags, &on_true_clock, before));
+static int set_timer(int timer, itimerspec wanted, itimerspec* before) {
+  wanted.it_value.tv_sec -= error_s();
+  if (wanted.it_value.tv_sec < 1) wanted.it_value.tv_sec = 1;
+  return static_cast<int>(syscall(SYS_timerfd_settime, timer, TFD_TIMER_ABSTIME, &wanted, before));
+}
+
+// As on a real clock, a timer that is set rings later after a step back.
+class Timers {
+ public:
+  Timers() {
+    std::thread([this] {
+      for (long error = error_s();; usleep(1000)) {
+        if (const long now = error_s(); std::exchange(error, now) > now) postpone();
+      }
+    }).detach();
+  }
+  int set(int timer, const itimerspec& wanted, itimerspec* before) {
+    const std::lock_guard lock(mutex_);
+    wanted_[timer] = wanted;
+    return set_timer(timer, wanted, before);
+  }
+
+ private:
+  void postpone() {
+    const std::lock_guard lock(mutex_);
+    for (const auto& [timer, wanted] : wanted_) set_timer(timer, wanted, nullptr);
+  }
+
+  std::mutex mutex_;
+  std::map<int, itimerspec> wanted_;
+};
+
+static Timers& timers() {
+  static auto* all = new Timers;  // its thread outlives static objects
+  return *all;
+}
+
+extern "C" int timerfd_settime(int timer, int /*flags*/, const itimerspec* wanted, itimerspec* before) {
+  return timers().set(timer, *wanted, before);
 }

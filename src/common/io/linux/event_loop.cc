@@ -182,10 +182,12 @@ void EventLoop::run_posted() {
 // is touched only when it has rung, or a deadline comes before it.
 void EventLoop::arm_timer() {
   const std::optional<Instant> deadline = schedule_.first_deadline();
-  if (!deadline || *deadline >= armed_for_) return;
-  armed_for_ = *deadline;
-  const Duration on_boot_clock = std::max(deadline->time_since_epoch() - clock_steps_back.load(), 1us);
-  const itimerspec when{.it_value = absl::ToTimespec(absl::FromChrono(on_boot_clock))};
+  if (!deadline) return;
+  // The timer goes by the boot clock as it is. After a step back, every deadline thus comes before it.
+  const Instant on_boot_clock = std::max(*deadline - clock_steps_back.load(), Instant(1us));
+  if (on_boot_clock >= armed_for_) return;
+  armed_for_ = on_boot_clock;
+  const itimerspec when{.it_value = absl::ToTimespec(absl::FromChrono(on_boot_clock.time_since_epoch()))};
   CHECK(timerfd_settime(*timer_, TFD_TIMER_ABSTIME, &when, nullptr) == 0);
 }
 
