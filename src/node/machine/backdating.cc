@@ -4,8 +4,15 @@ namespace lockstep::machine {
 namespace {
 
 constexpr UnixMs kPreflightAgeMsMax = 1000;
+// What log time leaves of the 250 ms by which a key may be early. Only over a million scripts a second get that far.
+constexpr UnixMs kLeadMsMax = 50;
 
 }  // namespace
+
+UnixMs time_after_told(UnixMs log_time, const keyspace::Catalog& catalog) {
+  if (catalog.behaviour < 5) return log_time;
+  return std::clamp((catalog.since3.told_time.microseconds + 1) / 1000, log_time, log_time + kLeadMsMax);
+}
 
 void keep_time_of_preflight(const Terms& terms, keyspace::Context& context) {
   if (context.catalog.behaviour != 3 || !terms.plan || context.now - terms.plan->time > kPreflightAgeMsMax) return;

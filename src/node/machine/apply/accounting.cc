@@ -1,12 +1,15 @@
 #include "node/machine/apply/accounting.h"
 
+#include "node/machine/backdating.h"
+
 namespace lockstep::machine {
 
 Runner::Run settings_for(const QueuedOperation& queued, const Request& request, const Checkpoint& state,
                          const Rerun* rerun) {
   const std::optional<Terms>& terms = request.terms;
-  Runner::Run how{.now = queued.time,
-                  .clock = queued.time,
+  const UnixMs now = time_after_told(queued.time, state.catalog);
+  Runner::Run how{.now = now,
+                  .clock = now,
                   .version = queued.version,
                   .seed = terms && terms->plan ? terms->plan->seed : queued.seed,
                   .rerun = rerun,

@@ -1,6 +1,7 @@
 #include "node/machine/apply/applier.h"
 
 #include "common/io/interleave.h"
+#include "node/machine/backdating.h"
 #include "node/machine/capacity.h"
 
 namespace lockstep::machine {
@@ -106,8 +107,8 @@ bool Applier::prepare_while_waiting(Instant deadline) {
 void Applier::begin_entry() {
   const feed::Entry& entry = queue_.first_entry();
   in_entry_ = true;
-  state_.time = entry.time;
   if (state_.catalog.behaviour >= 4) state_.watches.on_time(entry.time, state_.catalog.behaviour);
+  state_.time = time_after_told(entry.time, state_.catalog);
   if (const size_t members = state_.roster.seats().size(); state_.roster.observe(entry)) {
     follow_members(state_, members);
     state_.allowances.keep_members(state_.roster);

@@ -5,6 +5,7 @@
 #include "common/base/check.h"
 #include "common/base/planted.h"
 #include "node/machine/apply/accounting.h"
+#include "node/machine/backdating.h"
 #include "node/machine/behaviour.h"
 #include "node/machine/capacity.h"
 #include "node/machine/depths.h"
@@ -99,6 +100,7 @@ Executor::Progress Executor::advance(QueuedOperation& first) {
   }
   // Before anybody is told, since whoever reads or takes a snapshot from now on sees what it has done.
   state_.version = first.version;
+  state_.time = time_after_told(first.time, state_.catalog);
   if (operation != nullptr) conclude(first, *operation, voided, runs);
   return progress;
 }
