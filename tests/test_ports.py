@@ -119,6 +119,18 @@ def test_redis_py_in_cluster_mode_does_each_thing_once(cluster: Cluster) -> None
         library.function_load(source)
 
 
+@pytest.mark.xfail(reason="redis-py 4.3 keeps a node's old role when it fetches the map", raises=AssertionError)
+def test_redis_py_has_one_master_after_its_node_returns(make_cluster: Any) -> None:
+    nodes = make_cluster(logs=1, nodes=2).nodes
+    own, other = sorted(nodes, key=lambda node: node.strict_port != named(nodes[0]))
+    own.stop()
+    library = redis.RedisCluster("127.0.0.1", other.cluster_port)
+    own.start()
+    wait_until(lambda: named(other) == own.strict_port, "its return")
+    library.set("gold", 1)
+    assert list(library.scan_iter()) == [b"gold"]
+
+
 def test_redis_py_finds_each_node_by_a_numbered_name(cluster: Cluster) -> None:
     sentinel = Sentinel([("127.0.0.1", node.sentinel_port) for node in cluster.nodes], min_other_sentinels=2)
     ports = [sentinel.master_for(f"lockstep-{number}").info()["tcp_port"] for number in range(3)]

@@ -49,6 +49,7 @@ class Front {
     void digest(std::optional<Position> at, std::weak_ptr<void> asker, Callback<void(Result<Digest>)> done) override;
     Duration expiry_lag() const override { return sweeps_behind; }
     bool has_served() const override { return served; }
+    bool has_restarted() const override { return restarted; }
     feed::Incarnation incarnation() const override { return index_ + 1; }
     uint32_t behaviour() const override { return behaviour_in_force; }
     ClusterId cluster() const override { return 1; }
@@ -73,6 +74,7 @@ class Front {
     Bytes zone;
     uint32_t known_behaviour = machine::kBehaviourVersion;
     bool served = true;
+    bool restarted = false;
     bool is_member = true;
     Duration sweeps_behind{};
     uint32_t behaviour_in_force = machine::kBehaviourVersion;

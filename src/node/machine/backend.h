@@ -151,6 +151,7 @@ class Backend {
   virtual Position shown() const = 0;    // the entry being applied counts too: for POSITION
   // Whether this copy has ever served. Until then it may lack writes that this node has acknowledged.
   virtual bool has_served() const { return true; }
+  virtual bool has_restarted() const { return false; }  // so clients may remember more of it than it does of them
   // At the next boundary between entries, or at exactly `at`.
   struct Digest {
     Position position = 0;

@@ -173,6 +173,7 @@ void Node::join() {
 
 void Node::on_joined(ClusterId cluster, feed::Incarnation incarnation) {
   log_info("joined cluster {:016x} at position {}, with a copy as of position {}", cluster, incarnation, applied());
+  has_restarted_ = cluster_ != 0;
   if (std::exchange(cluster_, cluster) != cluster) recovery_.save();
   endpoint_.set_cluster(cluster);
   incarnation_ = incarnation;

@@ -64,6 +64,7 @@ class Node final : public machine::Backend,
   Position applied() const override { return copy_ ? copy_->machine().state().position : 0; }
   Position shown() const override { return copy_ ? copy_->machine().applier().shown() : 0; }
   bool has_served() const override { return lease_.until() != Instant(); }
+  bool has_restarted() const override { return has_restarted_; }
   void digest(std::optional<Position> at, std::weak_ptr<void> asker, Callback<void(Result<Digest>)> done) override;
   Result<std::shared_ptr<machine::Dump>> dump(Task wake) override;
   feed::Incarnation incarnation() const override { return incarnation_; }
@@ -216,6 +217,7 @@ class Node final : public machine::Backend,
   Identity::Health saved_health_ = Identity::Health::kSound;
   std::optional<Instant> expelled_at_;
   feed::Incarnation incarnation_ = 0;  // 0 until joined
+  bool has_restarted_ = false;
   std::unique_ptr<feed::LogClient> log_;
   std::optional<machine::Outbox> outbox_;
   Skipper skipper_{options_};  // before `copy_`, which refers to it

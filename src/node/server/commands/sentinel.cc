@@ -15,6 +15,7 @@ using Location = Locator::Location;
 
 constexpr size_t kOtherSentinelsMax = 4;  // some libraries connect to all that they hear of
 constexpr size_t kNumbersListed = 16;     // redis-py knows only the names that SENTINEL MASTERS lists
+constexpr Duration kSilenceMax = 2s;      // of a node that is listed under a numbered name
 constexpr View kNoSuchMaster = "ERR No such master with that name";
 
 // Of this zone alone, since those of another name other nodes.
@@ -96,9 +97,23 @@ Flow master(Call& call) {
   });
 }
 
-// An empty list, unlike an error, makes redis-py try the next sentinel. Only the first name waits for its node's
-// answer, or the death of any node would hold up every client.
+// A numbered name waits only for a node that has long been silent, or any node's death would hold up every client.
+bool numbered_nodes_are_known(Call& call) {
+  LocateJob& job = LocateJob::of(call);
+  if (!job.inquiry.is_informed()) return false;
+  for (size_t number = 0; number < kNumbersListed; ++number) {
+    for (const Location& location : call.clients.locator.locate(MasterName{number}.query(job.host)))
+      call.clients.liveness.check(location.node);
+  }
+  for (size_t number = 0; number < kNumbersListed; ++number) {
+    if (!job.inquiry.locate(MasterName{number}.query(job.host), kSilenceMax)) return false;
+  }
+  return true;
+}
+
+// An empty list, unlike an error, makes redis-py try the next sentinel.
 Flow masters(Call& call) {
+  if (!call.connection.read_refusal() && !numbered_nodes_are_known(call)) return LocateJob::wait(call);
   return with_master(call, {}, [&](const Location* first, View host) {
     call.reply().array(first == nullptr ? 0 : 1 + kNumbersListed);
     if (first == nullptr) return;
@@ -107,7 +122,6 @@ Flow masters(Call& call) {
     for (size_t number = 0; number < kNumbersListed; ++number) {
       const MasterName name{number};
       const Location location = call.clients.locator.locate(name.query(host)).front();
-      call.clients.liveness.check(location.node);
       describe_master(call, name, location, sentinels);
     }
   });

@@ -51,6 +51,10 @@ bool Liveness::has_answered(feed::Incarnation node, Position past) const {
   return peer != peers_.end() && peer->second.answered > past;
 }
 
+bool Liveness::was_heard_within(feed::Incarnation node, Duration time) const {
+  return loop_.now() - peers_.at(node).heard_at < time;
+}
+
 void Liveness::check(feed::Incarnation node) {
   const auto peer = peers_.find(node);
   if (peer == peers_.end() || node == backend_.incarnation() || is_asking(node)) return;

@@ -33,6 +33,7 @@ class Liveness {
   // Probes the node until it has answered a probe that lies past that position, or has been declared down.
   void ask(feed::Incarnation node, Position past);
   bool has_answered(feed::Incarnation node, Position past) const;
+  bool was_heard_within(feed::Incarnation node, Duration time) const;  // if it is up
   bool is_asking(feed::Incarnation node) const { return asked_.contains(node); }
   void check(feed::Incarnation node);  // asks a node that is up, unless it has been heard a moment ago
 

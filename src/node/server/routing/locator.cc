@@ -29,12 +29,13 @@ bool Locator::Inquiry::is_informed() {
   return awaited_ == 0;
 }
 
-std::optional<Locator::Locations> Locator::Inquiry::locate(const Query& query) {
+std::optional<Locator::Locations> Locator::Inquiry::locate(const Query& query, Duration silence_max) {
   if (!is_informed()) return std::nullopt;
   Locations found = locator_.locate(query);
   if (found.empty()) return found;
   const feed::Incarnation first = found.front().node;
   if (first == locator_.backend_.incarnation() || locator_.liveness_.has_answered(first, *began_at_)) return found;
+  if (locator_.liveness_.was_heard_within(first, silence_max)) return found;
   locator_.liveness_.ask(awaited_ = first, *began_at_);
   return std::nullopt;
 }

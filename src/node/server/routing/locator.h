@@ -33,8 +33,9 @@ class Locator {
 
     // Whether every member's state is known, with all that any node had heard when the inquiry began.
     bool is_informed();
-    // As `Locator::locate`, once it is informed, and the first of them has answered since it began.
-    std::optional<Locations> locate(const Query& query);
+    // As `Locator::locate`, once it is informed, and the first of them has answered since it began, or within
+    // `silence_max`.
+    std::optional<Locations> locate(const Query& query, Duration silence_max = {});
 
    private:
     bool is_waiting() const;

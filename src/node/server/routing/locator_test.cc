@@ -3,6 +3,7 @@
 
 #include "common/base/numbers.h"
 #include "testing/front.h"
+#include "testing/known_fault.h"
 
 namespace lockstep::server {
 namespace {
@@ -101,6 +102,20 @@ TEST(Locator, ARequestJustAfterADeathWaitsForAnotherNode) {
   EXPECT_LT(heir, 2);
   EXPECT_EQ(named(front, 1, from), heir);
   EXPECT_LT(front.world.now() - died, 1500ms);
+}
+
+TEST(Locator, KnownFaultADeathIsFoundOutLateThroughADistantLog) {
+  Front front(3);
+  Client& client = front.connect(0, Port::kSentinel, resident_of(front, 2));
+  front.node(2).kill();
+  client.send("SENTINEL GET-MASTER-ADDR-BY-NAME lockstep");
+  for (const auto end = front.world.now() + 3s; front.world.now() < end;) {
+    front.stall_log();
+    front.world.run_for(600ms);  // a write, with the leader 0.3 s from its majority
+    front.stall_log(false);
+    front.world.run_for(5ms);
+  }
+  EXPECT_KNOWN_FAULT(nodes_in(client.receive(1, 1ms), Port::kStrict).empty(), "no other node is named within 3 s");
 }
 
 TEST(Locator, NodesThatDieTogetherAreFoundOutTogether) {
@@ -318,6 +333,16 @@ TEST(Locator, ANumberedNamePrefersOneNodeAndOnlyItsUsersHearOfIt) {
   EXPECT_EQ(bystander.receive(1, 1s), "");
 }
 
+TEST(Locator, TheListOfMastersNamesNoNodeThatDiedWhileNobodyAsked) {
+  Front front(3);
+  const Bytes from = resident_of(front, 0);
+  EXPECT_THAT(ask(front, 0, Port::kSentinel, from, "SENTINEL MASTERS"), HasSubstr(R"("7002")"));
+  front.node(2).kill();
+  front.world.run_for(3s);
+  EXPECT_THAT(ask(front, 0, Port::kSentinel, from, "SENTINEL MASTERS"),
+              AllOf(HasSubstr("lockstep-15"), Not(HasSubstr(R"("7002")"))));
+}
+
 TEST(Locator, TheLogIsQuietUnlessSomebodyAsksOrListens) {
   Front front(3);
   front.world.run_for(10s);
@@ -387,13 +412,39 @@ TEST(Redirection, AnAddressThatWasSentAwayIsToldToFetchTheMapBeforeItCountsKeysH
   Front front(2);
   const Bytes from = resident_of(front, 1);
   EXPECT_EQ(ask(front, 0, Port::kCluster, from, "DBSIZE"), "0");
-  EXPECT_THAT(ask(front, 0, Port::kCluster, from, "GET foo"), StartsWith("-MOVED"));
   for (const View command : {"DBSIZE", "KEYS *", "SCAN 0"}) {
+    for (int run = 0; run < 3; ++run) EXPECT_THAT(ask(front, 0, Port::kCluster, from, "GET foo"), StartsWith("-MOVED"));
     Client& client = front.connect(0, Port::kCluster, from);
     EXPECT_THAT(client(command), StartsWith("-CLUSTERDOWN"));
     EXPECT_THAT(client(command), Not(StartsWith("-")));
-    EXPECT_THAT(ask(front, 1, Port::kCluster, from, command), Not(StartsWith("-")));
+    for (const size_t node : {0, 1}) EXPECT_THAT(ask(front, node, Port::kCluster, from, command), Not(StartsWith("-")));
   }
+}
+
+TEST(Redirection, EachClientOfAFormerMasterIsToldOnceOnAnyConnectionAndUnderReadonly) {
+  Front front(2);
+  const Bytes from = resident_of(front, 1);
+  front.node(1).condition = feed::NodeState::kCatchingUp;
+  EXPECT_THAT(mapped(front, 0, from), ElementsAre(0));
+  Client& reader = front.connect(0, Port::kCluster, from);
+  Client& pooled = front.connect(0, Port::kCluster, from);
+  reader("READONLY");
+  for (Client* client : {&reader, &pooled}) EXPECT_EQ((*client)("GET foo"), "nil");
+  front.node(1).condition = feed::NodeState::kServing;
+  front.world.run_for(2s);
+  for (Client* client : {&reader, &pooled}) EXPECT_THAT((*client)("INCR foo"), StartsWith("-MOVED"));
+  EXPECT_THAT(reader("DBSIZE"), StartsWith("-CLUSTERDOWN"));
+  EXPECT_THAT(ask(front, 0, Port::kCluster, from, "DBSIZE"), StartsWith("-CLUSTERDOWN"));
+  EXPECT_EQ(ask(front, 0, Port::kCluster, from, "DBSIZE"), "0");
+}
+
+TEST(Redirection, ANodeThatHasRestartedTellsEachAddressOfAnotherNodeOnce) {
+  Front front(2);
+  const Bytes from = resident_of(front, 1);
+  front.node(0).restarted = true;
+  EXPECT_EQ(ask(front, 0, Port::kCluster, resident_of(front, 0), "DBSIZE"), "0");
+  EXPECT_THAT(ask(front, 0, Port::kCluster, from, "DBSIZE"), StartsWith("-CLUSTERDOWN"));
+  EXPECT_EQ(ask(front, 0, Port::kCluster, from, "DBSIZE"), "0");
 }
 
 TEST(Redirection, AConnectionIsToldToFetchTheMapEachTimeThatItsNodeReturns) {

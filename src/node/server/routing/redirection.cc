@@ -17,6 +17,7 @@ constexpr Duration kInTransitMax = 1s;
 constexpr int kRedirectsMax = 20;
 constexpr Duration kRedirectingMax = 3s;
 constexpr size_t kHostsMax = 16384;
+constexpr int kUnwarnedMax = 64;  // of one address
 
 std::optional<uint16_t> slot_of_first_key(const Call& call) {
   std::optional<uint16_t> slot;
@@ -32,10 +33,8 @@ std::optional<uint16_t> slot_of_first_key(const Call& call) {
 std::optional<Flow> Redirection::route(Call& call) {
   const commands::Command& command = *call.command;
   if (!inquiry_ && !target_ && may_stay(call)) return std::nullopt;
-  if (may_count_keys_twice(call)) {
-    was_warned_ = true;
+  if (take_warning(call))
     return call.connection.refuse(machine::Refusal::kClusterDown, "this node is not the master; fetch the map again");
-  }
   const std::optional<uint16_t> slot = slot_of_first_key(call);
   if (!slot && command.name != "multi") return std::nullopt;
   const bool only_reads = command.has(commands::kRead) && !command.has(commands::kWrite);
@@ -49,7 +48,7 @@ std::optional<Flow> Redirection::route(Call& call) {
 }
 
 bool Redirection::lets_stay(const Call& call) {
-  const bool is_settled = !inquiry_ && !target_ && may_stay_ && was_at_master_ && !was_warned_;
+  const bool is_settled = !inquiry_ && !target_ && may_stay_ && was_at_master_ && warning_ == Warning::kNone;
   if (!is_settled || judged_at_ != call.clients.liveness.changes()) return false;
   pipeline_end_ = call.connection.received_bytes();
   return true;
@@ -59,21 +58,41 @@ bool Redirection::may_stay(Call& call) {
   Clients& clients = call.clients;
   if (std::exchange(judged_at_, clients.liveness.changes()) != clients.liveness.changes()) {
     may_stay_ = clients.locator.is_named_here(host_, Port::kCluster);
-    if (may_stay_) redirected_.erase(hash64(host_));
+    if (may_stay_) unwarned(0) = 0;
     redirects_ = 0;
   }
-  was_at_master_ = was_at_master_ || may_stay_;
-  was_warned_ = was_warned_ && !may_stay_;
-  if (may_stay_) pipeline_end_ = call.connection.received_bytes();
-  return may_stay_;
+  if (!may_stay_) return false;
+  was_at_master_ = true;
+  was_sent_away_ = false;
+  warning_ = Warning::kNone;
+  pipeline_end_ = call.connection.received_bytes();
+  return true;
 }
 
-// A library that moves only the slot of a MOVED is left with two masters. One refusal has it fetch the whole map.
-bool Redirection::may_count_keys_twice(const Call& call) const {
+// A library that moves only the slot of a MOVED is left with two masters, and would count every key twice. One refusal
+// has it fetch the whole map. It may come back on another connection, also after this node has restarted.
+bool Redirection::take_warning(const Call& call) {
   const View name = call.command->name;
   const bool covers_all_keys = name == "keys" || name == "dbsize" || (name == "scan" && call.args[1] == "0");
-  return covers_all_keys && !was_warned_ && !reads_anywhere && !call.session.transaction &&
-         redirected_.contains(hash64(host_));
+  if (!covers_all_keys || warning_ == Warning::kGiven || call.session.transaction) return false;
+  int& count = unwarned(call.clients.backend.has_restarted() ? 1 : 0);
+  if (count == 0 && warning_ != Warning::kOwed) return false;
+  count = std::max(count - 1, 0);
+  warning_ = Warning::kGiven;
+  return true;
+}
+
+// Those that never had this node for their master, such as each run of redis-cli, count as one together.
+void Redirection::note_sent_away() {
+  if (std::exchange(was_sent_away_, true)) return;
+  warning_ = Warning::kOwed;
+  int& count = unwarned(0);
+  count = std::clamp(count + (was_at_master_ ? 1 : 0), 1, kUnwarnedMax);
+}
+
+int& Redirection::unwarned(int if_unknown) {
+  if (redirected_.size() > kHostsMax) redirected_.clear();
+  return redirected_.try_emplace(hash64(host_), if_unknown).first->second;
 }
 
 void Redirection::begin(Call& call) {
@@ -100,11 +119,12 @@ bool Redirection::settle(Call& call) {
   inquiry_.reset();
   if (!found->empty()) {
     may_stay_ = found->front().node == call.clients.backend.incarnation();
+    if (!may_stay_) {
+      target_ = found->front().address;
+      note_sent_away();
+    }
     was_at_master_ = may_stay_;
-    if (!may_stay_) target_ = found->front().address;
   }
-  if (redirected_.size() == kHostsMax) redirected_.clear();
-  if (target_) redirected_.insert(hash64(host_));
   redirects_all_until_ = std::min(redirects_all_until_, call.clients.loop.now() + (target_ ? kInTransitMax : 0s));
   return true;
 }

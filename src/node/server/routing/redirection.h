@@ -5,7 +5,7 @@
 // is redirected may fail or run in part twice.
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/flat_hash_map.h>
 
 #include "node/server/routing/locator.h"
 
@@ -16,7 +16,9 @@ enum class Flow : uint8_t;
 
 class Redirection {
  public:
-  using Hosts = absl::flat_hash_set<uint64_t>;  // hashes of the addresses that this node has sent to another
+  // By the hash of an address: how many of its clients this node has sent to another, and not yet told to fetch the
+  // map.
+  using Hosts = absl::flat_hash_map<uint64_t, int>;
 
   Redirection(Bytes host, Hosts& redirected) : host_(std::move(host)), redirected_(redirected) {}
 
@@ -32,13 +34,16 @@ class Redirection {
 
  private:
   bool may_stay(Call& call);
-  bool may_count_keys_twice(const Call& call) const;
+  bool take_warning(const Call& call);
+  void note_sent_away();
+  int& unwarned(int if_unknown);
   void begin(Call& call);
   bool settle(Call& call);
 
   const Bytes host_;
   Hosts& redirected_;
-  bool was_warned_ = false;
+  enum class Warning : uint8_t { kNone, kOwed, kGiven } warning_ = Warning::kNone;
+  bool was_sent_away_ = false;  // since this node was last its master
   bool was_at_master_ = false;  // and has not been told otherwise
 
   std::optional<uint64_t> judged_at_;  // Liveness::changes
