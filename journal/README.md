@@ -209,6 +209,7 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [After a password's rotation, a following tool ended at its next connection](tools-keep-an-old-password.md)
 - [Tools repeated passwords in their errors](tools-repeat-secrets.md)
 - [The directory of an interrupted restore joined the old cluster](unfinished-restore-joins-the-old-cluster.md)
+- [A second rendering of the chart changed the secrets](chart-changes-its-secrets.md)
 
 ### Client libraries and cluster mode
 
@@ -264,6 +265,9 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [A watched transaction ran twice when its reply died with a proxy](reply-dies-with-the-proxy.md)
 - [A resent script was not known for the same transaction](resent-script-has-other-bytes.md)
 - [A shutdown with a reply unread passed for a clean close](shutdown-passes-for-a-clean-close.md)
+- [After a node's return, redis-py scanned every key twice](cluster-client-scans-two-masters.md)
+- [After one MOVED, a node refused that address's DBSIZE for good](one-moved-refuses-every-dbsize.md)
+- [Between far regions, sentinels are late to name another node](sentinel-is-late-between-regions.md)
 
 ### Upgrades
 
@@ -274,6 +278,9 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [A small node that joined was killed for memory](small-node-killed-by-old-work.md)
 - [An upgrade from 0.2.0 made large values unreadable on small nodes](upgrade-makes-values-unreadable.md)
 - [A rule that named a new command made copies differ in an upgrade](rule-names-a-new-command.md)
+- [The chart's way to grow a volume kept every member from starting](chart-sets-a-setting-twice.md)
+- [`helm upgrade` could take down a majority of the replicas](chart-upgrade-takes-down-a-majority.md)
+- [The chart wrote numbers as floats](chart-writes-numbers-as-floats.md)
 
 ### Scripts
 
@@ -367,6 +374,9 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [Abandoned seats filled the log](moved-nodes-stop-the-trimming.md)
 - [A node that was dropped, and then removed, joined again](removed-node-returns-after-a-drop.md)
 - [After a failed sync, a restarted replica took its page cache for its disk](restart-trusts-unwritten-pages.md)
+- [SENTINEL MASTERS named a node that was long dead](numbered-name-of-a-dead-node.md)
+- [A script's TIME ran ahead of the time by which its keys expire](script-time-runs-ahead.md)
+- [A step back of the boot clock stopped the timers](step-back-stops-the-timers.md)
 
 ### Users and settings
 
