@@ -8,6 +8,7 @@ Found by: a reading of this journal (by a model), where it stood as [left over](
 
 **Fix.** It takes over half. A silent address still counts for a cluster that names it, so replicas that are down cost nothing.
 That alone broke two system tests, which move every replica and keep the old ones in their list. So exactly half is still enough if the cluster names the other half as former replicas, from its log or its own `--log`.
+At first only a leader named them, and a tester (a model) found that `status` disowned a cluster without one, and that `recover` made no such check at all.
 
 **Cost.** Once the cluster has forgotten them, such a list must be corrected before a new node or a command can use it. The message gives the right one.
 

@@ -28,10 +28,12 @@ Who takes the place of a node that does not return:
 
 The old seat ends once the directory has checkpointed at the new address, for that is when it rewrites its `origin`. Any sooner, and a power loss would leave a directory that counts for no member in a recovery.
 
+A tester then showed that the address alone is [too little](old-directory-evicts-another-node.md), and that some moves [were missed](moves-leave-phantoms.md).
+
 ## Cost
 
 - A node that is replaced by an empty one at another address counts until it is removed. Before, the newcomer took its place.
-- So does the old address of a directory that moves while it runs 0.5.0 or earlier, or that moves to another member's address. `status` names them.
+- So does the old address of a directory that moves while it or the leader runs 0.5.0 or earlier. `status` names them.
 - After a node joins, trimming waits for the next reports of the others, up to 0.45 s.
 
 ## What is left

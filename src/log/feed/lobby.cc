@@ -4,6 +4,7 @@
 
 #include "log/feed/belonging.h"
 #include "log/feed/lineage.h"
+#include "log/feed/origin.h"
 #include "log/feed/provenance.h"
 
 namespace lockstep::feed {
@@ -21,7 +22,8 @@ Lobby::Lobby(Identity& self, const ClientOptions& options, Listener& listener)
     : self_(self),
       cluster_(options.cluster),
       restored_as_(options.restored_as),
-      description_(describe(options.self, {self.origin, options.rejoins})),
+      description_(describe(options.self, {static_cast<uint32_t>(self.origin),
+                                           options.origin ? options.origin->label() : 0, options.rejoins})),
       listener_(listener),
       greet_(self.loop.alarm([this] { greet(); })) {}
 

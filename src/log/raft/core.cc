@@ -212,6 +212,8 @@ void Core::receive(const Address& from, Message message, Records records) {
                    check_base(rebase.base.stamp);
                    if (message.extra) rebase.base.membership.removed = std::move(message.extra->removed);
                    if (message.extra) rebase.base.membership.crew = std::move(message.extra->crew);
+                   if (message.extra && message.extra->last_seats)
+                     rebase.base.membership.last_seats = std::move(*message.extra->last_seats);
                    if (Follower* follower = follow_sender())
                      follower->on_rebase(from, incarnation, std::move(rebase.base));
                  },
@@ -299,6 +301,7 @@ void Core::set_shown(Position position) {
 void Core::rebuild(uint32_t epoch, std::optional<Base> base, const Rebuild& order, std::vector<Address> crew) {
   state_.enter({epoch, 0});
   state_.recover_from = {};
+  if (base) base->membership.removed = state_.log.latest().removed;
   if (base) state_.rebase(std::move(*base));
   const auto append = [&](const Control& control) {
     const Stamp stamp{state_.term(), state_.log.last().position + 1};

@@ -9,15 +9,6 @@ namespace {
 
 constexpr size_t kRemovedMax = 2048;
 
-// In the logs of 0.5.0 and before, it may have taken the place of one that is only away, which then has it again.
-void discharge(Membership& membership, const Address& address) {
-  if (!membership.in_crew(address)) return;
-  membership.set_in_crew(address, false);
-  const auto succeeded = std::ranges::find_if(
-      membership.seats, [&](const auto& seat) { return seat.second.holder && !membership.in_crew(seat.first); });
-  if (succeeded != membership.seats.end()) membership.set_in_crew(succeeded->first, true);
-}
-
 }  // namespace
 
 AddressTag tag_of(View address) { return static_cast<AddressTag>(hash64(address) >> 1 | 1); }
@@ -41,6 +32,7 @@ void Membership::apply(Stamp stamp, const Control& control) {
                    seat.incarnation = stamp.position;
                    seat.nonce = join.nonce;
                    seat.description = join.description;
+                   last_seats.erase(join.address);
                    std::erase(removed, static_cast<uint64_t>(tag_of(join.address)));
                  },
                  [&](const Admit& admit) {
@@ -61,8 +53,9 @@ void Membership::apply(Stamp stamp, const Control& control) {
                  },
                  [&](const Remove& remove) {
                    const auto gone = seats.extract(remove.address);
+                   if (gone && in_crew(remove.address)) last_seats[remove.address] = gone.mapped();
                    if (!remove.by_operator) return;
-                   discharge(*this, remove.address);
+                   set_in_crew(remove.address, false);
                    if (gone) removed.push_back(gone.mapped().nonce);
                    removed.push_back(tag_of(remove.address));
                    while (removed.size() > kRemovedMax) removed.erase(removed.begin());
@@ -81,12 +74,15 @@ void Membership::apply(Stamp stamp, const Control& control) {
 bool Membership::has_replica(View address) const { return std::ranges::find(replicas, address) != replicas.end(); }
 
 bool Membership::was_removed(View address) const {
-  return std::ranges::count(removed, static_cast<uint64_t>(tag_of(address))) > 0;
+  // Earlier releases keep the tag when a node joins there.
+  return !seats.contains(address) && !in_crew(address) &&
+         std::ranges::count(removed, static_cast<uint64_t>(tag_of(address))) > 0;
 }
 
 bool Membership::in_crew(View address) const { return std::ranges::binary_search(crew, address, std::less<>()); }
 
 void Membership::set_in_crew(const Address& address, bool in) {
+  if (!in) last_seats.erase(address);
   if (in_crew(address) == in) return;
   const auto place = std::ranges::lower_bound(crew, address);
   in ? crew.insert(place, address) : crew.erase(place);

@@ -87,8 +87,9 @@ struct Membership {
   // joins there. They are stored and sent apart.
   std::vector<uint64_t> removed;
   // The nodes that count with or without a seat (crew.h). It is stored and sent apart too.
-  std::vector<Address> crew;    // sorted
-  bool base_is_shared = false;  // a base has no need of this, since only such a one is ever trimmed
+  std::vector<Address> crew;                        // sorted
+  bool base_is_shared = false;                      // a base has no need of this, since only such a one is ever trimmed
+  std::map<Address, Seat, std::less<>> last_seats;  // of the dropped nodes, if known. Stored and sent apart as well
   FIELDS(replicas, seats, rebuilds)
 
   void apply(Stamp stamp, const Control& control);

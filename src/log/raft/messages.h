@@ -79,7 +79,8 @@ struct Extra {
   std::optional<Stamp> vouched;
   std::vector<Address> crew;           // of the base's membership
   Added<std::vector<Stamp>> rebuilds;  // of the sender's log, if it has any. Not for a replica before dialect 3
-  FIELDS(admitted, roll, removed, no_later_than, room, vouched, crew, rebuilds)
+  Added<std::map<Address, Seat, std::less<>>> last_seats;  // of the base's membership. Likewise
+  FIELDS(admitted, roll, removed, no_later_than, room, vouched, crew, rebuilds, last_seats)
 };
 
 struct Message {

@@ -108,6 +108,8 @@ void State::send(const Address& to, Message::Body body, Incarnation asker, Recor
   if (const auto* rebase = std::get_if<Rebase>(&body)) {
     extra.removed = rebase->base.membership.removed;
     extra.crew = rebase->base.membership.crew;
+    extra.rebuilds = log.latest().rebuilds;  // even none, since more follows
+    extra.last_seats = rebase->base.membership.last_seats;
   }
   effects.sends.push_back(
       {to, {term(), incarnation, asker, now.wall, std::move(body), std::move(extra)}, std::move(records)});

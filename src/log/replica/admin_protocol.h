@@ -113,7 +113,7 @@ struct Standing {
   Added<std::vector<raft::Address>> heard;    // on the leader: the other replicas that answer it
   Added<bool> clocks_disagree;                // likewise: so it refuses writes
   Added<std::vector<raft::Address>> dropped;  // likewise: the nodes that still count toward the cluster's size
-  Added<std::vector<raft::Address>> former;   // likewise: replicas. Only for an asker of dialect 3
+  Added<std::vector<raft::Address>> former;   // replicas. Only for an asker of dialect 3
   FIELDS(address, zone, cluster, replicas, leader, term, trusted, full, first, commit, last, log_time, wall_time,
          log_bytes, retain_bytes, checkpoint_wanted, awaited, counters, nodes, waiters, rebuilds, heard,
          clocks_disagree, dropped, former)
@@ -121,6 +121,12 @@ struct Standing {
   UnixMs backed_up_to = 0;  // the latest that it has been told. It is only for this replica's metrics
   uint8_t dialect = 0;      // of its greeting. It is only for the one who asks
 
+  void set_former(std::vector<raft::Address> addresses) {
+    if (!heard) heard.emplace();  // no field before it may be left out
+    if (!clocks_disagree) clocks_disagree = false;
+    if (!dropped) dropped.emplace();
+    former = std::move(addresses);
+  }
   bool leads() const { return cluster != 0 && leader == address; }
 };
 struct Outcome {

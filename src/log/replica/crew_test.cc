@@ -22,6 +22,15 @@ class Crew : public lockstep::testing::LogStory {
     ASSERT_TRUE(cluster().settles_within(5s));
     world().run_for(1s);
   }
+  // On a new machine, at a new address.
+  sim::Machine& start_on(sim::DiskImage disk) {
+    sim::Machine& machine = cluster().add_node();
+    machine.kill();
+    machine.disk().restore(std::move(disk));
+    machine.start();
+    return machine;
+  }
+  size_t counted() { return standing().nodes.size() + standing().dropped.value().size(); }
   // Two of five nodes are dropped, of which a follower knows only by its file. It leads when a third node dies.
   void expect_no_trim_after(Visitor<void(sim::Disk&, const Bytes& path)> harm) {
     begin({.nodes = 5, .drop_absent_after = 5s});
@@ -85,13 +94,69 @@ TEST_P(Crew, SoDoesOneThatStartsAgainBeforeItsMoveIsLogged) {
   }
 }
 
+TEST_P(Crew, SoDoThoseThatGetEachOthersAddresses) {
+  begin();
+  for (size_t first = 0; first < 4; ++first) {
+    kill({first, first + 1, first + 2});
+    start_on(cluster().node_machine(first + 2).disk().copy());
+    for (const size_t i : {first + 2, first + 1}) {
+      world().run_for(world().between(0s, 1s) * (first % 2));
+      cluster().replace_node(i, cluster().node_machine(i - 1).disk().copy());
+    }
+    world().run_for(4s);
+    ASSERT_EQ(counted(), 3) << report();
+  }
+}
+
+TEST_P(Crew, AnAddressAtWhichADirectoryNeverArrivedDoesNotStayInIt) {
+  begin({.drop_absent_after = 5s});
+  kill({2});
+  const sim::DiskImage disk = cluster().node_machine(2).disk().copy();
+  for (const Duration pause : {0s, 7s, 0s}) {
+    sim::Machine& machine = start_on(disk);
+    cluster().node(cluster().nodes() - 1)->set_checkpoint_time(1min);
+    world().run_for(500ms);
+    machine.kill();
+    world().run_for(pause);
+  }
+  start_on(disk);
+  world().run_for(8s);
+  EXPECT_EQ(counted(), 3) << report();
+}
+
+TEST_P(Crew, ADirectoryDoesNotTakeThePlaceOfAnotherThatHasHadItsAddressSince) {
+  for (const Duration drop_after : {300s, 5s}) {
+    begin({.drop_absent_after = drop_after});
+    kill({2});
+    const sim::DiskImage replaced = cluster().node_machine(2).disk().copy();
+    cluster().replace_node(2);
+    kill({2});
+    world().run_for(7s);
+    // Each replica comes to know of it only by a base: its own, or one that it is sent.
+    write_megabytes(20);
+    for (size_t i = 0; i < 3; ++i) {
+      replica(i).kill();
+      if (i != 0) replica(i).disk().wipe();
+      replica(i).start();
+      ASSERT_TRUE(trusted_within(i, 5s));
+    }
+    start_on(replaced);
+    world().run_for(4s);
+    EXPECT_EQ(counted(), 4) << report();
+  }
+}
+
+TEST(Membership, AMemberIsNotTakenForRemovedThoughAnEarlierReleaseKeptItsTag) {
+  raft::Membership members{.removed = {static_cast<uint64_t>(raft::tag_of("a"))}};
+  EXPECT_TRUE(members.was_removed("a"));
+  members.set_in_crew("a", true);
+  EXPECT_FALSE(members.was_removed("a"));
+}
+
 TEST_P(Crew, ACopyOfARunningNodesDirectoryMakesItLarger) {
   begin();
   world().run_for(1s);
-  sim::Machine& clone = cluster().add_node();
-  clone.kill();
-  clone.disk().restore(cluster().node_machine(0).disk().copy());
-  clone.start();
+  start_on(cluster().node_machine(0).disk().copy());
   world().run_for(5s);
   EXPECT_EQ(standing().nodes.size(), 4);
   EXPECT_EQ(cluster().ledger().expulsions, 0);

@@ -3,7 +3,6 @@
 #include <fmt/ranges.h>
 
 #include "common/base/logging.h"
-#include "log/raft/succession.h"
 
 namespace lockstep::log {
 namespace {
@@ -319,7 +318,6 @@ void Driver::describe(Standing& standing, bool with_nodes) {
     standing.heard = core_.leader()->heard();
     standing.clocks_disagree = state.clock.disputed();
     if (with_nodes) standing.dropped = state.log.latest().dropped();
-    if (with_nodes) standing.former = raft::former_replicas(state);
   }
   if (sequencer_) {
     standing.full = sequencer_->member_manager().outlook().full;

@@ -194,5 +194,26 @@ TEST_P(GivenUp, ARemovalIsNotByALaterOrder) {
   EXPECT_THAT(cluster().node(2)->refusal().message(), HasSubstr("an operator has removed"));
 }
 
+TEST_P(GivenUp, NorByARebuildFromANodesCopyIfASurvivorKnowsOfIt) {
+  begin();
+  world().run_for(1s);
+  node(2).pause();
+  world().run_for(3s);
+  for (size_t i = 0; i < 3; ++i) world().network().reset("node2", replica(i).name());
+  ASSERT_EQ(cluster().command(RemoveNode{"node2:7000"}), Status());
+  world().run_for(1s);
+  replica(0).kill();
+  ASSERT_TRUE(cluster().settles_within(2s));
+  for (const size_t i : {1, 2}) {
+    replica(i).kill();
+    replica(i).disk().wipe();
+  }
+  for (size_t i = 0; i < 3; ++i) replica(i).start();
+  ASSERT_THAT(cluster().rebuild().value_or(""), HasSubstr("The data of the node"));
+  node(2).resume();
+  world().run_for(5s);
+  EXPECT_THAT(cluster().node(2)->refusal().message(), HasSubstr("an operator has removed"));
+}
+
 }  // namespace
 }  // namespace lockstep::log

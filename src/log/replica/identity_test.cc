@@ -277,6 +277,15 @@ TEST_P(Addresses, ButHalfIsEnoughIfTheRestAreRemovedReplicas) {
   cluster().replica_machine(0).kill();
   cluster().add_node();
   EXPECT_TRUE(cluster().settles_within(5s));
+
+  for (const size_t i : {0, 1}) node(i).kill();
+  cluster().replica_machine(1).restart();
+  const auto survey = cluster().administer<Survey>([](Admin& admin, auto done) {
+    admin.beware_of_strangers();
+    admin.survey(std::move(done));
+  });
+  EXPECT_EQ(leader_in(survey), nullptr);
+  EXPECT_EQ(survey[1].second.status(), Status());
 }
 
 }  // namespace

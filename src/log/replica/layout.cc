@@ -11,6 +11,7 @@ namespace {
 constexpr View kRootName = "base";
 constexpr View kRemovedName = "removed";  // beside the base, which older releases must still be able to read
 constexpr View kCrewName = "crew";        // likewise
+constexpr View kDroppedName = "dropped";  // likewise
 constexpr View kSegmentPrefix = "segment-";
 constexpr uint32_t kFrameMagic = 0x474f4c4c;  // "LLOG"
 
@@ -34,19 +35,19 @@ size_t record_bytes(const raft::Records& records) {
 }
 
 // A list that has always been empty has no file.
-template <typename T>
-Status read_list(io::Disk& disk, View directory, View name, std::vector<T>& list) {
+template <typename List>
+Status read_list(io::Disk& disk, View directory, View name, List& list) {
   const Result<Bytes> bytes = io::read_sealed(disk, directory, name);
   if (!bytes.ok()) return absl::IsNotFound(bytes.status()) ? Status() : bytes.status();
-  auto stored = deserialize<std::vector<T>>(*bytes);
+  auto stored = deserialize<List>(*bytes);
   if (!stored) return absl::DataLossError(fmt::format("{}/{} is damaged", directory, name));
   list = std::move(*stored);
   return {};
 }
 
-template <typename T>
-Status write_list(io::Disk& disk, View directory, View name, const std::vector<T>& list) {
-  if (std::vector<T> stored; read_list(disk, directory, name, stored).ok() && stored == list) return {};
+template <typename List>
+Status write_list(io::Disk& disk, View directory, View name, const List& list) {
+  if (List stored; read_list(disk, directory, name, stored).ok() && serialize(stored) == serialize(list)) return {};
   return io::write_sealed(disk, directory, name, serialize(list));
 }
 
@@ -57,6 +58,7 @@ Bytes root_path(View directory) { return fmt::format("{}/{}", directory, kRootNa
 Status write_root(io::Disk& disk, View directory, const Root& root) {
   RETURN_IF_ERROR(write_list(disk, directory, kRemovedName, root.base.membership.removed));
   RETURN_IF_ERROR(write_list(disk, directory, kCrewName, root.base.membership.crew));
+  RETURN_IF_ERROR(write_list(disk, directory, kDroppedName, root.base.membership.last_seats));
   return io::write_sealed(disk, directory, kRootName, serialize(root));
 }
 
@@ -71,6 +73,7 @@ Result<Root> read_root(io::Disk& disk, View directory) {
   if (!root) return absl::DataLossError(fmt::format("{} is damaged", root_path(directory)));
   RETURN_IF_ERROR(read_list(disk, directory, kRemovedName, root->base.membership.removed));
   RETURN_IF_ERROR(read_list(disk, directory, kCrewName, root->base.membership.crew));
+  RETURN_IF_ERROR(read_list(disk, directory, kDroppedName, root->base.membership.last_seats));
   return std::move(*root);
 }
 

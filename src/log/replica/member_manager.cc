@@ -22,6 +22,17 @@ constexpr size_t kCopiesMin = 2;
 // Of a disk with that room, what leaves enough for the writes that are on their way when the log closes.
 uint64_t usable(uint64_t room) { return room - std::min<uint64_t>(room / 2, 32 * kMiB); }
 
+// The address by which the crew counts that directory, if it does.
+std::optional<raft::Address> place_in_crew(const feed::Provenance& directory, const raft::Membership& members) {
+  const auto place = std::ranges::find_if(members.crew, [&](View address) { return directory.is_from(address); });
+  if (place == members.crew.end()) return std::nullopt;
+  const auto& seats = members.seats.contains(*place) ? members.seats : members.last_seats;
+  const auto last = seats.find(*place);
+  if (last != seats.end() && !directory.may_share_directory(feed::provenance_in(last->second.description)))
+    return std::nullopt;
+  return *place;
+}
+
 }  // namespace
 
 MemberManager::MemberManager(raft::Core& core, const Storage& storage, const Census& census, const Options& options)
@@ -84,14 +95,16 @@ void MemberManager::enroll(const feed::Register& registration) {
   if (seat != nullptr && (seat->nonce == registration.join.nonce || seat->incarnation != registration.replaces)) return;
   if (feed::is_of_removed_process(registration.join, core_.log().latest())) return;
   raft::Join join = registration.join;
+  const bool is_in_crew = core_.log().latest().in_crew(join.address);
+  feed::Provenance provenance = feed::provenance_in(join.description);
   // A move that has yet to be logged must outlast a restart, though the directory no longer tells of it.
-  if (feed::Provenance provenance = feed::provenance_in(join.description);
-      seat != nullptr && provenance.origin == raft::tag_of(join.address) &&
-      !core_.log().latest().in_crew(join.address)) {
+  if (seat != nullptr && provenance.is_from(join.address) && !is_in_crew) {
     provenance.origin = feed::provenance_in(seat->description).origin;
     join.description = feed::describe(deserialize<feed::Member>(join.description).value_or(feed::Member{}), provenance);
   }
   const Position position = leader().append(join);
+  // It has replaced the member at that address, and counts by its seat until its own move is logged.
+  if (is_in_crew && provenance.has_moved_to(join.address)) leader().append(raft::change_crew({}, {join.address}));
   if (!core_.log().latest().find_seat(registration.join.address)->may_serve())
     unadmitted_ = std::min(unadmitted_, position);
 }
@@ -292,39 +305,43 @@ void MemberManager::note_silences() {
   unheard_since_ = std::move(unheard);
 }
 
+// Until its first checkpoint at a new address, a directory still says that it is of the former one.
+bool MemberManager::is_on_its_way(View address, const raft::Seat& seat) const {
+  const feed::Vitals* vitals = believed(seat);
+  return feed::provenance_in(seat.description).has_moved_to(address) &&
+         (vitals == nullptr || vitals->report.checkpointed < seat.incarnation);
+}
+
 // The addresses from which its directory has come. Nothing while it is too early to tell.
 std::optional<std::vector<raft::Address>> MemberManager::addresses_left_by(const raft::Address& newcomer) const {
   const raft::Membership& members = core_.log().latest();
   const raft::Seat& own = *members.find_seat(newcomer);
-  const raft::AddressTag origin = feed::provenance_in(own.description).origin;
+  std::vector moves{feed::provenance_in(own.description)};  // that have yet to be logged
   std::vector<raft::Address> left;
-  if (origin == 0 || origin == raft::tag_of(newcomer)) return left;
-  // Until its first checkpoint here, the directory still says that it is of the former address.
-  const feed::Vitals* report = believed(own);
-  const bool has_arrived = report != nullptr && report->report.checkpointed >= own.incarnation;
-  if (!has_arrived && silence_of(own) <= options_.drop_absent_after) return std::nullopt;
+  if (!moves.front().has_moved_to(newcomer)) return left;
   std::map<feed::Incarnation, View, std::greater<>> earlier;
   for (const auto& [address, seat] : members.seats) {
     if (seat.incarnation < own.incarnation) earlier[seat.incarnation] = address;
   }
-  std::set origins{origin};
   for (const auto& [joined, address] : earlier) {
     const raft::Seat& seat = *members.find_seat(address);
-    const bool has_ended = raft::share_directory(seat.nonce, own.nonce);
-    const bool was_on_its_way = has_ended && origins.contains(feed::provenance_in(seat.description).origin);
-    if (!origins.contains(raft::tag_of(address)) && !was_on_its_way) continue;
-    // If that node has seen this one join, this one is on a copy of its directory.
+    // If that node has seen this one join, this one is at most on a copy of its directory.
     if (const feed::Vitals* vitals = believed(seat); vitals != nullptr && vitals->seen.position >= own.incarnation)
       continue;
+    const feed::Provenance other = feed::provenance_in(seat.description);
+    const bool has_ended = raft::share_directory(seat.nonce, own.nonce);
+    const bool is_unlogged = !members.in_crew(address);
+    const auto passed_there = [&](const feed::Provenance& move) {
+      return move.is_from(address) || (move.origin == other.origin && (has_ended || is_unlogged));
+    };
+    if (!moves.front().may_share_directory(other) || std::ranges::none_of(moves, passed_there)) continue;
     if (!has_ended && silence_of(seat) <= Census::kUnreachableAfter) return std::nullopt;
     left.emplace_back(address);
-    // It may have moved on before its last move was logged.
-    if (const raft::AddressTag before = feed::provenance_in(seat.description).origin;
-        before != 0 && !members.in_crew(address))
-      origins.insert(before);
+    if (is_unlogged && other.has_moved_to(address)) moves.push_back(other);
   }
-  for (const raft::Address& address : members.dropped()) {
-    if (origins.contains(raft::tag_of(address))) left.push_back(address);
+  for (const feed::Provenance& move : moves) {
+    const std::optional<raft::Address> place = place_in_crew(move, members);
+    if (place && !members.seats.contains(*place) && std::ranges::count(left, *place) == 0) left.push_back(*place);
   }
   return left;
 }
@@ -338,6 +355,14 @@ void MemberManager::muster_crew() {
   }
   std::vector<raft::Address> added;
   for (const auto& [joined, address] : newcomers) {
+    if (const raft::Seat& seat = *members.find_seat(address); is_on_its_way(address, seat)) {
+      if (silence_of(seat) <= options_.drop_absent_after) continue;
+      if (place_in_crew(feed::provenance_in(seat.description), members)) {
+        log_info("dropping the data node {}, whose directory counts at its former address", address);
+        leader().append(raft::Remove{address});
+        continue;
+      }
+    }
     const std::optional<std::vector<raft::Address>> left = addresses_left_by(address);
     if (!left) continue;
     if (left->empty()) {
@@ -370,15 +395,18 @@ void MemberManager::drop_absent() {
   const raft::Crew crew(core_.log());
   size_t running = 0;
   size_t serving = 0;
+  bool one_may_be_restarting = false;
   for (const auto& [address, seat] : crew.members()) {
     const feed::Vitals* vitals = seat != nullptr ? census_.recent(*seat, now()) : nullptr;
     running += vitals != nullptr ? 1 : 0;
+    one_may_be_restarting |= seat != nullptr && vitals == nullptr && silence_of(*seat) <= kRestartsWithin;
     serving += vitals != nullptr && vitals->report.state == feed::NodeState::kServing ? 1 : 0;
   }
   const size_t half = raft::half_of(crew.size());
   const bool urgent = a_replica_is_lost() && serving >= half;
   Duration patience = options_.drop_absent_after;
-  if (is_half_full_ && running >= half && running < crew.quorum()) patience = std::min(patience, kRestartsWithin);
+  if (is_half_full_ && running >= half && running < crew.quorum() && !one_may_be_restarting)
+    patience = std::min(patience, kRestartsWithin);
   if (urgent) patience = std::min(patience, kLostWithReplicaAfter);
   std::vector<raft::Address> absent;
   for (const auto& [address, seat] : members.seats) {

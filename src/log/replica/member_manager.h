@@ -50,6 +50,7 @@ class MemberManager {
   void note_holders();
   Duration silence_of(const raft::Seat& seat) const;
   void note_silences();
+  bool is_on_its_way(View address, const raft::Seat& seat) const;
   std::optional<std::vector<raft::Address>> addresses_left_by(const raft::Address& newcomer) const;
   void muster_crew();
   bool a_replica_is_lost() const;

@@ -55,7 +55,10 @@ void Peers::send(raft::Envelope envelope) {
   Line* line = envelope.message.asker == 0 ? dial(envelope.to) : find(envelope.to, false);
   if (line == nullptr) return;
   for (const raft::LogRecord& record : envelope.records) bytes_sent_ += record.size();
-  if (line->channel.link().peer_dialect() < 3 && envelope.message.extra) envelope.message.extra->rebuilds.reset();
+  if (line->channel.link().peer_dialect() < 3 && envelope.message.extra) {
+    envelope.message.extra->rebuilds.reset();
+    envelope.message.extra->last_seats.reset();
+  }
   line->channel.send(Packet(std::move(envelope.message)), raft::slices_of(envelope.records));
 }
 

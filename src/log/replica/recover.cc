@@ -78,6 +78,7 @@ Result<RecoveryPlan> plan_from(const Survey& survey) {
 }  // namespace
 
 void plan_recovery(io::Loop& loop, Admin& admin, Callback<void(Result<RecoveryPlan>)> done) {
+  admin.beware_of_strangers();
   admin.survey_until(loop.now() + kPatience, [&loop, settled_at = Instant::max(), done = std::move(done)](
                                                  const Survey& survey, bool last) mutable {
     Result<RecoveryPlan> plan = plan_from(survey);
