@@ -56,6 +56,12 @@ void Connection::on_data(View bytes) {
   verdict_.require(parser_.feed(bytes, [this](View reply) { on_reply(reply); }), "node {} broke the protocol", node_);
 }
 
+// Headway can arrive after a restart, as the last words of the process that died.
+bool Connection::was_disturbed(const Waiting& waiting) const {
+  const Member& member = cluster_.node(node_);
+  return member.disturbed_since(waiting.start) || member.started >= waiting.sent;
+}
+
 void Connection::on_reply(View reply) {
   if (resp::Value push; idle() && on_push && resp::parse_value(reply, push) == resp::Parse::kDone) return on_push(push);
   verdict_.require(!idle(), "node {} sent {} unasked", node_, quoted(reply));
@@ -63,8 +69,8 @@ void Connection::on_reply(View reply) {
   Waiting waiting = std::move(waiting_.front());
   waiting_.pop_front();
   const Duration took = cluster_.world().now() - waiting.start;
-  verdict_.require(took < waiting.deadline || cluster_.node(node_).disturbed_since(waiting.sent),
-                   "node {} took {} ms to answer {} with {}", node_, took / 1ms, waiting.name, quoted(reply));
+  verdict_.require(took < waiting.deadline || was_disturbed(waiting), "node {} took {} ms to answer {} with {}", node_,
+                   took / 1ms, waiting.name, quoted(reply));
 
   Answer answer{.kind = Answer::Kind::kReply, .sent = waiting.sent, .bytes = std::make_shared<Bytes>(reply)};
   for (const View prefix : {"-LOADING", "-CLUSTERDOWN", "-TRYAGAIN", "-NOTRUN"}) {
@@ -77,7 +83,8 @@ void Connection::on_reply(View reply) {
                           !reply.starts_with("-STALESEQ") && waiting.name != "MULTI" && reply != "+QUEUED\r\n";
   for (Waiting& behind : waiting_) {
     const Duration now = cluster_.world().now();
-    if (is_headway && (now - behind.start < behind.deadline || waiting.deadline == Duration::max())) behind.start = now;
+    const bool is_excused = waiting.deadline == Duration::max() || was_disturbed(behind);
+    if (is_headway && (now - behind.start < behind.deadline || is_excused)) behind.start = now;
   }
   View kept = *answer.bytes;
   resp::parse_value(kept, answer.value);

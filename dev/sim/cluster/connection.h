@@ -36,8 +36,7 @@ class Connection final : private io::Socket::Handler {
   bool closed() const { return socket_ == nullptr; }
   bool idle() const { return waiting_.empty(); }
   Duration waited() const { return idle() ? 0us : cluster_.world().now() - waiting_.front().start; }
-  // Since the first unanswered request was sent. Headway may come later, as the last words of a process that has died.
-  bool was_disturbed() const { return cluster_.node(node_).disturbed_since(waiting_.front().sent); }
+  bool was_disturbed() const { return was_disturbed(waiting_.front()); }  // during what `waited` counts
   bool was_refused() const { return was_refused_; }
   Duration opened() const { return opened_; }
   // Nothing was refused, and its node is the process that it was opened to, if that runs at all.
@@ -61,6 +60,7 @@ class Connection final : private io::Socket::Handler {
   void on_data(View bytes) override;
   void on_closed(const Status& cause) override;
   void on_reply(View reply);
+  bool was_disturbed(const Waiting& waiting) const;
   void end(Answer::Kind fate);  // of what is unanswered
 
   Cluster& cluster_;

@@ -1,5 +1,6 @@
 // Stories of replicas whose disks hang, fill up, or have blocks that cannot be read.
 #include "log/replica/scan.h"
+#include "testing/known_fault.h"
 #include "testing/log_story.h"
 
 namespace lockstep::log {
@@ -209,7 +210,7 @@ TEST_P(Disks, KnownFaultAnEmptyOneVotesOnlyOnceItHasAllThatIsRetained) {
   replica(emptied).start();
   const bool in_time = trusted_within(emptied, 2s);
   ASSERT_TRUE(trusted_within(emptied, 1min));
-  if (!in_time) GTEST_SKIP() << "known fault: the time grows with the retained log, however small the data";
+  EXPECT_KNOWN_FAULT(!in_time, "the time grows with the retained log, however small the data");
 }
 
 TEST_P(Disks, DamageThatAStartDoesNotReadIsRepairedSoonAfter) {

@@ -5,6 +5,7 @@
 #include "sim/cluster/connection.h"
 #include "sim/cluster/new_node.h"
 #include "sim/cluster/seeds.h"
+#include "testing/known_fault.h"
 
 namespace lockstep::node {
 namespace {
@@ -125,7 +126,7 @@ TEST_F(ColdWork, KnownFaultEndlessChainsOfScriptsLeaveASlowerNodeBehind) {
     }
     ASSERT_TRUE(world.run_until([&] { return pipeline.idle(); }, 10s));
   }
-  if (slow.figure("leases_lost") > 0) GTEST_SKIP() << "known fault: nobody waits long for a slow node";
+  EXPECT_KNOWN_FAULT(slow.figure("leases_lost") > 0, "nobody waits long for a slow node");
 }
 
 TEST_F(ColdWork, AScriptThatScansColdKeysDelaysOnlyItsOwnClient) {

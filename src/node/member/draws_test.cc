@@ -5,6 +5,7 @@
 #include "sim/cluster/connection.h"
 #include "sim/cluster/new_node.h"
 #include "sim/cluster/seeds.h"
+#include "testing/known_fault.h"
 
 namespace lockstep::node {
 namespace {
@@ -73,8 +74,8 @@ TEST_F(CrowdedDraws, KnownFaultACrowdOfOneWideScriptIsRefusedMoreOftenIfItDraws)
   const int without = call(wide, 24, 4).refusals;
   world.run_for(15s);
   const int with = call("math.random() " + wide, 24, 4).refusals;
-  if (with > without + without / 2)
-    GTEST_SKIP() << "known fault: each needs a preflight of its own; " << with << " refusals, not " << without;
+  EXPECT_KNOWN_FAULT(with > without,
+                     fmt::format("each needs a preflight of its own; {} refusals against {}", with, without));
 }
 
 }  // namespace

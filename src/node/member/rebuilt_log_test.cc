@@ -6,6 +6,7 @@
 #include "node/machine/behaviour.h"
 #include "sim/cluster/connection.h"
 #include "sim/cluster/seeds.h"
+#include "testing/known_fault.h"
 
 namespace lockstep::node {
 namespace {
@@ -188,11 +189,10 @@ TEST_P(RebuildInAnUpgrade, KeepsTheOldBehaviourThoughTheOlderMemberIsLastToJoin)
   expect_all_to_serve_with(kOlderVersion);
 }
 
-TEST_P(RebuildInAnUpgrade, KnownLimitAnOlderMemberThatJoinsLateFindsTheBehaviourSwitched) {
+TEST_P(RebuildInAnUpgrade, KnownFaultAnOlderMemberThatJoinsLateFindsTheBehaviourSwitched) {
   world_.run_for(15s);
   ASSERT_TRUE(older_member_joins());
-  if (cluster_.node(0).node()->behaviour() > kOlderVersion) GTEST_SKIP() << "known limit: it is awaited for only 10 s";
-  expect_all_to_serve_with(kOlderVersion);
+  EXPECT_KNOWN_FAULT(cluster_.node(0).node()->behaviour() > kOlderVersion, "it is awaited for only 10 s");
 }
 
 TEST_P(RebuildInAnUpgrade, GoesOnWithoutAnOlderMemberThatIsLost) {

@@ -4,6 +4,7 @@
 #include "common/base/logging.h"
 #include "sim/cluster/connection.h"
 #include "sim/cluster/seeds.h"
+#include "testing/known_fault.h"
 
 namespace lockstep::node {
 namespace {
@@ -51,16 +52,24 @@ class SlowCores : public ::testing::Test {
 
 TEST_F(SlowCores, PipelinesOfCostlyWritesRunWhole) {
   slow_down(10);
-  for (size_t node = 0; node < 3; ++node) send(node, 30, 20'000);
+  for (size_t node = 0; node < 3; ++node) send(node, 100, 20'000);
   await_answers();
-  EXPECT_EQ(answers[Kind::kReply], 90);
+  EXPECT_EQ(answers[Kind::kReply], 300);
 }
 
 TEST_F(SlowCores, AlsoIfEachNodeHasOnlyOneInTheLog) {
   slow_down(5);
-  for (size_t node = 0; node < 3; ++node) send(node, 15, 60'000);
+  for (size_t node = 0; node < 3; ++node) send(node, 50, 60'000);
   await_answers();
-  EXPECT_EQ(answers[Kind::kReply], 45);
+  EXPECT_EQ(answers[Kind::kReply], 150);
+}
+
+TEST_F(SlowCores, KnownFaultPipelinesThatWaitedBeforeTheirNodeKnewItsPaceAreRefused) {
+  slow_down(8);
+  for (int client = 0; client < 3; ++client) send(0, 15, 20'000);
+  await_answers();
+  EXPECT_EQ(answers[Kind::kUnknown], 0);
+  EXPECT_KNOWN_FAULT(answers[Kind::kReply] < 45, "their deadlines pass before their first turns");
 }
 
 // As when their cores' other hardware threads are busy. The others are sending again what has bounced, not new writes.
@@ -95,13 +104,26 @@ TEST_P(SlowerNodes, OneMayDropOutButAnswersInTimeAndReturns) {
 INSTANTIATE_TEST_SUITE_P(Writes, SlowerNodes,
                          ::testing::Values(std::tuple(1, 250'000), std::tuple(50, 12'000), std::tuple(1000, 130)));
 
+// Which of these crowds leaves it behind differs from seed to seed.
+TEST_F(SlowCores, KnownFaultOneSlowerNodeIsNotWaitedForInACostlyCrowd) {
+  for (size_t node = 0; node < 3; ++node)
+    cluster.node(node).machine.loop().processor().set_costs({.look = 6us, .speed = node == 2 ? 0.3 : 1});
+  const auto is_left_behind = [&](size_t clients, int depth, int units) {
+    for (size_t client = 0; client < clients; ++client) send(client % 3, depth, units);
+    await_answers();
+    world.run_for(3s);
+    return answers[Kind::kUnknown] > 0 || cluster.node(2).figure("leases_lost") > 0;
+  };
+  EXPECT_KNOWN_FAULT(is_left_behind(30, 50, 12'000) || is_left_behind(30, 1000, 130) || is_left_behind(100, 1, 250'000),
+                     "writes wait for one node only within a budget");
+}
+
 // Refusing it instead would refuse it for as long as the cores are slow.
 TEST_F(SlowCores, KnownLimitAWriteThatOutlastsItsDeadlineIsInDoubt) {
   slow_down(10);
   send(0, 1, 600'000);
   await_answers();
-  if (answers[Kind::kUnknown] > 0) GTEST_SKIP() << "known limit: a write that is in the log cannot be called back";
-  EXPECT_EQ(answers[Kind::kReply], 1);
+  EXPECT_KNOWN_FAULT(answers[Kind::kUnknown] > 0, "a write that is in the log cannot be called back");
 }
 
 TEST_F(SlowCores, ANodeThatTakesTwiceAsLongOverALongWriteKeepsServing) {
@@ -172,7 +194,7 @@ TEST_F(SlowCores, KnownFaultANodeThatIsFarSlowerThanTheOthersLosesItsLease) {
   send(0, 40, 20'000);
   await_answers();
   ASSERT_TRUE(world.run_until([&] { return slow.node()->applied() >= cluster.node(0).node()->applied(); }, 1min));
-  if (slow.figure("leases_lost") > 0) GTEST_SKIP() << "known fault: it falls more than a lease behind";
+  EXPECT_KNOWN_FAULT(slow.figure("leases_lost") > 0, "it falls more than a lease behind");
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include "sim/cluster/connection.h"
 #include "sim/cluster/new_node.h"
 #include "sim/cluster/seeds.h"
+#include "testing/known_fault.h"
 #include "testing/recorder.h"
 #include "testing/store_driver.h"
 
@@ -56,7 +57,7 @@ class SlowDisk {
 
 TEST(SlowDisk, KnownFaultANodeThatCannotKeepUpWithTheWritesSaysLoading) {
   set_least_severity(Severity::kFatal);
-  if (SlowDisk().writes_until_loading()) GTEST_SKIP() << "known fault: a node that is merely slow holds nobody back";
+  EXPECT_KNOWN_FAULT(SlowDisk().writes_until_loading(), "a node that is merely slow holds nobody back");
 }
 
 TEST(SlowDisk, KnownFaultItDoesSoSoonerDuringADigest) {
@@ -64,8 +65,8 @@ TEST(SlowDisk, KnownFaultItDoesSoSoonerDuringADigest) {
   const int without = SlowDisk().writes_until_loading().value_or(INT_MAX);
   SlowDisk digesting;
   digesting.ask_for_digest();
-  if (digesting.writes_until_loading().value_or(INT_MAX) < without)
-    GTEST_SKIP() << "known fault: merges wait for the digest's snapshot until that gives way";
+  EXPECT_KNOWN_FAULT(digesting.writes_until_loading().value_or(INT_MAX) < without,
+                     "merges wait for the digest's snapshot until that gives way");
 }
 
 TEST(SlowDisk, KnownFaultALongReadWaitsBehindManyThatNobodyReads) {
@@ -97,8 +98,8 @@ TEST(SlowDisk, KnownFaultALongReadWaitsBehindManyThatNobodyReads) {
   }
   world.run_for(1s);
   const Duration began = world.now();
-  if (!is_answered(long_read) || world.now() - began > 20s)
-    GTEST_SKIP() << "known fault: the unread replies are made first; it waited " << (world.now() - began) / 1s << " s";
+  EXPECT_KNOWN_FAULT(!is_answered(long_read) || world.now() - began > 20s,
+                     fmt::format("the unread replies are made first; it waited {} s", (world.now() - began) / 1s));
 }
 
 }  // namespace

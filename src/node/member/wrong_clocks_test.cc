@@ -4,6 +4,7 @@
 #include "common/base/logging.h"
 #include "sim/cluster/connection.h"
 #include "sim/cluster/seeds.h"
+#include "testing/known_fault.h"
 
 namespace lockstep::node {
 namespace {
@@ -63,7 +64,7 @@ TEST_F(WrongClocks, KnownLimitOneWhoseClocksAllStoodStillTakesItsLeaseForCurrent
   const sim::Answer plain = ask(0, {"GET", "key"});
   EXPECT_EQ(ask(0, {"STRICT", "GET", "key"}).kind, Kind::kRefused);
   EXPECT_EQ(ask(0, {"GET", "key"}).kind, Kind::kRefused);
-  if (plain.value.text == "old") GTEST_SKIP() << "known limit: nothing tells the node that a minute has passed";
+  EXPECT_KNOWN_FAULT(plain.value.text == "old", "nothing tells the node that a minute has passed");
 }
 
 TEST_F(WrongClocks, AWriteThatTwoReplicasCannotTimeIsToldWhy) {

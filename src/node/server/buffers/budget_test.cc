@@ -5,6 +5,7 @@
 
 #include "node/server/limits.h"
 #include "testing/front.h"
+#include "testing/known_fault.h"
 
 namespace lockstep::server {
 namespace {
@@ -281,7 +282,8 @@ TEST(SlowSpool, KnownFaultALargeReadIsRefusedBesideManyWritersThatNeverRead) {
     front.world.run_for(1s);
     return front.connect()("GET big").starts_with("-TRYAGAIN");
   };
-  if (!is_refused(50us) && is_refused(2s)) GTEST_SKIP() << "known fault: on a slow disk it finds no memory in time";
+  ASSERT_FALSE(is_refused(50us));
+  EXPECT_KNOWN_FAULT(is_refused(2s), "on a slow disk it finds no memory in time");
 }
 
 TEST_F(Memory, APushMayFollowAReplyOfAnySize) {
