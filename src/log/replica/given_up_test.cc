@@ -131,6 +131,26 @@ TEST_P(GivenUp, ANodeThatSleptThroughARebuildIsRefusedThoughItHadSavedNoneOfIt) 
   EXPECT_THAT(cluster().node(2)->refusal().message(), HasSubstr("entries that the log does not have"));
 }
 
+TEST_P(GivenUp, SoIsOneThatSleptThroughASecondWhichLeftNoRecordOfTheFirst) {
+  branch_off({0, 1});
+  node(2).pause();
+  forget_the_branch();
+  for (int rebuilds = 0; rebuilds < 2; ++rebuilds) {
+    for (size_t i = 0; i < 3; ++i) {
+      replica(i).kill();
+      replica(i).disk().wipe();
+      replica(i).start();
+    }
+    for (const size_t i : {0, 1}) node(i).start();
+    ASSERT_EQ(cluster().rebuild().status(), Status());
+    ASSERT_TRUE(cluster().settles_within(5s));
+    write_entries(200ms);
+  }
+  node(2).resume();
+  world().run_for(5s);
+  EXPECT_THAT(cluster().node(2)->refusal().message(), HasSubstr("entries that the log does not have"));
+}
+
 // Release 0.4.0 left it out of the base.
 TEST_P(GivenUp, AReplicaThatHasForgottenAnOrderLearnsItFromTheOthers) {
   branch_off({0, 1});

@@ -87,6 +87,15 @@ Bytes describe_risk(const Evidence& found) {
           : fmt::format(" These have restarted, and have only what they had saved: {}.", fmt::join(restarted, ", ")));
 }
 
+// The record of an earlier order may have been lost with the replicas, but its step in epochs still shows. Nobody knows
+// what it gave up, so all from before it counts as that.
+std::vector<raft::Stamp> orders_before(raft::Stamp base, std::vector<raft::Stamp> known) {
+  constexpr uint32_t kStep = 100;
+  if (base.term.epoch > (known.empty() ? 0 : known.back().term.epoch) + kStep)
+    known.push_back({{base.term.epoch - kStep + 1, 0}, 1});
+  return known;
+}
+
 // Unavailable if it is too early to tell.
 Result<RebuildPlan> plan_from(const Survey& survey, const Evidence& found) {
   const Standing& best = *found.best_log->second;
@@ -120,7 +129,9 @@ Result<RebuildPlan> plan_from(const Survey& survey, const Evidence& found) {
     if (furthest.checkpointed < position) {
       return absl::UnavailableError(fmt::format("the node {} is still saving what it has applied", furthest.address));
     }
-    plan.order.base = {furthest.bookmark.stamp, furthest.bookmark.time, {.rebuilds = best.rebuilds}};
+    plan.order.base = {furthest.bookmark.stamp,
+                       furthest.bookmark.time,
+                       {.rebuilds = orders_before(furthest.bookmark.stamp, best.rebuilds)}};
     plan.account = fmt::format(
         "The data of the node {} is kept, as of position {}. No surviving log reaches that far. Nodes that are "
         "behind it will copy from a peer.\n",
