@@ -197,6 +197,8 @@ def test_no_write_is_dropped_in_silence_for_work_that_the_skip_has_added(make_cl
         ("ZADD", "board", "GT", 1, "player:7", 1, "newcomer"),
         ("GEOADD", "board", "NX", 1, 1, "player:7"),
         ("EVAL", "redis.call('INCR', 'gold') redis.call('SETNX', 'board', 1)", 0),
+        ("EVAL", "redis.call('HINCRBY', 'ann', 'boards:' .. redis.call('EXISTS', 'board'), 1)", 0),
+        ("EVAL", "local c = redis.call c('ZREM', 'board', c('ZRANGE', 'board', 0, 0)[1] or 'nobody')", 0),
         ("EVAL", "redis.call('INCR', 'gold') redis.call('INCR', 'board')", 0),
     ],
 )
