@@ -16,7 +16,7 @@ The guess is gone. A file from Redis 7.4 or Valkey 8 says whether it is a shard'
 `--flush` is refused if the cluster still has a sample key of an import with which the file shares no slot. Slots alone would not do, since they stay recorded after a `FLUSHALL`.
 
 Two small whole servers of Redis 7.2 with no slot in common cannot be told from two shards, so the second needs a `FLUSHALL` first.
-The guard does not know imports by 0.5.0, those whose samples have all been deleted, or those that have left the list, which holds at least the last 50.
+The guard does not know imports by 0.5.0, those whose samples have all been deleted, or those that have left the list, which holds at least the last 50. [Large ones are found by their keys](shard-guard-misses-unrecorded-keys.md).
 
 ## Test
 

@@ -62,6 +62,16 @@ def test_a_small_file_does_not_flush_what_may_be_another_shard(cluster, imported
     assert imported(high[:5], "--flush", properties=b"\xfa\x09redis-ver\x057.4.0").returncode == 0
 
 
+def test_a_large_file_does_not_flush_a_shard_that_no_import_has_recorded(cluster, imported):
+    keys = [f"player:{number}" for number in range(2000)]
+    low, high = ([key for key in keys if crc_hqx(key.encode(), 0) % 16384 // 8192 == half] for half in range(2))
+    cluster.client()("MSET", *(word for key in low for word in (key, 1)))
+    refused = imported(high, "--flush")
+    assert refused.returncode == 1 and "other shards'" in refused.stderr
+    assert cluster.client()("EXISTS", *low) == len(low)
+    assert imported([f"guild:{number}" for number in range(2000)], "--flush").returncode == 0
+
+
 def test_numbered_keys_do_not_pass_for_a_shard(cluster, imported):
     cluster.client().pipeline([("SET", f"old:{number}", 1) for number in range(200)])
     assert imported([f"user:{number}:preferences" for number in range(100, 150)], "--flush").returncode == 0

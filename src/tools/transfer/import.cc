@@ -161,16 +161,25 @@ uint64_t count_keys_in(Uploader& uploader, const Source::Slots& slots) {
   return count_keys_if(uploader, [&](View key) { return slots.test(server::slot_of(key)); });
 }
 
+// The list does not know every import, nor the keys that one got while it followed. But many keys speak for themselves.
+bool has_keys_apart_from(Uploader& uploader, ImportList& list, const Source::Slots& slots) {
+  constexpr size_t kCommonSlotsMin = 20;  // where chance would give so many, it gives none about once in 10^9 times
+  const std::set<uint64_t> samples = list.samples_outside(slots);
+  if (samples.empty() && (slots.all() || !uploader.may_scan())) return false;
+  Source::Slots held;
+  const uint64_t sampled = count_keys_if(uploader, [&](View key) {
+    held.set(server::slot_of(key));
+    return samples.contains(hash64(key));
+  });
+  return sampled > 0 || ((held & slots).none() && held.count() * slots.count() >= kCommonSlotsMin * slots.size());
+}
+
 // A file does not say which of the slots that it leaves empty are its shard's, and an older one not even whether it is
 // a shard's. But two sources that have a slot in common are not two shards of one cluster.
 void expect_no_other_shards(Uploader& uploader, ImportList& list, const ShardFile& file, View name) {
   if (file.is_of_whole_server()) return;
-  if (file.is_of_shard()) {
-    if (count_keys_in(uploader, ~file.used_slots()) == 0) return;
-  } else {
-    const std::set<uint64_t> others = list.samples_outside(file.used_slots());
-    if (others.empty() || count_keys_if(uploader, [&](View key) { return others.contains(hash64(key)); }) == 0) return;
-  }
+  const Source::Slots& slots = file.used_slots();
+  if (file.is_of_shard() ? count_keys_in(uploader, ~slots) == 0 : !has_keys_apart_from(uploader, list, slots)) return;
   fail(
       "nothing was imported: {} {} from one shard of a Redis Cluster, and --flush would delete keys that may be other "
       "shards'. Give --replace instead; to start afresh, send FLUSHALL to the cluster first",
