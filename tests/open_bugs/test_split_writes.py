@@ -1,0 +1,56 @@
+"""Exports and imports pass each transaction on as one write. The receiver's change feed shows what its writes were."""
+
+from exporting import await_output, exporter, feed, finish, lines_of
+from harness import wait_until
+from importing import addresses, cut_over, start_following
+
+from . import expect, open_bug
+from .clients import insist
+
+MANY = [("SET", number, 1) for number in range(10_000)]
+
+
+def transaction(commands):
+    return [("MULTI",), ("SET", "first", 1), *commands, ("EXEC",)]
+
+
+def expect_one_write(changes):
+    def lines_with(key):
+        return [number for number, line in enumerate(lines_of(changes)) if any(key in c for c in line["commands"])]
+
+    last = wait_until(lambda: lines_with("last"), "the last change")
+    expect(lines_with("first") == last, "it has arrived in parts")
+
+
+@open_bug("A standby gets a write that is past its limits in parts, so a lost region can leave half of it")
+def test_a_standby_gets_a_large_write_whole(make_cluster, tmp_path):
+    cluster, standby = make_cluster(logs=1, nodes=1), make_cluster(logs=1, nodes=1)
+    insist(standby.nodes[0], "CONFIG", "SET", "work-limit-units", 5000)
+    with feed(standby, tmp_path, "feed") as changes, exporter(cluster, addresses(standby), tmp_path) as export:
+        await_output(changes, "printing")
+        await_output(export, "following")
+        cluster.client().pipeline(transaction([*MANY, ("SET", "last", 1)]))
+        finish(export)
+        expect_one_write(changes)
+
+
+def follow_import(commands, cluster, source, tmp_path):
+    source.client()("RPUSH", "list", 2, 1)
+    with feed(cluster, tmp_path, "feed") as changes, start_following(source, cluster, tmp_path) as importer:
+        await_output(changes, "printing")
+        await_output(importer, "following")
+        source.client().pipeline(transaction(commands))
+        cut_over(importer)
+        expect_one_write(changes)
+
+
+@open_bug("Readers see half of a source's transaction that is past the cluster's limits")
+def test_an_import_keeps_a_large_transaction_whole(make_cluster, redis_server, tmp_path):
+    cluster = make_cluster(logs=1, nodes=1)
+    insist(cluster.nodes[0], "CONFIG", "SET", "work-limit-units", 5000)
+    follow_import([*MANY, ("SET", "last", 1)], cluster, redis_server, tmp_path)
+
+
+@open_bug("Readers see a wrong value until an import has fetched the result of a write that it cannot repeat")
+def test_an_import_brings_a_fetched_value_with_its_transaction(make_cluster, redis_server, tmp_path):
+    follow_import([("SORT", "list", "STORE", "last")], make_cluster(logs=1, nodes=1), redis_server, tmp_path)
