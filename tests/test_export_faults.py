@@ -9,7 +9,7 @@ from contextlib import suppress
 
 import pytest
 
-from exporting import await_output, exporter, finish, without_bookmark
+from exporting import await_output, exporter, feed, finish, without_bookmark
 from harness import Error, RedisServer, free_port, wait_until
 from harness.certificates import make_certificate
 from importing import addresses, held
@@ -155,8 +155,52 @@ def test_nor_by_way_of_another(pair, tmp_path):
     one, other = pair()
     with exporter(one, addresses(other), tmp_path) as out:
         await_output(out, "following")
-        with exporter(other, addresses(one), tmp_path, "back") as back:
-            assert back.wait(30) == 1 and "writes would go round" in back.output()
+        gate = Gate(one.nodes[0].port)
+
+        def write_before_the_copy(transaction):
+            if one.client()("DBSIZE") == 1:  # the bookmark
+                write(one.client(), "SET", "order", "paid")
+            return PASS
+
+        gate.judge = write_before_the_copy
+        with exporter(other, gate.address, tmp_path, "back") as back:
+            assert out.wait(30) == 1 and "writes would go round" in out.output()
+            wait_until(lambda: "following" in back.output() or not back.running, "the copy")
+    assert one.client()("GET", "order") == b"paid"
+
+
+def test_a_former_standby_is_exported_back(pair, tmp_path):
+    first, standby = pair()
+    for source, target in (first, standby), (standby, first):
+        write(source.client(), "INCR", "moves")
+        write(target.client(), "FLUSHALL")
+        with exporter(source, addresses(target), tmp_path, str(source.nodes[0].port)) as export:
+            await_output(export, "following")
+            finish(export)
+    assert first.client()("GET", "moves") == b"2"
+
+
+def test_an_export_resumes_from_a_copy_that_is_past_its_bookmark(make_cluster, redis_server, tmp_path):
+    cluster = make_cluster(logs=1, nodes=1)
+    write(cluster.client(), "RPUSH", "bag", "early")
+    with exporter(cluster, redis_server.address, tmp_path) as export:
+        await_output(export, "following")
+        finish(export)
+    write(cluster.client(), "LPOP", "empty")
+    present = cluster.client()("LOCKSTEP", "POSITION")
+
+    def saves_a_later_copy():
+        with feed(cluster, tmp_path, f"feed-{random.random()}", "--from", 1) as changes:
+            await_output(changes, "early")
+            finish(changes)
+            return int(changes.output().split("give --from")[1].split()[0]) >= present
+
+    wait_until(saves_a_later_copy, "a later copy")
+    write(cluster.client(), "RPUSH", "bag", "late")
+    with exporter(cluster, redis_server.address, tmp_path, "again") as export:
+        await_output(export, "following")
+        finish(export)
+    assert without_bookmark(redis_server.client()) == held(cluster)
 
 
 def test_a_standby_of_the_same_size_takes_every_value_as_it_is(pair, tmp_path):
@@ -209,6 +253,25 @@ def test_a_target_that_has_evicted_keys_is_no_success(make_cluster, redis_server
             write(cluster.client(), "SET", key := random.random(), random.randbytes(1_000_000), "EX", 3600)
             wait_until(lambda: target("EXISTS", key) or b"evicted_keys:0" not in target("INFO", "stats"))
         assert export.stop() == 1 and "has evicted keys" in export.output()
+
+
+def test_nor_once_it_has_been_full_and_has_forgotten_them(make_cluster, redis_server, tmp_path):
+    cluster, target, gate = make_cluster(logs=1, nodes=1), redis_server.client(), Gate(redis_server.port)
+
+    def fill(transaction):
+        redis_server.client()("CONFIG", "SET", "maxmemory-policy", "volatile-lru", "maxmemory", 1)
+        return PASS
+
+    write(cluster.client(), "SET", "session", 1, "EX", 3600)
+    with exporter(cluster, gate.address, tmp_path) as export:
+        await_output(export, "following")
+        for _ in range(2):  # so it has made its first check
+            await_target(cluster.client(), target)
+        gate.judge = fill
+        assert export.wait(30) == 1 and "has evicted keys" in export.output()
+    target.pipeline([("CONFIG", "SET", "maxmemory", 0), ("CONFIG", "RESETSTAT")])  # as a restart would
+    with exporter(cluster, redis_server.address, tmp_path, "again") as export:
+        assert export.wait(30) == 1 and "empty" in export.output().lower()
 
 
 def test_an_export_finds_the_cluster_port_that_takes_writes(make_cluster, tmp_path):

@@ -95,8 +95,11 @@ void Follower::open_machine() {
   saved_at_ = errand_.now();
 }
 
+// The log is not read before the copy. An entry there was given up if a later rebuild began at or before it.
 void Follower::expect(raft::Stamp stamp) {
-  if (!tail_->expect(stamp)) must(forked());
+  const auto gave_it_up = [&](raft::Stamp at) { return at.position <= stamp.position && stamp.term < at.term; };
+  if (stamp.position < opened_ ? std::ranges::any_of(head_.rebuilds, gave_it_up) : !tail_->expect(stamp))
+    must(forked());
 }
 
 Status Follower::take(feed::Entry entry) {

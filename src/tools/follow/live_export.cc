@@ -136,7 +136,7 @@ class LiveExport {
     for (; follower_.applied() < present; follower_.save_if_due()) follower_.wait();
     const Copy copy = follower_.copy();
     const int64_t evicted_keys = target_.evicted_keys();
-    gather({{.words = {"FLUSHALL"}}});  // of what an interrupted copy has left
+    if (!target_.was_empty()) gather({{.words = {"FLUSHALL"}}});  // of what an interrupted copy has left
     if (target_.has_libraries()) gather({{.words = {"FUNCTION", "FLUSH"}}});
     uint64_t parts = 0;
     const uint64_t keys = spell_all(copy, [&](std::vector<Effects::Command> part, bool /*goes_on*/) {
@@ -153,13 +153,14 @@ class LiveExport {
     log_info("copied {} keys", keys);
   }
 
-  // A restart sets the count back to 0.
+  // A restart sets the count back to 0, so this must be asked before a run ends at a limit of the target's.
   void expect_no_evictions() {
+    if (!sent_) return;  // a later run copies anew
     eviction_check_due_ = errand_.now() + kBetweenEvictionChecks;
     const int64_t count = target_.evicted_keys();
     const int64_t before = std::exchange(sent_->evicted_keys, count);
     if (count == before || count == 0 || before < 0) return;
-    target_.run({}, {}, kDiffers).IgnoreError();
+    target_.condemn(kDiffers);
     fail(
         "{} has evicted keys, so it differs from the cluster. Set its maxmemory-policy to noeviction, empty it, and "
         "run this again",
@@ -286,6 +287,7 @@ class LiveExport {
   }
 
   Status send(Batch batch, const Whole& last, Target::Retry retry) {
+    if (last.version != 0) target_.expect_no_loop(batch);
     const Staging staging = Staging::of(batch, staged_, last.goes_on);
     std::optional<Progress> after = sent_;
     if (after && batch.size() > 0) after->staged_in = staging.open ? staging.open->first : -1;
@@ -295,6 +297,7 @@ class LiveExport {
       if (!last.goes_on) after->version = last.version;
     }
     const Result<Target::Outcome> outcome = target_.run(batch, staging, after ? after->note() : Bytes(kCopying), retry);
+    if (!outcome.ok() && !absl::IsAborted(outcome.status())) expect_no_evictions();
     RETURN_IF_ERROR(outcome.status());
     sent_ = after;
     staged_ = staging.open;
@@ -327,11 +330,13 @@ class LiveExport {
       return true;
     });
     if (!unexplained.empty()) {
-      if (sent_) target_.run({}, {}, kDiffers).IgnoreError();
+      if (sent_) target_.condemn(kDiffers);
       fail("{} failed {}. It now differs from the cluster. Mend the cause, empty it, and run this again",
            target_.address(), unexplained);
     }
-    if (!past_limit.empty()) fail("{} failed {}. Mend the cause, and run this again", target_.address(), past_limit);
+    if (past_limit.empty()) return;
+    expect_no_evictions();
+    fail("{} failed {}. Mend the cause, and run this again", target_.address(), past_limit);
   }
 
   transfer::Errand& errand_;

@@ -130,12 +130,31 @@ Bytes Target::take_over(View first_note) {
     const std::optional<Bytes> found = watch();
     if (!found || (found->empty() && !is_known_empty())) continue;
     Bytes note = found->empty() ? Bytes(first_note) : note_in(*found);
+    was_empty_ = found->empty();
     bookmark_ = next_bookmark(note);
     if (const std::optional<Result<Outcome>> ran = transact({}, {}, bookmark_)) {
       transfer::must(ran->status());
       return note;
     }
   }
+}
+
+// A full server refuses the note, but not a deletion. Keys without a bookmark stop a later run too.
+void Target::condemn(View note) {
+  if (run({}, {}, note).ok()) return;
+  Bytes request;
+  encode_request({"DEL", key_}, request);
+  while (!exchange(request, 1)) continue;
+}
+
+void Target::expect_no_loop(Batch logged) const {
+  if (!is_standby()) return;
+  const Bytes key_of_reverse = Bytes(kKeyPrefix) + standby_id_;
+  logged.each([&](const keyspace::Effects::Command& command, size_t /*place*/) {
+    if (command.words[0] == "SET" && command.words[1] == key_of_reverse)
+      fail("{} is itself exported to this cluster, so writes would go round for ever. Stop that export", address());
+    return true;
+  });
 }
 
 bool Target::is_known_empty() {
@@ -238,7 +257,6 @@ std::optional<Result<Target::Outcome>> Target::refusal_of(const Bytes& error) {
 
 std::optional<Result<Target::Outcome>> Target::transact(Batch batch, const Staging& staging, const Bytes& bookmark) {
   Transaction transaction(key_, staging_key(), staging, is_redis_, may_admit_ && has_been_full_);
-  const Bytes key_of_reverse = Bytes(kKeyPrefix) + standby_id_;
   watched_.reset();
   std::optional<std::vector<Bytes>> replies;
   size_t answered = 0;
@@ -248,8 +266,6 @@ std::optional<Result<Target::Outcome>> Target::transact(Batch batch, const Stagi
   };
   bool goes_well = true;
   batch.each([&](const keyspace::Effects::Command& command, size_t place) {
-    if (is_standby() && command.words[0] == "SET" && command.words[1] == key_of_reverse)
-      fail("{} is itself exported to this cluster, so writes would go round for ever. Stop that export", address());
     transaction.add(command, place);
     return goes_well = batch.write->shelved.empty() || transaction.requests.size() < kUnsentBytesMax ||
                        send_up_to(1 + transaction.places.size());

@@ -28,7 +28,11 @@ class Target {
   // Runs the commands and leaves the note, all at once. After a failure none has run. OutOfRange means that they are
   // too much for one transaction, and Aborted that a passing fault came between, and they were not sent again.
   Result<Outcome> run(Batch batch, const Staging& staging, View note, Retry retry = Retry::kYes);
+  void condemn(View note);  // leaves a last note, or else no bookmark
+  // Fails if these writes are by an export from the target. A bookmark in a copy may be of one that ended long ago.
+  void expect_no_loop(Batch logged) const;
 
+  bool was_empty() const { return was_empty_; }  // when this run took over
   Bytes staging_key() const { return key_ + ":staged"; }
   bool is_standby() const { return !standby_id_.empty(); }
   int64_t evicted_keys();                              // since its start
@@ -60,6 +64,7 @@ class Target {
   Bytes standby_id_;        // the target's own, if it is a Lockstep cluster
   bool is_redis_ = false;   // whose scripts lack the name `server`
   bool may_admit_ = false;  // it knows LOCKSTEP SET admitted
+  bool was_empty_ = false;
   bool has_been_full_ = false;
   Bytes bookmark_;
   std::optional<Bytes> watched_;  // what the key held when this connection began to watch it

@@ -1,0 +1,20 @@
+# Going back from a standby was refused as a loop
+
+Found by: a tester of the connectors (a model), on the real system.
+
+## How it showed
+
+After a move to the standby, its export to the emptied first cluster exited with "writes would go round for ever". No other export ran. No release had this.
+
+## The cause
+
+[The guard](export-to-its-own-cluster.md) refused any `SET` of the target's own bookmark, also that by which the first copy passes on the key that the ended export had left.
+
+## The fix
+
+Only a `SET` from the log counts, since that shows an export at work. Of two exports in opposite directions the earlier one now ends, at the later one's first bookmark, and the later one may go on.
+So that it deletes nothing then, a first copy sends no `FLUSHALL` to a target that it has just found empty.
+
+## Test
+
+`test_a_former_standby_is_exported_back` and `test_nor_by_way_of_another`.
