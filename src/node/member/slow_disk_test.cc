@@ -60,13 +60,11 @@ TEST(SlowDisk, KnownFaultANodeThatCannotKeepUpWithTheWritesSaysLoading) {
   EXPECT_KNOWN_FAULT(SlowDisk().writes_until_loading(), "a node that is merely slow holds nobody back");
 }
 
-TEST(SlowDisk, KnownFaultItDoesSoSoonerDuringADigest) {
+TEST(SlowDisk, KnownFaultItDoesSoDuringADigestToo) {
   set_least_severity(Severity::kFatal);
-  const int without = SlowDisk().writes_until_loading().value_or(INT_MAX);
   SlowDisk digesting;
   digesting.ask_for_digest();
-  EXPECT_KNOWN_FAULT(digesting.writes_until_loading().value_or(INT_MAX) < without,
-                     "merges wait for the digest's snapshot until that gives way");
+  EXPECT_KNOWN_FAULT(digesting.writes_until_loading(), "nobody waits for it then either");
 }
 
 TEST(SlowDisk, KnownFaultALongReadWaitsBehindManyThatNobodyReads) {
