@@ -224,7 +224,8 @@ class Transaction extends Commands {
 
 /**
  * A failed command is retried on the next node for `patience` milliseconds. Reads reflect this client's earlier writes,
- * also after it has moved. Commands are retried in the order in which they were given. Further options go to ioredis.
+ * also after it has moved. Commands are retried in the order in which they were given, but one that was already on its way
+ * can overtake one that was refused. Further options go to ioredis.
  */
 class Lockstep extends Commands {
   #nodes;
