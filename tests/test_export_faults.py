@@ -134,6 +134,33 @@ def test_a_command_that_failed_is_no_success_until_its_key_has_arrived(make_clus
     assert without_bookmark(target) == held(cluster)
 
 
+@pytest.mark.parametrize("killed", [False, True])
+def test_a_lost_reply_does_not_cost_a_copy_of_a_leaderboard(make_cluster, redis_server, tmp_path, killed):
+    cluster, target, gate, sent = make_cluster(logs=1, nodes=1), redis_server.client(), Gate(redis_server.port), []
+
+    def judge(transaction):
+        sent.append(bytes(transaction))
+        if b"newcomer" not in transaction or b"veteran" in transaction:
+            return PASS
+        if killed:
+            export.pause()
+        return LOSE_REPLY
+
+    write(cluster.client(), "ZADD", "board", 1, "veteran")
+    with exporter(cluster, gate.address, tmp_path) as export:
+        await_output(export, "following")
+        gate.judge = judge
+        write(cluster.client(), "ZINCRBY", "board", 2, "newcomer")
+        wait_until(lambda: target("ZCARD", "board") == 2)
+        if killed:
+            export.kill()
+            export.start()
+            await_output(export, "following", 2)
+        finish(export)
+    assert b"veteran" not in b"".join(sent)
+    assert without_bookmark(target) == held(cluster)
+
+
 def test_a_transaction_that_never_gets_through_is_halved(make_cluster, redis_server, tmp_path):
     cluster, gate = make_cluster(logs=1, nodes=1), Gate(redis_server.port)
     gate.judge = lambda transaction: LOSE_REQUEST if transaction.count(b"RPUSH") > 20 else PASS
@@ -317,11 +344,13 @@ def test_an_export_takes_up_a_new_password(make_cluster, redis_server, tmp_path)
         finish(export)
 
 
-def test_a_large_key_arrives_at_a_target_that_answers_only_small_transactions(make_cluster, redis_server, tmp_path):
+@pytest.mark.parametrize("by", ["RPUSH", "APPEND"])
+def test_a_large_key_arrives_at_a_target_that_answers_only_small_transactions(make_cluster, redis_server, tmp_path, by):
     cluster, gate = make_cluster(logs=1, nodes=1), Gate(redis_server.port)
     gate.judge = lambda transaction: LOSE_REPLY if len(transaction) > 400_000 else PASS
     for _ in range(30):
-        write(cluster.client(), "RPUSH", "replays", *(random.randbytes(10_000) for _ in range(100)))
+        parts = [random.randbytes(10_000) for _ in range(100)]
+        write(cluster.client(), by, "replays", *(parts if by == "RPUSH" else [b"".join(parts)]))
     with exporter(cluster, gate.address, tmp_path) as export:
         await_output(export, "following")
         finish(export)

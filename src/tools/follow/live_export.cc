@@ -61,6 +61,7 @@ size_t transaction_bytes_for(Duration round_trip, uint64_t memory_bytes) {
 
 // Whether a command has met a limit of the target's. Any other failure shows that its data was not the cluster's.
 bool has_met_limit(const Effects::Command& command, View error) {
+  if (!may_fail_alone(command)) return false;  // a later run would not send its key again
   constexpr auto kErrors = std::to_array<View>({"OOM ", "ERR string exceeds", "ERR bit offset"});
   return (command.words[0] == "FUNCTION" && command.words[1] == "LOAD") ||
          std::ranges::any_of(kErrors, [&](View start) { return error.starts_with(start); });
@@ -202,7 +203,7 @@ class LiveExport {
     if (write.version > sent_->version) count = wholes_.empty() ? std::min(count, sent_->commands_of_next) : 0;
     if (count == 0) return 0;
     Batch{&write, 0, count}.each([&](const Effects::Command& command, size_t /*place*/) {
-      stale_.note_unanswered(command);
+      stale_.note_unanswered(command, target_.time());
       return true;
     });
     if (count < write.size() && sent_->staged_in >= 0) staged_ = Staging::of({&write, 0, count}, {}, true).open;
@@ -308,7 +309,7 @@ class LiveExport {
   // The transaction may have taken too long for its reply, and so would those that repair it, without end.
   void doubt(Batch batch) {
     batch.each([&](const Effects::Command& command, size_t /*place*/) {
-      stale_.note_unanswered(command);
+      stale_.note_unanswered(command, target_.time());
       return true;
     });
     quick_bytes_ = std::max(transaction_bytes_ / 2, kQuickTransactionBytes);
@@ -322,7 +323,7 @@ class LiveExport {
     batch.each([&](const Effects::Command& command, size_t place) {
       const auto error = errors.find(place);
       if (stale_.note(command, target_.time()) || error == errors.end()) return true;
-      stale_.note_unanswered(command);
+      stale_.note_unanswered(command, target_.time());
       Bytes& first = has_met_limit(command, error->second) ? past_limit : unexplained;
       const View subject = command.words.size() > 1 ? command.words[1] : View();
       if (first.empty())

@@ -4,6 +4,15 @@
 
 namespace lockstep::follow {
 
+// A server checks its memory and a user's rights before a transaction runs, or undoes it. These have no other limit.
+bool may_fail_alone(const keyspace::Effects::Command& command) {
+  constexpr auto kUnlimited =
+      std::to_array<View>({"DEL",     "HDEL",      "HSET",   "LINSERT", "LPUSH", "LREM", "LSET",           "LTRIM",
+                           "PERSIST", "PEXPIREAT", "RENAME", "RPUSH",   "SADD",  "SREM", "XACK",           "XADD",
+                           "XCLAIM",  "XDEL",      "XGROUP", "XTRIM",   "ZADD",  "ZREM", "ZREMRANGEBYRANK"});
+  return std::ranges::count(kUnlimited, View(command.words[0])) == 0;
+}
+
 bool StaleKeys::note(const keyspace::Effects::Command& command, UnixMs ran_by) {
   if (command.words[0] == "FUNCTION") return libraries_;
   bool is_doubtful = command.holds_until <= ran_by;
@@ -22,7 +31,11 @@ bool StaleKeys::note(const keyspace::Effects::Command& command, UnixMs ran_by) {
   return is_doubtful && !effect.blind;
 }
 
-void StaleKeys::note_unanswered(const keyspace::Effects::Command& command) {
+void StaleKeys::note_unanswered(const keyspace::Effects::Command& command, UnixMs ran_by) {
+  if (!may_fail_alone(command)) {
+    note(command, ran_by);
+    return;
+  }
   const std::vector<View> args(command.words.begin(), command.words.end());
   if (args[0] == "FUNCTION") libraries_ = true;
   if (args[0] == "SWAPDB") swap_databases(transfer::to_database(args[1]), transfer::to_database(args[2]));

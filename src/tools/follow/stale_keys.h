@@ -9,13 +9,16 @@
 
 namespace lockstep::follow {
 
+// Whether it can fail in a transaction that runs, on data that is the cluster's.
+bool may_fail_alone(const keyspace::Effects::Command& command);
+
 class StaleKeys {
  public:
   using Keys = std::set<std::pair<int, Bytes>>;  // with their databases
 
   // For each command in order, with the target's time after it. Returns whether it may have gone wrong.
   bool note(const keyspace::Effects::Command& command, UnixMs ran_by);
-  void note_unanswered(const keyspace::Effects::Command& command);  // instead, if its reply was not seen
+  void note_unanswered(const keyspace::Effects::Command& command, UnixMs ran_by);  // instead, if its reply was not seen
 
   bool empty() const { return keys_.empty() && !libraries_; }
   Keys take() { return std::exchange(keys_, {}); }
