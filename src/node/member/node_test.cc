@@ -524,19 +524,25 @@ TEST_F(ThreeNodes, OneWhoseTablesWereDamagedWhileItWasAwayEndsWithASoundCopy) {
   sim::Disk& disk = member.machine.disk();
   ask(1, {"SET", "gold", "value"});
   write_noise(12 * kMiB);
-  world.run_for(2min);  // the peers merge it into their oldest run, so the catch-up keeps the damaged tables
-  member.crash(false);
-  for (const Bytes& path : disk.paths()) {
-    if (path.ends_with(".table")) disk.flip_bit(path, 8);
+  // A catch-up keeps the damaged tables only once the peers have merged that into their oldest run. Until then it
+  // replaces them all, and there is nothing to repair.
+  for (int absence = 0; absence < 3 && member.figure("repairs") == 0; ++absence) {
+    world.run_for(2min);
+    member.crash(false);
+    for (const Bytes& path : disk.paths()) {
+      if (path.ends_with(".table")) disk.flip_bit(path, 8);
+    }
+    write_past_the_logs_start(1);
+    member.start();
+    ASSERT_TRUE(heals());
+    const auto agrees = [&] { return ask(0, {"LOCKSTEP", "DIGEST"}) == ask(1, {"LOCKSTEP", "DIGEST"}); };
+    // The digest reads everything, so it may be the first to meet the damage. A first repair mends only that table.
+    for (int repairs = 0; repairs < 2 && !agrees(); ++repairs) ASSERT_TRUE(heals());
+    EXPECT_TRUE(agrees());
+    EXPECT_EQ(get(0, "gold"), "value");
   }
-  write_past_the_logs_start(1);
-  member.start();
-  ASSERT_TRUE(heals());
-  const auto agrees = [&] { return ask(0, {"LOCKSTEP", "DIGEST"}) == ask(1, {"LOCKSTEP", "DIGEST"}); };
-  if (!agrees()) ASSERT_TRUE(heals());  // the digest reads everything, so it may be the first to meet the damage
-  EXPECT_TRUE(agrees());
-  EXPECT_EQ(get(0, "gold"), "value");
-  EXPECT_EQ(member.figure("repairs"), 1);
+  EXPECT_GE(member.figure("repairs"), 1);
+  EXPECT_LE(member.figure("repairs"), 2);
   EXPECT_EQ(Identity::read(disk, "data")->health, Identity::Health::kSound);
 }
 
