@@ -166,8 +166,8 @@ Status Hindsight::verdict() const {
   if (undone_ > 0) {
     findings.push_back(fmt::format(
         "writes do something else on the data that the skip has left, since they now fail, find their condition unmet, "
-        "pass the work limit, take other elements or go another way through their script: {}, starting with {}. Send "
-        "them again, or use --before instead",
+        "pass the work limit, take other elements or go another way through their script: {}, starting with {}. Some "
+        "may have written, so check each before you send it again; or use --before instead",
         undone_, fmt::join(first_undone_, ",")));
   }
   if (guessed_ > 0) {
