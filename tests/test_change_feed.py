@@ -366,3 +366,13 @@ def test_a_followers_store_keeps_up_with_overwrites(make_cluster, redis_server, 
             if number >= 35 and sizes[-1] < 50 << 20:
                 return
     pytest.fail(f"the store keeps growing: {sizes}")
+
+
+def test_many_short_runs_leave_few_copies(make_cluster, tmp_path):
+    cluster = make_cluster(logs=1, nodes=1)
+    for run in range(6):
+        wait_until(lambda: cluster.client().ask("SET", f"run:{run}", 1) == "OK", "a write")
+        with feed(cluster, tmp_path, f"feed-{run}", "--from", 1) as changes:
+            await_output(changes, f"run:{run}")
+            finish(changes)
+    assert 1 <= len(list(tmp_path.glob("follower/*/copy-*"))) <= 2

@@ -119,11 +119,11 @@ def test_nor_has_one_of_an_import_with_another_default_name(cluster, tmp_path, f
     assert cluster.client(strict=True)("LLEN", "game:jobs") == len(JOBS)
 
 
-@pytest.mark.parametrize("first", ["release 0.4.0", "fast clock"])
+@pytest.mark.parametrize("first", ["release 0.4.0", "fast clock", "fast clock in 0.5.0"])
 def test_nor_has_one_of_an_older_release_or_a_later_time(redis_server, cluster, tmp_path, first):
-    if first == "fast clock":
+    if first.startswith("fast clock"):
         clocks = WrongClocks(tmp_path)
-        program = [*clocks.wrapper(tmp_path / "first"), release("0.5.0")]  # which goes by its own clock
+        program = [*clocks.wrapper(tmp_path / "first"), PROGRAM if first == "fast clock" else release("0.5.0")]
         clocks.set_error(tmp_path / "first", 3600)
     else:
         program = [release("0.4.0")]
