@@ -205,7 +205,6 @@ bool Waiters::add(Name name, keyspace::Version age, const Queue& like, int datab
   if (here) {
     if (bytes > kFreeBytes && bytes_ + bytes > bytes_max_) return false;
   } else {
-    if (remote_bytes_ + bytes > bytes_max_ / 6 && ++unnoted_ % 1024 == 0) drop_departed_nodes();
     if (remote_bytes_ + bytes > bytes_max_ / 6) return false;
     remote_bytes_ += bytes;
   }
@@ -269,6 +268,8 @@ void Waiters::drop_absent(Name overtaker, const std::vector<feed::Incarnation>& 
 }
 
 void Waiters::drop_departed_nodes() {
+  const machine::Backend::MembersStamp stamp = backend_.members_stamp();
+  if (std::exchange(members_stamp_, stamp) == stamp) return;
   std::set<feed::Incarnation> present{kHere};
   for (const feed::Member& member : backend_.members()) present.insert(member.incarnation);
   for (auto next = waiters_.begin(); next != waiters_.end();) {
@@ -304,6 +305,7 @@ void Waiters::on_events(std::span<const keyspace::Event> events) {
 // A node that takes over another's data sees no events for what it skips, however soon it serves again. So its waiters
 // are woken at once, to be refused.
 void Waiters::on_progress() {
+  if (remote_bytes_ > 0) drop_departed_nodes();
   if (locals_.empty()) return;
   if (backend_.state() == feed::NodeState::kServing) return round_trips_.measure();
   for (const auto& [number, local] : locals_) local->connection_.wake();

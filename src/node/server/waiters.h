@@ -133,7 +133,7 @@ class Waiters {
   const size_t bytes_max_;
   std::unique_ptr<io::Alarm> alarm_;
   uint64_t last_number_ = 0;
-  uint64_t unnoted_ = 0;  // other nodes' waiters that have had no room
+  machine::Backend::MembersStamp members_stamp_;  // when departed nodes were last looked for
   RoundTrips round_trips_;
   Instant others_busy_until_;
   bool awaits_barrier_ = false;

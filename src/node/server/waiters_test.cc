@@ -109,6 +109,20 @@ TEST_F(ThreeNodes, KnownFaultAStreamReaderMissesAnEntryThatAnotherNodeDeletesAtO
   EXPECT_KNOWN_FAULT(reader.receive(1, 1s).empty(), "only its own node knows of a plain XREAD");
 }
 
+TEST_F(ThreeNodes, KnownFaultAWaiterMissesAnElementWhoseKeyIsReplacedAtOnce) {
+  Client& worker = block(2, "BLPOP q 0");
+  other_("RPUSH q a; SET q b");
+  EXPECT_KNOWN_FAULT(!worker.receive(1, 1s).starts_with('['), "only commands that remove elements wait for its claim");
+}
+
+TEST_F(ThreeNodes, AWaiterOfANodeThatHasLeftHoldsUpNoPop) {
+  block(0, "BLPOP q 0");
+  front_.node(0).kill();
+  front_.node(0).is_member = false;
+  other_("SET a 1");
+  EXPECT_EQ(other_.receive(other_.send("RPUSH q a; LPOP q"), kAtOnce), R"(1; "a")");
+}
+
 TEST_F(ThreeNodes, AFlushOfAnotherDatabaseMakesNoWaiterTry) {
   other_("XGROUP CREATE s g $ MKSTREAM");
   block(0, "XREADGROUP GROUP g me BLOCK 0 STREAMS s >");
