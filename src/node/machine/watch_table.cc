@@ -17,6 +17,7 @@ constexpr UnixMs kUnheardMs = 1000;  // then a holder is called anyway, so that 
 constexpr UnixMs kUnaskedMs = 5000;  // and this much later it is silent, though no transaction waits for it
 constexpr UnixMs kForgivenMs = 600;  // of silence. No client has timed out or been moved by then
 constexpr UnixMs kInquiryMs = 5000;  // longer than any transaction waits
+constexpr size_t kKeyBytesOfReads = WatchTable::kKeyBytesMax / 4;  // that the scope kRead keeps in a crowded table
 constexpr size_t kNoteKindsOfBehaviour4 = 2;
 
 uint64_t key_hash(uint64_t address, uint64_t database, View key) { return hash64(key, address + database); }
@@ -259,6 +260,18 @@ void WatchTable::take(feed::Incarnation origin, const HeldWatchNews& news) {
     watch.holder = origin;
     watch.left_at = now_;
     watch.is_held = true;
+  }
+  // Those that only read keep their keys, and can fill the table sooner than their holders would end any.
+  if (news.only_read.empty() || key_bytes_ <= kKeyBytesMax / 2) return;
+  std::multimap<keyspace::Version, Place, std::greater<>> newest_first;
+  for (auto place = watches_.begin(); place != watches_.end(); ++place) {
+    if (place->second.scope == Scope::kRead && !left_at(place->second))
+      newest_first.emplace(place->second.since, place);
+  }
+  size_t bytes = 0;
+  for (const auto& [since, place] : newest_first) {
+    bytes += key_bytes_of(place->second);
+    if (bytes > kKeyBytesOfReads) erase(place);
   }
 }
 

@@ -14,7 +14,8 @@ constexpr feed::Incarnation kHolder = 1;
 constexpr feed::Incarnation kOther = 2;
 constexpr uint64_t kAddress = 77;
 
-class Watches : public ::testing::Test {
+// For each behaviour that has the table.
+class Watches : public ::testing::TestWithParam<uint32_t> {
  protected:
   void SetUp() override { pass(0); }
 
@@ -76,10 +77,14 @@ class Watches : public ::testing::Test {
   uint64_t last_watch = 0;
   std::map<Bytes, keyspace::Version> changed_at;
   WatchTable::Judgement judgement;
-  uint32_t behaviour = kBehaviourVersion;
+  uint32_t behaviour = GetParam();
 };
+INSTANTIATE_TEST_SUITE_P(, Watches, ::testing::Range(4U, kBehaviourVersion + 1));
 
-TEST_F(Watches, OneLeftBehindGuardsOnlyItsAddressAndItsKeysAndOnlyAfterAChange) {
+class WatchesOfBehaviour5 : public Watches {};
+INSTANTIATE_TEST_SUITE_P(, WatchesOfBehaviour5, ::testing::Values(kBehaviourVersion));
+
+TEST_P(Watches, OneLeftBehindGuardsOnlyItsAddressAndItsKeysAndOnlyAfterAChange) {
   leave(watch({"gold", "price"}));
   EXPECT_EQ(buy(), Verdict::kRuns);
   change("price");
@@ -91,7 +96,7 @@ TEST_F(Watches, OneLeftBehindGuardsOnlyItsAddressAndItsKeysAndOnlyAfterAChange) 
   EXPECT_EQ(judge({"SELECT 3", "SET hat 1", "SELECT 0", "GET gold"}), Verdict::kDiscarded);
 }
 
-TEST_F(Watches, ANewerOneDoesNotStandForAnOlderAndAKeyKeepsItsFirstPoint) {
+TEST_P(Watches, ANewerOneDoesNotStandForAnOlderAndAKeyKeepsItsFirstPoint) {
   const uint64_t older = watch({"gold"});
   change("gold");
   tell(kHolder, WatchedKeys{older, kAddress, 0, {"gold", "price"}});
@@ -101,7 +106,7 @@ TEST_F(Watches, ANewerOneDoesNotStandForAnOlderAndAKeyKeepsItsFirstPoint) {
   EXPECT_EQ(buy(), Verdict::kDiscarded);
 }
 
-TEST_F(Watches, TheMinuteBeginsWhenItIsLeftBehind) {
+TEST_P(Watches, TheMinuteBeginsWhenItIsLeftBehind) {
   const uint64_t id = watch({"gold"});
   change("gold");
   pass(300'000, true);
@@ -113,7 +118,7 @@ TEST_F(Watches, TheMinuteBeginsWhenItIsLeftBehind) {
   EXPECT_TRUE(table.watches().empty());
 }
 
-TEST_F(Watches, ALiveOneContestsUntilItsHolderHasAnsweredForThatTransaction) {
+TEST_P(Watches, ALiveOneContestsUntilItsHolderHasAnsweredForThatTransaction) {
   watch({"gold"});
   change("gold");
   EXPECT_EQ(judge({"SET gold 7"}, {.address = kAddress, .number = 1}, kHolder), Verdict::kRuns);
@@ -127,33 +132,34 @@ TEST_F(Watches, ALiveOneContestsUntilItsHolderHasAnsweredForThatTransaction) {
   EXPECT_EQ(buy(), Verdict::kRuns);
 }
 
-TEST_F(Watches, ASilentHolderLeavesThemBehindUnlessItIsSoonHeardAgain) {
+TEST_P(Watches, ASilentHolderLeavesThemBehindUnlessItIsSoonHeardAgain) {
   watch({"gold"});
   change("gold");
   ask(10);
-  keep_bouncing(WatchTable::kAnswerMs - 100);
+  const auto wait = [&](UnixMs ms) { behaviour == 4 ? pass(ms) : keep_bouncing(ms); };
+  wait(WatchTable::kAnswerMs - 100);
   EXPECT_EQ(buy(), Verdict::kContested);
-  keep_bouncing(200);
+  wait(200);
   EXPECT_EQ(buy(), Verdict::kDiscarded);
   tell(kHolder, WatchNews{});
   EXPECT_EQ(buy(), Verdict::kContested);
   answer();
   EXPECT_EQ(buy(), Verdict::kRuns);
-  pass(7000);
+  pass(behaviour == 4 ? 2500 : 7000);
   answer();
   EXPECT_EQ(buy(), Verdict::kDiscarded);
 }
 
-TEST_F(Watches, AStallOfTheLogMakesNoHolderSilent) {
+TEST_P(Watches, AStallOfTheLogMakesNoHolderSilent) {
   watch({"gold"});
   change("gold");
   ask(10);
-  table.on_time(now += 4000, behaviour);
+  table.on_time(now += behaviour == 4 ? 100'000 : 4000, behaviour);  // from 5, its silence counts after 5 s
   keep_bouncing(300);
   EXPECT_EQ(buy(), Verdict::kContested);
 }
 
-TEST_F(Watches, AWriteThatHoldsUpAllNodesMakesNoHolderSilentFromBehaviour5) {
+TEST_P(WatchesOfBehaviour5, AWriteThatHoldsUpAllNodesMakesNoHolderSilentFromBehaviour5) {
   for (const uint32_t each : {4, 5}) {
     behaviour = each;
     table = {};
@@ -166,7 +172,7 @@ TEST_F(Watches, AWriteThatHoldsUpAllNodesMakesNoHolderSilentFromBehaviour5) {
   }
 }
 
-TEST_F(Watches, AnExecThatWasUndoneLeavesItGuardingItsKeysFromBehaviour5) {
+TEST_P(WatchesOfBehaviour5, AnExecThatWasUndoneLeavesItGuardingItsKeysFromBehaviour5) {
   for (const uint32_t each : {4, 5}) {
     behaviour = each;
     const uint64_t id = watch({"gold"});
@@ -179,7 +185,7 @@ TEST_F(Watches, AnExecThatWasUndoneLeavesItGuardingItsKeysFromBehaviour5) {
   }
 }
 
-TEST_F(Watches, OneThatIsStillHeldGetsAWholeMinuteIfItsNodeThenDies) {
+TEST_P(WatchesOfBehaviour5, OneThatIsStillHeldGetsAWholeMinuteIfItsNodeThenDies) {
   tell(kHolder, HeldWatchNews{.left_behind = {watch({"gold"})}});
   change("gold");
   pass(50'000, true);
@@ -189,7 +195,7 @@ TEST_F(Watches, OneThatIsStillHeldGetsAWholeMinuteIfItsNodeThenDies) {
   EXPECT_TRUE(table.watches().empty());
 }
 
-TEST_F(Watches, ThoseOfADeadNodeEndThoughNobodyAsks) {
+TEST_P(Watches, ThoseOfADeadNodeEndThoughNobodyAsks) {
   watch({"gold"});
   change("gold");
   pass(WatchTable::kGuardMs);
@@ -198,14 +204,14 @@ TEST_F(Watches, ThoseOfADeadNodeEndThoughNobodyAsks) {
   EXPECT_TRUE(table.watches().empty());
 }
 
-TEST_F(Watches, ThoseOfAFormerMemberAreLeftBehindAtOnce) {
+TEST_P(Watches, ThoseOfAFormerMemberAreLeftBehindAtOnce) {
   watch({"gold"});
   change("gold");
   table.keep_members({});
   EXPECT_EQ(buy(), Verdict::kDiscarded);
 }
 
-TEST_F(Watches, AfterItsOwnExecItGuardsOnlyAgainstAResend) {
+TEST_P(Watches, AfterItsOwnExecItGuardsOnlyAgainstAResend) {
   for (const bool has_failed : {false, true}) {
     const uint64_t id = watch({"gold"});
     apply_purchase({.commands = id, .watch = id}, {.committed = !has_failed, .discarded = has_failed});
@@ -218,7 +224,7 @@ TEST_F(Watches, AfterItsOwnExecItGuardsOnlyAgainstAResend) {
   }
 }
 
-TEST_F(Watches, KeysThatHaveNoRoomCountAsAnyKeyAndAsChanged) {
+TEST_P(Watches, KeysThatHaveNoRoomCountAsAnyKeyAndAsChanged) {
   const uint64_t unlisted = watch({});
   EXPECT_EQ(judge({"SET hat 1"}), Verdict::kContested);
   tell(kHolder, WatchNews{.ended = {unlisted}});
@@ -228,7 +234,18 @@ TEST_F(Watches, KeysThatHaveNoRoomCountAsAnyKeyAndAsChanged) {
   EXPECT_EQ(judge({"SET hat 1"}), Verdict::kDiscarded);
 }
 
-TEST_F(Watches, AFloodOfThemCostsItsOwnAddressAndFillsNothing) {
+TEST_P(WatchesOfBehaviour5, ThoseThatOnlyReadGiveWayBeforeAnyOther) {
+  leave(watch({"hat"}));
+  for (uint64_t count = 0; count < 200; ++count) {
+    const uint64_t id = watch({Bytes(16 * kKiB, 'k')}, 5);
+    tell(kHolder, HeldWatchNews{.only_read = {{id, count}}});
+  }
+  pass(100);
+  EXPECT_EQ(table.watches().at(last_watch).keys.size(), 1);
+  EXPECT_EQ(buy(), Verdict::kRuns);
+}
+
+TEST_P(Watches, AFloodOfThemCostsItsOwnAddressAndFillsNothing) {
   leave(watch({"gold"}));
   for (size_t count = 0; count < 2 * WatchTable::kWatchesMax; ++count) {
     leave(watch({std::to_string(count)}, 5));
