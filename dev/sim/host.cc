@@ -62,7 +62,7 @@ class Host::Socket final : public io::Socket {
     if (std::exchange(paused_, paused) && !paused) read_soon();
   }
   size_t unread() const override { return in_->received.size(); }
-  bool peer_has_finished() const override { return in_->finished || in_->broken; }
+  bool peer_has_finished() const override { return has_read_all_ || in_->finished || in_->broken; }
   Bytes peer_address() const override { return peer_; }
   Bytes local_address() const override { return fmt::format("{}:{}", host_.name_, port_); }
 
@@ -180,6 +180,7 @@ class Host::Socket final : public io::Socket {
       handler_->on_closed(absl::UnavailableError(
           fmt::format("{}: {}", peer_, connected_ ? "Connection reset by peer" : "Connection refused")));
     } else if (!paused_ && std::exchange(in_->finished, false)) {
+      has_read_all_ = true;
       handler_->on_closed(absl::OkStatus());
     }
   }
@@ -201,6 +202,7 @@ class Host::Socket final : public io::Socket {
   bool connected_ = true;
   bool paused_ = false;
   bool finished_ = false;  // sending
+  bool has_read_all_ = false;
   bool drain_watched_ = false;
   bool send_planned_ = false;
   bool read_planned_ = false;

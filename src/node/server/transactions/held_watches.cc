@@ -15,6 +15,7 @@ constexpr Duration kNewsPeriod = 20ms;
 constexpr Duration kPollPeriod = 50ms;
 constexpr Duration kPulsePeriod = 250ms;
 constexpr Duration kReviewPeriod = 500ms;
+constexpr Duration kCloseMax = 400ms;   // a close that has not proved clean by then counts as a break
 constexpr Duration kPauseMax = 1500ms;  // from one pulse to the next. No common client has timed out by then
 
 }  // namespace
@@ -124,6 +125,7 @@ void HeldWatches::on_close(const Connection& connection) {
     }
     if (clients_.draining() && news_alarm_->pending()) news_alarm_->this_turn();
   }
+  answer_deferred();
 }
 
 // Of a connection on a client thread, only the kernel may be asked. One that hangs up comes to the loop.
@@ -178,6 +180,11 @@ bool HeldWatches::is_left_behind(uint64_t id) const {
   return (all_.contains(id) && all_.at(id).is_leaving) || (entry != nullptr && entry->left_at);
 }
 
+bool HeldWatches::awaits_reset(uint64_t id) const {
+  const Connection* connection = connection_of(id);
+  return connection != nullptr && connection->placement.thread == nullptr && connection->was_closed_cleanly();
+}
+
 std::vector<uint64_t> HeldWatches::held_by(const Connection& connection) const {
   std::vector<uint64_t> ids;
   for (auto at = by_connection_.lower_bound({&connection, 0}); at != by_connection_.end() && at->first == &connection;
@@ -225,28 +232,60 @@ void HeldWatches::on_progress() {
 // A node that was paused may come to a question before it has seen to its sockets, so now and then it asks the kernel.
 void HeldWatches::answer(const WatchTable& table) {
   leave_all_if_away();
-  news_.answers = table.questions_for(clients_.backend.incarnation());
-  if (news_.answers.empty()) return send_news();
+  const std::vector<WatchQuestion> questions = table.questions_for(clients_.backend.incarnation());
+  if (questions.empty()) return send_news();
   const Instant now = clients_.loop.now();
   const bool polls = now - polled_at_ >= kPollPeriod;
   if (polls) polled_at_ = now;
   std::map<uint64_t, std::optional<bool>> has_moved;  // by each address in question
-  for (const WatchQuestion& question : news_.answers) {
+  for (const WatchQuestion& question : questions) {
     // A zone's map has one node for an address. Whichever that is by now, the client has used both.
     std::optional<bool>& moved = has_moved[question.address];
     if (question.map == own_map()) moved = true;
   }
+  std::map<uint64_t, std::vector<uint64_t>> closing;  // finished watches, by address
   for (auto& [id, held] : all_) {
     const auto moved = has_moved.find(held.address);
     if (moved == has_moved.end()) continue;
-    leave_if_broken(id, polls);
+    const bool may_end = held.finished_at && !held.was_closing && !is_left_behind(id);
+    leave_if_broken(id, polls && !may_end);
+    if (may_end && (awaits_reset(id) || (polls && held.connection->is_hanging_up())))
+      closing[held.address].push_back(id);
     if (held.finished_at || held.has_moved || held.connection->session().port != Port::kCluster) continue;
     if (!moved->second)
       moved->second = !clients_.locator.is_named_here(host_of(held.connection->socket()), Port::kCluster);
     held.has_moved = *moved->second;
     if (held.has_moved) leave_behind(id, held);
   }
+  for (const WatchQuestion& question : questions) {
+    const auto found = closing.find(question.address);
+    found == closing.end() ? news_.answers.push_back(question) : defer(question, found->second);
+  }
+  answer_deferred();
   send_news();
+}
+
+// A question comes up again with each bounce of its transaction. If later closes counted, it might never be answered.
+void HeldWatches::defer(const WatchQuestion& question, const std::vector<uint64_t>& watches) {
+  const bool is_known = std::ranges::any_of(deferred_, [&](const DeferredQuestion& deferred) {
+    const WatchQuestion& one = deferred.question;
+    return one.node == question.node && one.address == question.address && one.map == question.map &&
+           one.number == question.number;
+  });
+  if (!is_known) deferred_.push_back({question, watches, clients_.loop.now()});
+}
+
+void HeldWatches::answer_deferred() {
+  std::erase_if(deferred_, [&](const DeferredQuestion& deferred) {
+    const bool is_overdue = clients_.loop.now() - deferred.since >= kCloseMax;
+    for (const uint64_t id : deferred.watches) {
+      leave_if_broken(id, is_overdue);
+      if (!is_overdue && all_.contains(id) && !all_.at(id).is_broken) return false;
+    }
+    news_.answers.push_back(deferred.question);
+    news_alarm_->this_turn();
+    return true;
+  });
 }
 
 // Compares what this node holds with what the table has.

@@ -41,6 +41,7 @@ class HeldWatches {
   bool is_announced(uint64_t id) const;
   bool is_finished(uint64_t id) const;
   bool is_left_behind(uint64_t id) const;  // perhaps before the log has that
+  bool awaits_reset(uint64_t id) const;    // its connection's close looks clean so far
   void leave_if_broken(uint64_t id, bool polls);
   // After a pause of this node, or a loss of its network, closes may be lost, or come only after their transactions.
   void leave_all_if_away();
@@ -64,6 +65,12 @@ class HeldWatches {
     std::optional<uint64_t> finished_at;  // how much its connection had received by then
     bool was_closing = false;             // by then
   };
+  // It waits for closes that were under way when it came. Each will end a finished watch, or leave it behind.
+  struct DeferredQuestion {
+    machine::WatchQuestion question;
+    std::vector<uint64_t> watches;
+    Instant since;
+  };
 
   const machine::WatchTable::Watch* entry_of(uint64_t id) const;
   std::vector<uint64_t> held_by(const Connection& connection) const;
@@ -71,6 +78,8 @@ class HeldWatches {
   void forget(uint64_t id);
   void withdraw_delivered();
   void answer(const machine::WatchTable& table);
+  void defer(const machine::WatchQuestion& question, const std::vector<uint64_t>& watches);
+  void answer_deferred();
   void review(const machine::WatchTable& table);
   void restore(uint64_t id, Held& held);
   void make_room(const machine::WatchTable& table);
@@ -85,6 +94,7 @@ class HeldWatches {
   std::map<uint64_t, Held> all_;
   std::set<std::pair<const Connection*, uint64_t>> by_connection_;
   std::map<uint64_t, Receipt> receipts_;  // for the finished ones that are still announced by slot
+  std::vector<DeferredQuestion> deferred_;
   machine::WatchNews news_;
   machine::HeldWatchNews held_news_;
   bool is_news_urgent_ = false;

@@ -187,7 +187,8 @@ WatchKeeper::Finding WatchKeeper::look_over_table(Connection& connection, const 
     const WatchTable::Watch& watch = table.watches().at(id);
     const Connection* holder = held_.connection_of(id);
     // A close that the loop has yet to come to may prove clean, and so end a finished watch.
-    held_.leave_if_broken(id, !held_.is_finished(id) || connection.waited() >= kOvertakingMax);
+    held_.leave_if_broken(id,
+                          !held_.is_finished(id) || (connection.waited() >= kOvertakingMax && !held_.awaits_reset(id)));
     const bool is_left = held_.is_left_behind(id);
     needs_log = needs_log || is_left || holder == nullptr;
     if (is_first) awaited = std::max(awaited.value_or(0), watch.since);

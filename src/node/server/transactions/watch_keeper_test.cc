@@ -6,6 +6,7 @@
 #include "node/server/transactions/held_watches.h"
 #include "sim/cluster/connection.h"
 #include "sim/cluster/seeds.h"
+#include "testing/known_fault.h"
 #include "testing/machine_rig.h"
 
 namespace lockstep::server {
@@ -291,6 +292,64 @@ TEST_F(WatchLeftBehind, ByAnUnreadReplyWhateverWasSentBehindIt) {
   EXPECT_EQ(rival("GET gold"), "1");
 }
 
+TEST_F(WatchLeftBehind, ByACloseThatCameBeforeTheReplyThoughAProxyAcknowledgesThat) {
+  struct Proxy final : io::Socket::Handler {
+    void on_data(View /*bytes*/) override {}
+    void on_closed(const Status& /*cause*/) override {}
+  } proxy;
+  const std::unique_ptr<io::Socket> socket = shop.network.connect(cluster.client_address(0, Port::kStrict));
+  socket->start(proxy);
+  socket->output() += "WATCH gold\r\nSET gold 0\r\n";
+  world.run_for(500ms);
+  cluster.node(0).pause();
+  socket->output() += "MULTI\r\nINCR gold\r\nEXEC\r\nWATCH hat\r\nSET hat 1\r\n";
+  socket->finish_sending();
+  world.run_for(300ms);
+  cluster.node(0).resume();
+  world.run_for(1s);
+  EXPECT_EQ(buy(connect(1)), kDiscarded);
+}
+
+TEST_F(WatchLeftBehind, DoesNotMakeAScriptBounceForTheNumberOfItsKeys) {
+  Bytes command = "WATCH stock";
+  for (int count = 0; count < 300; ++count) command += fmt::format(" item{}", count);
+  Connection& watcher = connect(0);
+  ask(watcher, {command});
+  watcher.close();
+  world.run_for(100ms);
+  EXPECT_EQ(ask(connect(1), {"MULTI", "EVAL return(redis.call('INCR',KEYS[1])) 1 stock", "EXEC"}), kRan);
+  EXPECT_EQ(bounces(1), 0);
+}
+
+TEST_F(WatchLeftBehind, ByAResetThatFollowsACloseWhichItsResendHasAlreadyMet) {
+  struct Library final : io::Socket::Handler {
+    void on_data(View /*bytes*/) override {}
+    void on_closed(const Status& /*cause*/) override {}
+  } library;
+  Connection& next = connect(1);
+  EXPECT_EQ(buy(next), kRan);
+  const std::unique_ptr<io::Socket> socket = shop.network.connect(cluster.client_address(0, Port::kStrict));
+  socket->start(library);
+  socket->output() += "WATCH gold\r\nMULTI\r\nINCR gold\r\nEXEC\r\n";
+  world.run_for(500ms);
+  socket->finish_sending();
+  world.run_for(5ms);
+  const Bytes& outcome = send(next, purchase);
+  world.run_for(35ms);
+  world.network().reset("node0", "shop");
+  EXPECT_EQ(await(outcome), "INDOUBT");
+}
+
+TEST_F(WatchLeftBehind, KnownFaultByAnOutageOfTheLogThoughNoConnectionBreaks) {
+  spoiled_watch();
+  for (sim::Member& replica : cluster.replicas()) replica.pause();
+  world.run_for(3s);
+  for (sim::Member& replica : cluster.replicas()) replica.resume();
+  heal();
+  world.run_for(1s);
+  EXPECT_KNOWN_FAULT(buy(connect(1)) == kDiscarded, "a node cannot tell that from the loss of its own network");
+}
+
 TEST_F(WatchLeftBehind, ByAnExecThatWasUndoneGuardsItsKeysAndDoesNotPassForRun) {
   const std::vector<Bytes> costly{"MULTI", "INCR gold", "EVAL while(redis.call('GET','busy'))do(type)(1)end 0", "EXEC"};
   rival("LOCKSTEP SET work-limit-units 100000");
@@ -464,6 +523,26 @@ TEST_F(WatchLeftBehind, AFinishedOneEndsAtTheNextCheckAndSetOrQuitOrACleanClose)
     ending(watcher);
     world.run_for(1s);
     ASSERT_FALSE(table().watches().contains(id));
+    EXPECT_EQ(table().watches().empty(), watcher.closed());
+  }
+}
+
+TEST_F(WatchLeftBehind, IsNotOneThatIsAskedAboutDuringItsCleanClose) {
+  for (const size_t node : {1, 0}) {
+    std::vector<Connection*> watchers;
+    for (int count = 0; count < 60; ++count) {
+      Connection& watcher = *watchers.emplace_back(&connect(0));
+      ask(watcher, {"WATCH gold"});
+      ASSERT_EQ(buy(watcher), kRan);
+    }
+    world.run_for(200ms);
+    for (Connection* watcher : watchers) {
+      watcher->close();
+      world.run_for(20ms);
+      if (watcher == watchers.front()) send(connect(node), purchase);
+    }
+    EXPECT_EQ(replies.back(), kRan) << node;
+    world.run_for(62s);
   }
 }
 
