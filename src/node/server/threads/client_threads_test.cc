@@ -224,6 +224,17 @@ TEST_F(Threads, AReadThatHasMissedItsSnapshotIsInDoubtAndNeverSeesALaterWrite) {
   EXPECT_THAT(client_("INCR n; GET n; INCR n"), ::testing::MatchesRegex("1; .*INDOUBT this read had no effect.*; 2"));
 }
 
+TEST_F(Threads, AConnectionStaysOnTheLoopWhileATrackedWriteIsUnanswered) {
+  front_.stall_log();
+  client_.send("CLIENT TRACKING ON; INCR n; CLIENT TRACKING OFF; PING; PING; PING; PING; PING; PING");
+  front_.world.run_for(5ms);
+  EXPECT_EQ(node_.figure("connections_on_threads"), 0);
+  front_.stall_log(false);
+  client_.receive(9);
+  client_("PING");
+  EXPECT_EQ(node_.figure("connections_on_threads"), 1);
+}
+
 TEST_F(Threads, AConnectionStaysOnTheLoopWhileARequestThatNeededItIsUnanswered) {
   front_.stall_log();
   client_.send("PUBLISH news hello; PING; PING; PING; PING; PING; PING");
