@@ -4,6 +4,6 @@ Found by: a tester of the clients (a model). ioredis saved 100 KB every 50 ms, a
 
 **Cause.** Each command came in two reads, which passed for the sign of a long pipeline.
 
-**Fix.** [Bursts](pipeline-in-whole-commands-is-closed.md) are judged by their number of requests. Four of one request each end a pipeline.
+**Fix.** [Bursts](pipeline-in-whole-commands-is-closed.md) are judged by their number of requests. Four of one short request each end a pipeline, and [long ones do after 8 s](pipeline-of-large-values-is-closed.md).
 
 **Test.** `LostLog.MovesAClientWhoseCommandsEachComeInPieces`.

@@ -6,4 +6,6 @@ Found by: a tester of the clients (a model). In Sentinel mode, every later comma
 
 **Fix.** It is also closed at any command outside `MULTI` that comes 3 s after its first refusal. To count from the start of the outage would close a client that has been told nothing, perhaps after its guard has run out.
 
+At first this [also closed connections that had a watch](watching-connection-is-closed.md).
+
 **Test.** `LostLog.MovesAClientThatHasGivenUpARefusedWatch`.

@@ -214,13 +214,14 @@ Flow Pipeline::refuse(Refusal cause, View text) {
   if (cause != Refusal::kTryAgain && !require_loop()) return Flow::kLater;  // only the loop knows the node's state
   // Some libraries ask a sentinel or the map for another node only when they lose their connection. But on a new one,
   // they would go on with a transaction that has lost its WATCH, unless they are just beginning it again.
-  // A program that sends other commands seconds after a refusal has given that transaction up.
+  // A program that has no watch, and sends other commands seconds after its WATCH was refused, has given it up.
   Transaction* transaction = session_.transaction.get();
   bool can_move = refusals_.bars_writes();
   if (cause != Refusal::kTryAgain && transaction != nullptr && (transaction->bound || transaction->unguarded)) {
     if (!transaction->refused_at) transaction->refused_at = now();
-    can_move = (transaction->was_turned_down && session_.last_command->name == "watch") ||
-               (!transaction->open && now() - *transaction->refused_at >= kGivenUpAfter);
+    can_move =
+        (transaction->was_turned_down && session_.last_command->name == "watch") ||
+        (can_move && !transaction->bound && !transaction->open && now() - *transaction->refused_at >= kGivenUpAfter);
   }
   if (cause != Refusal::kTryAgain && is_routed(session_.port) && can_move && !refusals_.covering(inbox_.offset()) &&
       refusals_.may_close(clients_.sweeps()) && unanswered_.empty() &&

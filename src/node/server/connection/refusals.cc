@@ -22,6 +22,8 @@ constexpr uint64_t kManyArrivals = 5;
 constexpr Duration kGapMax = 250ms;
 constexpr Duration kGapAfterRefusalMax = 1s;
 constexpr uint64_t kLoneBurstsMax = 4;
+// Libraries write each long request of a pipeline by itself, so that it may well be a burst of its own.
+constexpr uint64_t kLongRequestBytes = 4 * kKiB;
 // A client that sends one short pipeline after another looks the same, and has to leave a node that does not serve.
 constexpr Duration kShortBurstMax = 100ms;
 constexpr Duration kMoveAfter = 8s;
@@ -74,9 +76,13 @@ Refusals::Sequel Refusals::sequel_of_burst(const Input& next, Instant now) {
   const bool may_be_part = burst_.requests > 1 &&
                            (goes_on || next.from - burst_.start >= kPacketBytesMin || burst_.arrivals >= kManyArrivals);
   if (!is_refused) return may_be_part ? Sequel::kToWrites : Sequel::kNone;
-  if (!goes_on || active_at_ - burst_.began > kShortBurstMax) streamed_at_ = now;
+  // A client that writes one large value after another leaves its link idle between them, which a pipeline does not.
+  const bool is_unbroken = burst_.requests > 1 || now - active_at_ <= kShortBurstMax;
+  if (!goes_on || (is_unbroken && active_at_ - burst_.began > kShortBurstMax)) streamed_at_ = now;
   if (next.may_move && now - streamed_at_ >= kMoveAfter) return Sequel::kNone;
   if (may_be_part) lone_bursts_left_ = std::clamp<uint64_t>(burst_.requests - 1, lone_bursts_left_, kLoneBurstsMax);
+  const bool is_long = burst_.arrivals > 1 || next.from - burst_.start >= kLongRequestBytes;
+  if (goes_on && is_long) lone_bursts_left_ = kLoneBurstsMax;
   if (lone_bursts_left_ == 0) return Sequel::kNone;
   --lone_bursts_left_;
   return Sequel::kToRefusal;

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "testing/front.h"
+#include "testing/known_fault.h"
 
 namespace lockstep::server {
 namespace {
@@ -51,13 +52,58 @@ TEST_F(LostLog, MovesAClientThatSendsOnePipelineAfterAnother) {
 }
 
 TEST_F(LostLog, MovesAClientWhoseCommandsEachComeInPieces) {
+  const std::vector<Bytes> pieces_and_pause{kIncrement.substr(0, 10), kIncrement.substr(10), "", "", ""};
+  front_.stall_log();
+  send_for(500ms, pieces_and_pause);
+  set_cut_off(true);
+  send_for(11s, pieces_and_pause);  // 8 s from its first refusal, which follows those in doubt
+  EXPECT_TRUE(client_.closed);
+}
+
+TEST_F(LostLog, DoesNotCloseAPipelineWhoseCommandsComeInPiecesWithoutAPause) {
   std::vector<Bytes> pieces;
   for (size_t start = 0; start < kIncrement.size(); start += 3) pieces.push_back(kIncrement.substr(start, 3));
   front_.stall_log();
   send_for(500ms, pieces);
   set_cut_off(true);
   send_for(4s, pieces);
-  EXPECT_TRUE(client_.closed);
+  EXPECT_FALSE(client_.closed);
+  EXPECT_THAT(client_.replies.back(), StartsWith("-NOTRUN"));
+}
+
+TEST_F(LostLog, InvitesNoResendOfAPipelineOfLongCommandsThatEachComeWhole) {
+  testing::Front::Client& client = front_.connect(0);
+  front_.stall_log();
+  for (int count = 0; count < 200; ++count) {
+    set_cut_off(count >= 10);
+    client.send("RPUSH saves " + Bytes(6000, 'x'));
+    front_.world.run_for(20ms);
+  }
+  ASSERT_EQ(client.replies.size(), 200);
+  EXPECT_THAT(client.replies.back(), StartsWith("-NOTRUN"));
+}
+
+TEST_F(LostLog, KnownFaultAPipelineWithAPacketForEachCommandIsClosed) {
+  send_for(100ms, {kIncrement});
+  set_cut_off(true);
+  send_for(3s, {kIncrement});
+  EXPECT_KNOWN_FAULT(client_.closed, "it is the same bytes as separate requests, and a library may resend all of it");
+}
+
+TEST_F(LostLog, KnownFaultAPipelineThatPausesForASecondIsClosed) {
+  send_for(100ms, {increments(40)});
+  set_cut_off(true);
+  send_for(1s, {increments(40)});
+  front_.world.run_for(1100ms);
+  send_for(1s, {increments(40)});
+  EXPECT_KNOWN_FAULT(client_.closed, "it is the same bytes as two pipelines, and a library may resend all of it");
+}
+
+TEST_F(LostLog, DoesNotCloseAClientThatIsWatching) {
+  EXPECT_EQ(client_("WATCH gold"), "OK");
+  set_cut_off(true);
+  send_for(10s, {kIncrement});
+  EXPECT_FALSE(client_.closed);
 }
 
 TEST_F(LostLog, MovesAClientThatHasGivenUpARefusedWatch) {
