@@ -173,9 +173,11 @@ void AnnouncedWatches::on_progress() {
   std::erase_if(watches_, [&](const auto& entry) {
     return uptime_ - entry.second.announced_at > kGuard + (is_by_address(entry.second.note) ? kRepeatPeriod : 2s);
   });
-  if (backend_.behaviour() > 3 || uptime_ / kRepeatPeriod == before / kRepeatPeriod) return;
+  if (uptime_ / kRepeatPeriod == before / kRepeatPeriod) return;
   for (const auto& [id, own] : own_) {
-    if (!std::ranges::binary_search(own.marks, kLeftBehind)) announcer_.post(note_by_address(id, {}));
+    // After the upgrade, the table takes over only those that are not finished.
+    const bool is_needed = backend_.behaviour() <= 3 || std::ranges::binary_search(own.marks, kFinished);
+    if (is_needed && !std::ranges::binary_search(own.marks, kLeftBehind)) announcer_.post(note_by_address(id, {}));
   }
 }
 
