@@ -12,9 +12,10 @@ After a move to the standby, its export to the emptied first cluster exited with
 
 ## The fix
 
-Only a `SET` from the log counts, since that shows an export at work. Of two exports in opposite directions the earlier one now ends, at the later one's first bookmark, and the later one may go on.
+A `SET` from the log counts, since that shows an export at work. That alone let a mistaken reverse export go on. So a bookmark in the copy counts too if it is the only key, as it is in the standby of an empty cluster.
+If the standby has other keys, only the earlier of two opposite exports ends, at the later one's first bookmark.
 So that it deletes nothing then, a first copy sends no `FLUSHALL` to a target that it has just found empty.
 
 ## Test
 
-`test_a_former_standby_is_exported_back` and `test_nor_by_way_of_another`.
+`test_a_former_standby_is_exported_back`, `test_nor_by_way_of_another` and `test_nor_by_way_of_one_that_has_keys_of_its_own`.

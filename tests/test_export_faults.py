@@ -182,6 +182,15 @@ def test_nor_by_way_of_another(pair, tmp_path):
     one, other = pair()
     with exporter(one, addresses(other), tmp_path) as out:
         await_output(out, "following")
+        with exporter(other, addresses(one), tmp_path, "back") as back:
+            assert back.wait(30) == 1 and "writes would go round" in back.output()
+
+
+def test_nor_by_way_of_one_that_has_keys_of_its_own(pair, tmp_path):
+    one, other = pair()
+    with exporter(one, addresses(other), tmp_path) as out:
+        await_output(out, "following")
+        write(other.client(), "SET", "stray", 1)
         gate = Gate(one.nodes[0].port)
 
         def write_before_the_copy(transaction):

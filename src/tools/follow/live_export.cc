@@ -145,6 +145,8 @@ class LiveExport {
       ++parts;
       errand_.progress([&] { return fmt::format("copying to {}: about {} keys", target_.address(), parts); });
     });
+    // A cluster to which the empty target is being exported has that export's bookmark, and no other key.
+    if (keys == 1) target_.expect_no_loop({&gathered_, 0, gathered_.size()});
     send_gathered();
     while (!stale_.empty()) send_stale(copy);
     while (follower_.next(copy.state.position)) continue;

@@ -152,7 +152,10 @@ void Target::expect_no_loop(Batch logged) const {
   const Bytes key_of_reverse = Bytes(kKeyPrefix) + standby_id_;
   logged.each([&](const keyspace::Effects::Command& command, size_t /*place*/) {
     if (command.words[0] == "SET" && command.words[1] == key_of_reverse)
-      fail("{} is itself exported to this cluster, so writes would go round for ever. Stop that export", address());
+      fail(
+          "{} is itself exported to this cluster, so writes would go round for ever. Stop that export, and delete the "
+          "key {} here",
+          address(), key_of_reverse);
     return true;
   });
 }
