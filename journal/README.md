@@ -131,6 +131,7 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [What is newly promised since 0.4.0, and what checks it](new-promises.md)
 - [A review of the node](review.md)
 - [System tests that failed by chance](tests-that-fail-by-chance.md)
+- [Leads that nobody has followed, and what held](untried-leads.md)
 
 ## Bugs
 
@@ -210,6 +211,12 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [Tools repeated passwords in their errors](tools-repeat-secrets.md)
 - [The directory of an interrupted restore joined the old cluster](unfinished-restore-joins-the-old-cluster.md)
 - [A second rendering of the chart changed the secrets](chart-changes-its-secrets.md)
+- [Going back from a standby was refused as a loop](export-back-passes-for-a-loop.md)
+- [A restart of the target hid its evictions](export-forgets-evictions.md)
+- [An export refused to resume, and spoke of a rebuild that never was](export-imagines-a-rebuild.md)
+- [After a skip, a script wrote to another field, and the restore exited with 0](skip-overlooks-other-fields.md)
+- [One kill of an export stopped the standby for as long as a leaderboard took to copy](standby-stalls-after-a-kill.md)
+- [`--flush` with a shard's file deleted a shard of which there was no sample](shard-guard-misses-unrecorded-keys.md)
 
 ### Client libraries and cluster mode
 
@@ -268,6 +275,11 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [After a node's return, redis-py scanned every key twice](cluster-client-scans-two-masters.md)
 - [After one MOVED, a node refused that address's DBSIZE for good](one-moved-refuses-every-dbsize.md)
 - [Between far regions, sentinels are late to name another node](sentinel-is-late-between-regions.md)
+- [A clean close left its finished watch behind](clean-close-leaves-a-watch.md)
+- [Watches that had only read filled the table, and another address lost its transactions](finished-reads-fill-the-watch-table.md)
+- [A finished watch lapsed after an upgrade from 0.4.0](finished-watch-lapses-after-an-upgrade.md)
+- [A write of the Node.js wrapper overtakes those that were refused (open)](node-wrapper-is-overtaken.md)
+- [A node closed a watching connection, and its EXEC ran unguarded](watching-connection-is-closed.md)
 
 ### Upgrades
 
@@ -377,6 +389,10 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [SENTINEL MASTERS named a node that was long dead](numbered-name-of-a-dead-node.md)
 - [A script's TIME ran ahead of the time by which its keys expire](script-time-runs-ahead.md)
 - [A step back of the boot clock stopped the timers](step-back-stops-the-timers.md)
+- [Moves left addresses in the crew that had no disk](moves-leave-phantoms.md)
+- [An old directory took another node out of the crew](old-directory-evicts-another-node.md)
+- [A rebuild from a node's copy forgot removals and earlier orders](rebuild-forgets-removals.md)
+- [After going back and upgrading again, a member was told that it had been removed](member-is-told-it-was-removed.md)
 
 ### Users and settings
 
@@ -465,6 +481,8 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [A lone pop under ONCE got NOTRUN in place of a close](resent-pop-gets-notrun.md)
 - [After a node's restart, its waiters passed older ones](restarted-node-knows-no-waiters.md)
 - [A long line of waiters timed out beside its elements](long-line-times-out-beside-elements.md)
+- [A dead node's waiter slowed its key for good](dead-nodes-waiter-slows-its-key.md)
+- [A slow pipeline of large values was closed in its middle](pipeline-of-large-values-is-closed.md)
 
 ### Copies, disks and catching up
 

@@ -1,5 +1,7 @@
 # The simulator blamed a deposed leader for an entry that was committed after it
 
+Found by: the simulator.
+
 One seed in 50,000 (2140677, at 02c12d9c) ended with "log1 leads without position 992, which a node has applied". That reads as lost data, so we traced it before any speed work.
 
 Printing each replica's term, last entry and commit whenever they changed gave this, with five replicas:

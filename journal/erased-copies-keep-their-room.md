@@ -4,7 +4,7 @@
 
 **Cause.** A transaction's copy of a record never shrinks. Once the record was shed it no longer counted, but an erased or short value was not worth the disk, so its whole allocation stayed.
 
-**Fix.** A copy with over a quarter to spare is made again at its size, when its command ends or it is shed. No charge changes, so old logs replay alike, and now safely. The case peaks at 112 MB.
+**Fix.** A copy with over a quarter to spare is made again at its size, when its command ends or it is shed. No charge changes, so old logs replay alike, and now safely. That job now peaks at 112 MB.
 
 | Option | Verdict |
 | --- | --- |

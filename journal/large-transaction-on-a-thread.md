@@ -4,6 +4,6 @@
 
 **Cause.** The cache makes room for the copies of a large request when the loop sees a connection grow. A transaction of small commands never needed the loop.
 
-**Fix.** A connection whose transaction holds over 512 KB goes to the loop and stays there, as one with a single request of that size does. The case peaks at 227 MB. Parsing such a transaction now takes the loop's time.
+**Fix.** A connection whose transaction holds over 512 KB goes to the loop and stays there, as one with a single request of that size does. The node now peaks at 227 MB. Parsing such a transaction now takes the loop's time.
 
 **Test.** `Threads.ALargeTransactionOfSmallCommandsIsGatheredOnTheLoop`.

@@ -1,5 +1,7 @@
 # `replica add` said OK and added nothing, and `remove-node` never ended
 
+Found by: the simulator.
+
 Two of 50,000 simulator seeds on 02c12d9c waited in vain for recovery. Both looked like faults of recovery, after a twin and an emptied replica.
 That guess was wrong: both were operators' commands. No client's data was at stake. The tests are in `log/replica/orders_test.cc`.
 

@@ -2,7 +2,7 @@
 
 These runs were of the speed work that followed 0.5.0. It is the commit 6d7f590c, with its journal, and its changes for speed are not in the program.
 
-**The problem.** Every figure for the customer's row came from runs of six seconds, and five of six kept the limits. The goal is for ten minutes. When we at last ran it that long, **it missed by far.**
+**The problem.** Every figure for the headline workload came from runs of six seconds, and five of six kept the limits. The goal is for ten minutes. When we at last ran it that long, **it missed by far.**
 
 These are row `p50` or `p35` of `tools/headline.py`, with `make build`, after 30 s of warm-up. Each is one run, on a machine that ran nothing else. The first was on another host than the other two.
 

@@ -1,5 +1,7 @@
 # One window of writes for the whole cluster
 
+Found by: a run on 250 machines.
+
 **The problem.** [On 250 machines](hundreds-of-machines.md), 148 nodes lost their leases in the same second of a bulk load. Each could have 1,024 writes in flight, so together they logged 256,000 before any could
 hear that another lagged. A node applies some 100,000 a second, and a lease lasts 2 s. [The throttle](slow-nodes.md) cannot take back what is logged.
 

@@ -1,0 +1,77 @@
+# Leads that nobody has followed, and what held
+
+Testers (all models) tried 0.5.0, and then the fixes for 0.6.0. This is what they left, so that the next can start here. Confirmed faults are in the [known issues](../docs/known-issues.md).
+A lead comes from reading the code unless it says *seen*. Those marked *0.5.0* were noted on that release, and not looked at again.
+
+## The log
+
+- *Seen three times:* just after a node moved, killing two replicas of three and starting one gave no service in 15 s. The log waited for the old address as a witness.
+- Removing a node while another's move is pending may leave a phantom member (`discharge`). This was noted before [directories had labels](moves-leave-phantoms.md).
+- `checkpoints_on_distinct_disks` ignores a waiting node whose origin is another address, so [the small replica's deadlock](small-replica-keeps-nodes-out.md) should remain if rebooted nodes also move.
+- The simulator moves only serving nodes, to fresh addresses, and its orders give up no writes.
+
+**Not tried:** distant elections, `is_outvoted` with wrong clocks, damaged `crew` files since their fix, and all nodes away past the drop time and returning one by one.
+
+**Held:** nine runs of 3 minutes of restarts, wipes, moves, removals, replica swaps, `recover` and `rebuild` under load, five of them beside older releases. 70 orders that gave up writes, with the absent members returning in any order. Parallel removals, also with a full log.
+
+## Copies, disks and large jobs
+
+- *Seen* with the index 98% full (96 MB, 18 million keys) under overwrites: `LOCKSTEP DIGEST` got `TRYAGAIN` in two runs of three, where 0.5.0 answered. Audits may starve likewise. Once a backup gave writers `TRYAGAIN`, and once an emptied node did not serve in 60 s.
+- *Seen* beside large jobs: questions for a master or the slots got `TRYAGAIN` after 4.5 s. They may wait in the log behind the heavy write (`server/routing/liveness.cc`).
+- While all donors decline (`kNoDonor`), an outgrown node exits as too small, and a doubted one erases its store to replay an untrimmed log.
+- A `Brake` with no room at its start holds all writes while the copy moves. A full index gives it none.
+- A restored node that is killed between a salvage and its first save may be refused by `Directory::examine`.
+- In a tie beside older nodes, those want `node` deleted and new ones want `chosen`. An older node never removes `chosen`, so that counts as a fresh choice at its upgrade.
+- An abandoned `before_commit` leaves `commit_wait_` set, so the next long write does not wait.
+- No test pins behaviour 4's erasure of abandoned parts at another request's first part.
+
+**Not tried** on the fixes: failed syncs on a real disk, memory cgroups, network cuts, choosing after a real tie, kills in the size check, copies across `recover`, scans on snapshots, and faults of the overflow file.
+
+**Held:** 17 jobs with their work limits bisected beside 0.5.0 and 0.4.0. 142 trials of damage, old directories and kills in mid-copy. Following backups through lost replicas and upgrades. 9,483 writes with heavy jobs under 25 faults. On 0.5.0, 31,800 reads beside scripts that overflow to disk, and 41 odd Lua scripts.
+
+## Clients
+
+- A watch whose `EXEC` was rejected keeps its keys while its pooled connection lives. Each new connection's first transaction on them waits 250 ms, and a much later restart makes it discard.
+- Under behaviour 3, finished watches can push live ones out of the 8,192.
+- A library that closes with a reset (`SO_LINGER` 0) leaves its last finished watch behind at every close.
+- A stream group's readers may overstay their timeout without limit while their line is served.
+- Waiters that try together can be served out of order, if the first takes several elements and a push lands between the others' tries.
+- `messages_due` stays set if the waiting command is turned down, so the next may pass newer messages.
+- *0.5.0:* a successful `WATCH` clears `unguarded` after a refused one, so `EXEC` runs without the refused keys. A `WATCH` that got `MOVED` or `NOPERM` never sets it.
+- *0.5.0:* `INFO keyspace`, `FLUSHALL` and scripts that are sent to all masters have no guard against two masters.
+- *0.5.0:* `Census::tick` forgets no dead node while its own refuses commands. Just after an outage of over 3 s, scripts may count no live subscribers.
+- *0.5.0:* a blocking pop's first try does not check whether its client has hung up.
+- *0.5.0:* `SentinelEvents` keeps and polls every numbered name that an address has asked for. Client threads share the lazily filled `Rules::allows_once_`. `Delivery::close_all_concerned` closes pattern subscribers that nothing queued could match.
+- *Seen on 0.5.0:* `BITFIELD ... OVERFLOW FAIL` that only lengthens a string sends no invalidation, as in Valkey.
+
+**Not tried:** real partitions, distant nodes, growth of memory over a long run, and keys that ioredis misses in a scan around a failover. On the fixes: hiredis, redis-py after 4.3, reads among writes on busy client threads, and moves on the cluster port.
+
+**Held:** 258,000 check-and-sets, scripts, resends and pops through both upgrades. Random connection commands on all ports, and a checker of caches, messages, groups and scans, under kills and pauses. On 0.5.0, 1.9 million pipelined commands against Valkey.
+
+These suspicions of 0.5.0 **did not reproduce:**
+
+| looked for | tried |
+| --- | --- |
+| lost writes or wrong reads under the benchmark's load and faults | 3.75 million operations with 12 kills and pauses, and 813,000 reads verified. One machine, with no partition or power loss |
+| doubled or lost writes in redis-py's asyncio client | 7.4.0, shared by 16 to 64 tasks, with 48 pauses, on the cluster, Sentinel and strict ports: 322,000 pushes |
+| lost updates or missed own writes as the map moves ioredis | 5 and 6 in cluster mode, with 45 moves: 66,000 watched increments |
+
+## Tools
+
+- 0.5.0's export ignores the bookmark's new words, so going back in the middle of a staged write would add the rest to the old value. Going forward in the middle of a write asks for 0.5.0, which may be unable to follow an upgraded cluster.
+- An empty shard's file from Valkey lists no slots, so it may pass for a whole server's, and flush the others.
+- After an import's `--flush`, a follower of another name writes on for up to 5 s.
+- A full standby may have no room for a key that is staged again after a kill.
+- *Seen once:* `changes --memory 64mb` peaked at 117 MB, and took 87 s in place of 21, on a larger node's scripts. It also makes a checkpoint for each entry that restores a trimmed stream with pending entries.
+- The Node.js wrapper counts only successes as headway, so a long burst of errors renews no patience.
+- *0.5.0:* `import --follow` has 256 KB in flight, so between regions it takes under 2 MB/s. It repairs keys in doubt only when it is level, which behind a busy source is never.
+- *0.5.0:* with `--replace`, a key that has expired in the file deletes the cluster's live one. A key that pops have emptied stays held, so the source's `FLUSHALL` deletes a later key of that name.
+- *0.5.0:* `Backfill::on_reply` believes one replica's "trimmed", though another with a larger `--retain` may have the entries.
+- *0.5.0:* `backup` and `restore` refuse a directory that holds only `lost+found`. `redis-cli --functions-rdb` looks refused.
+- *Seen once on 0.5.0:* `import --follow` left a stream with other delivery counts than the source's. 13,300 stream commands, compared one by one, did not show it again.
+- *Seen on 0.5.0:* with short deadlines on fields, an import differed from a Valkey 9.1.0 primary in 5 keys, as did the replica that it read from. `replica lead` beside replicas of 0.4.0 tries for 15 s, and says only "closed the connection".
+- *Seen:* `test_differential.py` with Valkey 9.1 as its reference fails the same 27 tests on both releases.
+
+**Not tried:** power loss or failed syncs under a tool, a skewed clock on a target or source, old RDB encodings, a real Redis Cluster's shards, TLS, and faults during `init` and `up`. On the fixes: the Python wrapper, and a node's `--skip`.
+
+**Held:** random commands and large effects exported to Valkey and to a standby under kills. Resuming 0.5.0's export. An unrelated `--skip` before 30,000 random commands. On 0.5.0, interrupted backups, ten rotations of the secret on one machine, and 200,000 random commands beside 0.4.0.
