@@ -48,13 +48,13 @@ A lead comes from reading the code unless it says *seen*. Those marked *0.5.0* w
 
 **Held:** 258,000 check-and-sets, scripts, resends and pops through both upgrades. Random connection commands on all ports, and a checker of caches, messages, groups and scans, under kills and pauses. On 0.5.0, 1.9 million pipelined commands against Valkey.
 
-These suspicions of 0.5.0 **did not reproduce:**
+These earlier sightings, which were never explained, **did not reproduce** on 0.5.0:
 
 | looked for | tried |
 | --- | --- |
-| lost writes or wrong reads under the benchmark's load and faults | 3.75 million operations with 12 kills and pauses, and 813,000 reads verified. One machine, with no partition or power loss |
-| doubled or lost writes in redis-py's asyncio client | 7.4.0, shared by 16 to 64 tasks, with 48 pauses, on the cluster, Sentinel and strict ports: 322,000 pushes |
-| lost updates or missed own writes as the map moves ioredis | 5 and 6 in cluster mode, with 45 moves: 66,000 watched increments |
+| [a wrong answer in the benchmark, and an old inventory in its audit](fault-checks.md) | 3.75 million operations with 12 kills and pauses, and 813,000 reads verified. One machine, with none of the partitions and power losses that preceded the second |
+| [pushes that redis-py's asyncio client doubled](redis-py-resends-after-a-new-map.md) | 7.4.0, shared by 16 to 64 tasks, with 48 pauses, on the cluster, Sentinel and strict ports: 322,000 pushes |
+| [lost watched increments](watch-lost-at-a-new-deal.md) as nodes were added, and a missed own write | ioredis 5 and 6 in cluster mode, with 45 moves: 66,000 watched increments |
 
 ## Tools
 
