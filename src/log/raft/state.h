@@ -49,7 +49,8 @@ struct Copy {
   Stamp last;             // be it only in a checkpoint from before a restart
   AddressTag origin = 0;  // the member whose directory it is, if it knows
   Position checkpointed = 0;
-  UnixMs time = 0;  // of the last entry that it has applied
+  UnixMs time = 0;            // of the last entry that it has applied
+  std::vector<Address> left;  // seats that its directory has had, by moves that have yet to be logged
 };
 using Copies = std::map<NodeStart, Copy>;
 

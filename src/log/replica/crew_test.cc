@@ -249,5 +249,24 @@ TEST_P(Crew, TheNodesInTouchAtARebuildCountThoughALogIsKept) {
   EXPECT_EQ(standing().first, 1);
 }
 
+TEST_P(Crew, ARecoveryDoesNotAwaitTheAddressesThatANodeHasJustLeft) {
+  begin();
+  world().run_for(1s);
+  for (const size_t from : {1, 3, 4}) {
+    cluster().node_machine(from).kill();
+    start_on(cluster().node_machine(from).disk().copy());
+    world().run_for(400ms);
+  }
+  ASSERT_EQ(standing().nodes.size(), 6);
+  for (size_t i = 0; i < 3; ++i) replica(i).kill();
+  cluster().node_machine(0).kill();
+  for (size_t i = 0; i < 3; ++i) replica(i).start();
+  world().run_for(5s);
+  EXPECT_FALSE(cluster().leader().has_value());
+  cluster().node_machine(0).disk().wipe();
+  cluster().node_machine(0).start();
+  EXPECT_TRUE(world().run_until([&] { return cluster().leader().has_value(); }, 10s)) << report();
+}
+
 }  // namespace
 }  // namespace lockstep::log

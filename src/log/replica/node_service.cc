@@ -23,6 +23,29 @@ bool can_give(const feed::Report& report, Position commit) {
          (report.state == feed::NodeState::kCatchingUp && report.applied >= commit);
 }
 
+// See raft::Copy::left. Copies of a directory share its label, so that alone shows nothing of a seat in the crew.
+std::vector<raft::Address> seats_left_by(const feed::Caller& caller, raft::AddressTag origin,
+                                         const raft::Membership& members) {
+  const raft::Seat* own = members.find_seat(caller.address);
+  if (own == nullptr || members.in_crew(caller.address) || origin != raft::tag_of(caller.address) ||
+      caller.claim().position < own->incarnation)
+    return {};
+  const uint32_t label = feed::provenance_in(own->description).label;
+  std::vector<raft::Address> left;
+  std::vector<feed::Provenance> moves;
+  for (const auto& [address, seat] : members.seats) {
+    const feed::Provenance provenance = feed::provenance_in(seat.description);
+    if (label == 0 || provenance.label != label || seat.incarnation > own->incarnation) continue;
+    if (&seat != own) left.push_back(address);
+    if (!members.in_crew(address)) moves.push_back(provenance);
+  }
+  std::erase_if(left, [&](const raft::Address& address) {
+    const auto began_there = [&](const feed::Provenance& move) { return move.is_from(address); };
+    return members.in_crew(address) && std::ranges::none_of(moves, began_there);
+  });
+  return left;
+}
+
 // For a member that has lost its seat. `seat` is the one that its address has now, if any.
 feed::Dismissed dismissal_of(const feed::Caller& caller, const raft::Seat* seat) {
   const bool replaced = seat != nullptr && seat->nonce != caller.nonce && seat->incarnation > caller.incarnation;
@@ -81,7 +104,8 @@ void NodeService::on_hello(Guest& guest, feed::Hello hello) {
   guest.checkpointed = hello.vitals.report.checkpointed;
   host_.wake();
   core_.copies_in_touch()[guest.caller.start()] = {guest.caller.claim(), hello.origin, guest.checkpointed,
-                                                   guest.caller.bookmark.time};
+                                                   guest.caller.bookmark.time,
+                                                   seats_left_by(guest.caller, hello.origin, core_.log().latest())};
   core_.witnesses_in_touch()[guest.caller.start()] = {guest.caller.epoch, hello.vitals.seen};
   if (guest.caller.incarnation != 0) {
     census_.hear(hello.vitals, guest.heard);
