@@ -67,8 +67,10 @@ Status Node::start() {
     RETURN_IF_ERROR(adopt_copy(gate, store::open(gate->env(), store_options())));
   }
   endpoint_.serve(wire::Service::kSnapshot, [this](std::unique_ptr<wire::Link> link) {
-    if (outbox_if_current() == nullptr || disputed() || copy_->machine().usage().is_making_room) return;
+    if (outbox_if_current() == nullptr || disputed()) return;
     catchup::Donor& donor = copy_->donor();
+    // A full store under load is always making room, so that alone is no reason to decline.
+    if (donor.has_just_hung_up() && copy_->machine().usage().is_making_room) return;
     behaviour() >= kBehaviourWithHistory ? donor.accept(std::move(link)) : donor.accept_legacy(std::move(link));
   });
   endpoint_.serve(wire::Service::kRoom, [this](std::unique_ptr<wire::Link> link) {

@@ -151,5 +151,31 @@ TEST_F(SmallDiskJoins, ItServesIfTheDataFitsAndAgainOnceTheClusterIsFull) {
   EXPECT_TRUE(world.run_until([&] { return cluster.healthy(); }, 15s));
 }
 
+// A snapshot keeps the store short of room here, as a heavy load does on a real disk.
+TEST_F(SmallDiskJoins, ItGetsACopyFromANodeThatIsAlwaysMakingRoom) {
+  ASSERT_TRUE(write_to_the_log(8 * kMiB));
+  sim::Member& donor = sim::add_node(cluster, 256 * kMiB, 16 * kMiB);
+  ASSERT_TRUE(world.run_until([&] { return cluster.healthy(); }, 15s));
+  constexpr int kKeys = 7 * 64;
+  const auto set = [&](int key) {
+    return ask({"SET", std::to_string(key), testing::random_bytes(world.rng(), 16 * kKiB)});
+  };
+  for (int key = 0; key < kKeys; ++key) ASSERT_EQ(set(key), "OK");
+  machine::Machine& machine = *donor.node()->machine();
+  std::vector<std::shared_ptr<const store::Snapshot>> snapshots;
+  for (int write = 0; !machine.usage().is_making_room; ++write) {
+    ASSERT_LT(write, 2000);
+    ASSERT_EQ(set(write % kKeys), "OK");
+    if (write % 4 == 0) machine.checkpoint([&](auto snapshot) { snapshots.push_back(std::move(snapshot)); });
+    world.run_for(50ms);
+  }
+  cluster.node(1).retire();
+
+  sim::Member& late = sim::add_node(cluster, 256 * kMiB, 16 * kMiB);
+  ASSERT_TRUE(world.run_until([&] { return cluster.healthy(); }, 15s));
+  EXPECT_EQ(late.figure("snapshots_installed"), 1);
+  EXPECT_TRUE(machine.usage().is_making_room);
+}
+
 }  // namespace
 }  // namespace lockstep::node

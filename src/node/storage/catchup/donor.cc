@@ -9,6 +9,7 @@ namespace {
 constexpr size_t kReceiversMax = 4;
 constexpr size_t kHeldBytesMax = 8 * kMiB;  // for all receivers
 constexpr Duration kTurnPoll = 1ms;
+constexpr Duration kRestAfterHangingUp = 2s;  // for merges to free what the snapshots kept
 
 }  // namespace
 
@@ -42,7 +43,8 @@ void Donor::on_entry_applied() {
 bool Donor::is_giving() const { return std::ranges::any_of(transfers_, &Transfer::holds_snapshot); }
 
 void Donor::hang_up() {
-  transfers_.remove_if([](const auto& transfer) { return transfer->holds_snapshot(); });
+  if (transfers_.remove_if([](const auto& transfer) { return transfer->holds_snapshot(); }) > 0)
+    rests_until_ = loop_.now() + kRestAfterHangingUp;
 }
 
 void Donor::accept(std::unique_ptr<wire::Link> link) {

@@ -33,6 +33,7 @@ class Donor {
   void accept_legacy(std::unique_ptr<wire::Link> link);  // see legacy/messages.h
   void on_entry_applied();
   void hang_up();  // on the receivers that have snapshots, which frees the disk space that those keep
+  bool has_just_hung_up() const { return loop_.now() < rests_until_; }
   void close() { transfers_.clear(); }
   uint64_t bytes_sent() const { return bytes_sent_; }
   uint64_t chunks_sent() const { return chunks_sent_; }
@@ -51,6 +52,7 @@ class Donor {
   std::list<std::shared_ptr<Transfer>> transfers_;
   std::deque<std::weak_ptr<Transfer>> due_;  // to read a chunk
   bool reading_ = false;
+  Instant rests_until_;
   std::unique_ptr<io::Alarm> turn_;
   std::unique_ptr<io::Worker> worker_;
   std::unique_ptr<io::Worker> prompt_worker_;  // for small data
