@@ -8,7 +8,12 @@ void Vouchers::note(feed::Incarnation origin, View operation) {
   Other& other = others_[origin];  // it may have joined and left meanwhile
   if (kind_of(operation) != Kind::kStrain) return void(other.needed = true);
   const std::optional<Voucher> voucher = deserialize<Voucher>(operation.substr(1));
-  other.has_finished |= operation.substr(1) == Voucher::kFinished;
+  if (operation.substr(1).starts_with(Voucher::kFinished)) {
+    if (const auto units = deserialize<uint64_t>(operation.substr(1 + Voucher::kFinished.size()))) {
+      other.has_finished = true;
+      units_of_write_ = *units;
+    }
+  }
   is_passed_ |= voucher ? voucher->applied > own_.applied : operation.substr(1) == Voucher::kAhead;
   if (!voucher) return void(other.needed |= operation.substr(1) == Voucher::kAhead);
   if (voucher->applied > own_.applied) {

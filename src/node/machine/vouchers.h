@@ -19,8 +19,10 @@ namespace lockstep::machine {
 
 // The detail of a strain. Releases up to 0.3.0 give none, and ignore it.
 struct Voucher {
-  static constexpr View kAhead = "a";     // in its place, from a node that has passed one which is held up
-  static constexpr View kFinished = "f";  // likewise, from behaviour 5: see member/commit_wait.h
+  static constexpr View kAhead = "a";  // in its place, from a node that has passed one which is held up
+  // Likewise, from behaviour 5: see member/commit_wait.h. The write's units follow, so it is longer than any voucher
+  // that begins so.
+  static constexpr View kFinished = "fn";
 
   keyspace::Version applied = 0;
   Position received = 0;
@@ -39,6 +41,7 @@ class Vouchers {
   // Grows while some other member says that it is still running the same operation. 0 if none does, or one has passed
   // it.
   Position sign_of_unfinished() const;
+  uint64_t units_of_write() const { return units_of_write_; }  // 0 until some member has finished it
 
  private:
   struct Other {
@@ -49,6 +52,7 @@ class Vouchers {
 
   Voucher own_;
   bool is_passed_ = false;
+  uint64_t units_of_write_ = 0;
   absl::flat_hash_map<feed::Incarnation, Other> others_;
 };
 

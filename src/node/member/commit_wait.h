@@ -3,6 +3,8 @@
 // A node must stop serving once another has been ahead of it for a lease. Over a write of several seconds, equal nodes
 // differ by that much. So one that has run it says that it has finished, and puts off its commit while others say that
 // they are still running it. Until then all vouch for each other (machine/vouchers.h). This decides no outcome.
+//
+// A node that is too slow to finish within that wait says the same word at once, so that nobody waits for it in vain.
 #pragma once
 
 #include <algorithm>
@@ -17,7 +19,10 @@ class CommitWait {
   static constexpr Duration kRunMin = 1200ms;
 
   CommitWait(Instant began_at, Instant now)
-      : heard_at_(now), until_(now + std::min<Duration>(2 * (now - began_at), kWaitMax)) {}
+      : heard_at_(now), until_(now + std::min<Duration>(kRunsWaited * (now - began_at), kWaitMax)) {}
+
+  // For a node that has done only `units` of a write when another has finished it.
+  static bool is_in_vain(uint64_t units, uint64_t units_of_write) { return units < units_of_write / (1 + kRunsWaited); }
 
   void hear(const machine::Vouchers& vouchers, Instant now) {
     const Position sign = vouchers.sign_of_unfinished();
@@ -30,6 +35,7 @@ class CommitWait {
   }
 
  private:
+  static constexpr int kRunsWaited = 2;
   static constexpr Duration kWaitMax = 10s;
   static constexpr Duration kSilenceMax = 800ms;
   static constexpr Duration kLeaseLeftMin = 700ms;

@@ -193,16 +193,26 @@ void Copy::seek_vouchers() {
   const Instant now = loop_.now();
   const machine::Vouchers vouchers = machine_->applier().vouchers(owner_.incarnation());
   owner_.on_vouched(inquiry_.has_had_time(now) ? vouchers.vouched_by_any() : vouchers.vouched());
-  if (commit_wait_) commit_wait_->hear(vouchers, now);
+  commit_wait_ ? commit_wait_->hear(vouchers, now) : waive_wait_if_in_vain(vouchers.units_of_write());
   if (inquiry_.is_due(owner_.lease_left()) && propose(machine::Kind::kStrain, Inquiry::kQuestion))
     inquiry_.on_asked(now);
+}
+
+bool Copy::say_finished(uint64_t units_of_write) {
+  return propose(machine::Kind::kStrain, Bytes(machine::Voucher::kFinished) + serialize(units_of_write));
+}
+
+void Copy::waive_wait_if_in_vain(uint64_t units_of_write) {
+  const machine::Applier& applier = machine_->applier();
+  if (!applier.suspended() || !CommitWait::is_in_vain(applier.units_so_far(), units_of_write)) return;
+  const keyspace::Version applied = applier.voucher().applied;
+  if (waived_wait_at_ != applied && say_finished(units_of_write)) waived_wait_at_ = applied;
 }
 
 bool Copy::may_commit(Instant began_at) {
   const Instant now = loop_.now();
   if (!commit_wait_) {
-    if (now - began_at < CommitWait::kRunMin || !propose(machine::Kind::kStrain, machine::Voucher::kFinished))
-      return true;
+    if (now - began_at < CommitWait::kRunMin || !say_finished(machine_->applier().units_so_far())) return true;
     commit_wait_.emplace(began_at, now).hear(machine_->applier().vouchers(owner_.incarnation()), now);
   }
   if (commit_wait_->is_over(now, owner_.lease_left())) commit_wait_.reset();

@@ -118,6 +118,8 @@ class Copy final : private machine::Machine::Listener {
   }
 
   void pace();
+  bool say_finished(uint64_t units_of_write);
+  void waive_wait_if_in_vain(uint64_t units_of_write);
   void seek_vouchers();
   void on_strain(feed::Incarnation origin, View detail);
   void introduce();
@@ -150,7 +152,8 @@ class Copy final : private machine::Machine::Listener {
   SharedDuty audits_;
   Inquiry inquiry_;
   std::optional<CommitWait> commit_wait_;
-  SharedDuty answers_;  // to others' inquiries
+  keyspace::Version waived_wait_at_ = 0;  // what it had applied when it last told the others not to wait for it
+  SharedDuty answers_;                    // to others' inquiries
   Throttle throttle_;
   Instant others_serve_until_;  // as far as their writes show
   WriteSlowdown slowdown_;

@@ -138,6 +138,27 @@ TEST_F(SlowCores, ANodeThatTakesTwiceAsLongOverALongWriteKeepsServing) {
   EXPECT_EQ(answers[Kind::kReply], 1);
 }
 
+TEST_F(SlowCores, NobodyWaitsForANodeThatIsTooSlowToFinishALongWriteInTime) {
+  slow_down(10);
+  const auto outage_ms = [&](Duration turn_of_last_node) {
+    const auto& counters = cluster.node(0).node()->machine()->admission().counters();
+    const auto earlier = counters.heavy_writes;
+    send(0, 1, 900'000);
+    EXPECT_TRUE(world.run_until([&] { return counters.heavy_writes > earlier; }, 2s));
+    const Duration began = world.now();
+    cluster.node(2).machine.loop().processor().set_costs({.turn = turn_of_last_node});
+    for (const int replies = answers[Kind::kReply]; answers[Kind::kReply] == replies && world.now() < began + 1min;) {
+      send(1, 1, 1);
+      await_answers();
+    }
+    return (world.now() - began) / 1ms;
+  };
+  const auto usual_ms = outage_ms(60us);
+  world.run_for(10s);
+  EXPECT_LT(outage_ms(400us), usual_ms + 1000);
+  EXPECT_EQ(doubts_at[0], 2) << "both long writes ran";
+}
+
 TEST_F(SlowCores, LargeWritesAreServedBesideLoadersThatCrowdTheWayToTheLog) {
   slow_down(2);
   for (int loader = 0; loader < 3; ++loader) {

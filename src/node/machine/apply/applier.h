@@ -36,7 +36,8 @@ class Applier {
   Position shown() const { return in_entry_ ? state_.position + 1 : state_.position; }
   bool between_entries() const { return !in_entry_; }
   bool suspended() const { return executor_.suspended(); }
-  bool waits_in_sweep_of_another() const;  // node, for the disk
+  uint64_t units_so_far() const { return executor_.units_so_far(); }  // of the suspended operation
+  bool waits_in_sweep_of_another() const;                             // node, for the disk
   std::optional<UnixMs> next_time() const {
     return queue_.entry_count() == 0 ? std::nullopt : std::optional(queue_.first_entry().time);
   }

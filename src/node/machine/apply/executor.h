@@ -46,6 +46,7 @@ class Executor {
   void begin_entry();
   bool has_begun() const { return current_.has_begun; }
   bool suspended() const { return lane_.running(); }  // between two slices of a long operation
+  uint64_t units_so_far() const { return suspended() && ran_in_ != nullptr ? ran_in_->units() : 0; }
   bool full() const { return !state_.catalog.capacity.holds(cache_.total()); }
   // Whether the latest entry has changed as much as the disk can hold twice.
   bool needs_checkpoint() const { return state_.catalog.capacity.needs_checkpoint(cache_.total(), changed_in_entry_); }
