@@ -393,6 +393,7 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [An old directory took another node out of the crew](old-directory-evicts-another-node.md)
 - [A rebuild from a node's copy forgot removals and earlier orders](rebuild-forgets-removals.md)
 - [After going back and upgrading again, a member was told that it had been removed](member-is-told-it-was-removed.md)
+- [A recovery waited for ever for addresses that a node had just left](recovery-awaits-addresses-just-left.md)
 
 ### Users and settings
 
@@ -519,6 +520,8 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [One damaged disk destroyed both sound copies](missing-file-passes-for-a-choice.md)
 - [After a restore, nodes with too small a disk were let in](small-disks-pass-after-a-restore.md)
 - [A donor held its index twice, and passed `--memory`](snapshot-holds-the-index-twice.md)
+- [In a full and busy cluster, no node would be a donor](busy-donors-all-decline.md)
+- [One slow node made a large job stop all writes for three times as long](slow-node-holds-commits.md)
 
 ### Commands, cold data and memory
 

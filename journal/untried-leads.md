@@ -5,14 +5,17 @@ A lead comes from reading the code unless it says *seen*. Those marked *0.5.0* w
 
 ## The log
 
-- *Seen three times:* just after a node moved, killing two replicas of three and starting one gave no service in 15 s. The log waited for the old address as a witness.
 - Removing a node while another's move is pending may leave a phantom member (`discharge`). This was noted before [directories had labels](moves-leave-phantoms.md).
 - `checkpoints_on_distinct_disks` ignores a waiting node whose origin is another address, so [the small replica's deadlock](small-replica-keeps-nodes-out.md) should remain if rebooted nodes also move.
+- Nodes that were seeded from a copy share a label for good, so [one's old directory may evict another](old-directory-evicts-another-node.md).
+- `Reckoning::gap_` has no end of life while it is unjudged. Try a second fault after a clock jump that nobody reported on.
+- *Seen once:* a step of the round trip from 150 to 250 ms gave seconds of `CLUSTERDOWN`. At 380 ms a bounce would probably put a watched transaction in doubt.
+- The state's time can be 50 ms past its entry's, and exports and `restore` by time compare the two.
 - The simulator moves only serving nodes, to fresh addresses, and its orders give up no writes.
 
 **Not tried:** distant elections, `is_outvoted` with wrong clocks, damaged `crew` files since their fix, and all nodes away past the drop time and returning one by one.
 
-**Held:** nine runs of 3 minutes of restarts, wipes, moves, removals, replica swaps, `recover` and `rebuild` under load, five of them beside older releases. 70 orders that gave up writes, with the absent members returning in any order. Parallel removals, also with a full log.
+**Held:** nine runs of 3 minutes of restarts, wipes, moves, removals, replica swaps, `recover` and `rebuild` under load, five of them beside older releases. 70 orders that gave up writes, with the absent members returning in any order. Parallel removals, also with a full log. 112 faults of one machine's clocks, and 3.1 million scripts with `TIME`.
 
 ## Copies, disks and large jobs
 
@@ -36,6 +39,8 @@ A lead comes from reading the code unless it says *seen*. Those marked *0.5.0* w
 - A library that closes with a reset (`SO_LINGER` 0) leaves its last finished watch behind at every close.
 - A stream group's readers may overstay their timeout without limit while their line is served.
 - Waiters that try together can be served out of order, if the first takes several elements and a push lands between the others' tries.
+- *Seen once:* a waiter was passed beside long pipelines. `Waiters::may_pass` goes by a barrier's round trip, which does not show a claim that queues behind them.
+- A former master that is master again for a moment forgets which clients it owes a refusal (`unwarned`).
 - `messages_due` stays set if the waiting command is turned down, so the next may pass newer messages.
 - *0.5.0:* a successful `WATCH` clears `unguarded` after a refused one, so `EXEC` runs without the refused keys. A `WATCH` that got `MOVED` or `NOPERM` never sets it.
 - *0.5.0:* `INFO keyspace`, `FLUSHALL` and scripts that are sent to all masters have no guard against two masters.
@@ -61,6 +66,7 @@ These earlier sightings, which were never explained, **did not reproduce** on 0.
 - 0.5.0's export ignores the bookmark's new words, so going back in the middle of a staged write would add the rest to the old value. Going forward in the middle of a write asks for 0.5.0, which may be unable to follow an upgraded cluster.
 - An empty shard's file from Valkey lists no slots, so it may pass for a whole server's, and flush the others.
 - After an import's `--flush`, a follower of another name writes on for up to 5 s.
+- `may_fail_alone` trusts `XGROUP`, `XCLAIM` and `XADD`, which an older Redis may refuse only as they run. With a lost reply, an export would not see that.
 - A full standby may have no room for a key that is staged again after a kill.
 - *Seen once:* `changes --memory 64mb` peaked at 117 MB, and took 87 s in place of 21, on a larger node's scripts. It also makes a checkpoint for each entry that restores a trimmed stream with pending entries.
 - The Node.js wrapper counts only successes as headway, so a long burst of errors renews no patience.
@@ -74,4 +80,4 @@ These earlier sightings, which were never explained, **did not reproduce** on 0.
 
 **Not tried:** power loss or failed syncs under a tool, a skewed clock on a target or source, old RDB encodings, a real Redis Cluster's shards, TLS, and faults during `init` and `up`. On the fixes: the Python wrapper, and a node's `--skip`.
 
-**Held:** random commands and large effects exported to Valkey and to a standby under kills. Resuming 0.5.0's export. An unrelated `--skip` before 30,000 random commands. On 0.5.0, interrupted backups, ten rotations of the secret on one machine, and 200,000 random commands beside 0.4.0.
+**Held:** random commands and large effects exported to Valkey and to a standby under kills. Four failovers and failbacks. Resuming 0.5.0's export. An unrelated `--skip` before 30,000 random commands. On 0.5.0, interrupted backups, ten rotations of the secret on one machine, and 200,000 random commands beside 0.4.0.
