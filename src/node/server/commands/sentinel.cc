@@ -16,6 +16,7 @@ using Location = Locator::Location;
 constexpr size_t kOtherSentinelsMax = 4;  // some libraries connect to all that they hear of
 constexpr size_t kNumbersListed = 16;     // redis-py knows only the names that SENTINEL MASTERS lists
 constexpr Duration kSilenceMax = 2s;      // of a node that is listed under a numbered name
+constexpr Duration kNumberedWaitMax = 2s;
 constexpr View kNoSuchMaster = "ERR No such master with that name";
 
 // Of this zone alone, since those of another name other nodes.
@@ -113,7 +114,10 @@ bool numbered_nodes_are_known(Call& call) {
 
 // An empty list, unlike an error, makes redis-py try the next sentinel.
 Flow masters(Call& call) {
-  if (!call.connection.read_refusal() && !numbered_nodes_are_known(call)) return LocateJob::wait(call);
+  // Probes go through the log. While that takes none, the numbered names must not keep a client from the first.
+  const bool may_wait = !call.connection.read_refusal() && call.clients.backend.hindrance().empty() &&
+                        call.connection.waited() < kNumberedWaitMax;
+  if (may_wait && !numbered_nodes_are_known(call)) return LocateJob::wait(call);
   return with_master(call, {}, [&](const Location* first, View host) {
     call.reply().array(first == nullptr ? 0 : 1 + kNumbersListed);
     if (first == nullptr) return;

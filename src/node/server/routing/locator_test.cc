@@ -343,6 +343,15 @@ TEST(Locator, TheListOfMastersNamesNoNodeThatDiedWhileNobodyAsked) {
               AllOf(HasSubstr("lockstep-15"), Not(HasSubstr(R"("7002")"))));
 }
 
+TEST(Locator, TheListOfMastersComesThoughTheLogTakesNoProbes) {
+  Front front(3);
+  const Bytes from = resident_of(front, 0);
+  front.world.run_for(3s);
+  front.node(0).hears_notes = false;
+  Client& client = front.connect(0, Port::kSentinel, from);
+  EXPECT_THAT(client.receive(client.send("SENTINEL MASTERS"), 2500ms), HasSubstr(R"("7000")"));
+}
+
 TEST(Locator, TheLogIsQuietUnlessSomebodyAsksOrListens) {
   Front front(3);
   front.world.run_for(10s);
