@@ -32,6 +32,11 @@ Flow reject_unknown(Call& call) {
     call.connection.close();
     return Flow::kDone;
   }
+  // Such a transaction is aborted wherever it is sent again, so its watch has nothing left to guard.
+  if (call.session.in_multi()) {
+    call.clients.watch_keeper.on_unwatch(call.connection);
+    call.session.transaction->logged_watch.reset();
+  }
   return reject(call, commands::unknown(call.args));
 }
 

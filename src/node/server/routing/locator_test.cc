@@ -346,10 +346,14 @@ TEST(Locator, TheListOfMastersNamesNoNodeThatDiedWhileNobodyAsked) {
 TEST(Locator, TheListOfMastersComesThoughTheLogTakesNoProbes) {
   Front front(3);
   const Bytes from = resident_of(front, 0);
+  ask(front, 0, Port::kSentinel, from, "SENTINEL MASTERS");
   front.world.run_for(3s);
   front.node(0).hears_notes = false;
   Client& client = front.connect(0, Port::kSentinel, from);
-  EXPECT_THAT(client.receive(client.send("SENTINEL MASTERS"), 2500ms), HasSubstr(R"("7000")"));
+  client.send("SENTINEL MASTERS");
+  front.world.run_for(2100ms);
+  front.connect(1)("STRICT GET k");  // here only that stirs the nodes, as a real log's beats do
+  EXPECT_THAT(client.receive(1, 100ms), HasSubstr(R"("7000")"));
 }
 
 TEST(Locator, TheLogIsQuietUnlessSomebodyAsksOrListens) {

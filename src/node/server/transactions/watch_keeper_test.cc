@@ -375,6 +375,15 @@ TEST_F(WatchLeftBehind, ByAnExecThatOnlyReadGuardsOnlyTheSameCommands) {
   EXPECT_EQ(ask(connect(1), look), kDiscarded);
 }
 
+TEST_F(WatchLeftBehind, IsNotOneWhoseTransactionCanRunNowhere) {
+  Connection& watcher = connect(0);
+  ask(watcher, {"WATCH gold"});
+  EXPECT_EQ(ask(watcher, {"MULTI", "INCR", "EXEC"}), kDiscarded);
+  drop_unread();
+  EXPECT_EQ(buy(connect(1)), kRan);
+  EXPECT_EQ(buy(connect(1)), kRan);
+}
+
 TEST_F(WatchLeftBehind, KnowsAResendThatHasAScriptsTextInPlaceOfItsDigest) {
   const Bytes script = "return(redis.call('INCR','gold'))";
   Connection& watcher = connect(0);
