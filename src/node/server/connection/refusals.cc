@@ -78,7 +78,8 @@ Refusals::Sequel Refusals::sequel_of_burst(const Input& next, Instant now) {
   if (!is_refused) return may_be_part ? Sequel::kToWrites : Sequel::kNone;
   // A client that writes one large value after another leaves its link idle between them, which a pipeline does not.
   const bool is_unbroken = burst_.requests > 1 || now - active_at_ <= kShortBurstMax;
-  if (!goes_on || (is_unbroken && active_at_ - burst_.began > kShortBurstMax)) streamed_at_ = now;
+  const bool fills_link = burst_.requests == 1 && burst_.arrivals > 1 && now - active_at_ <= active_at_ - burst_.began;
+  if (!goes_on || fills_link || (is_unbroken && active_at_ - burst_.began > kShortBurstMax)) streamed_at_ = now;
   if (next.may_move && now - streamed_at_ >= kMoveAfter) return Sequel::kNone;
   if (may_be_part) lone_bursts_left_ = std::clamp<uint64_t>(burst_.requests - 1, lone_bursts_left_, kLoneBurstsMax);
   const bool is_long = burst_.arrivals > 1 || next.from - burst_.start >= kLongRequestBytes;

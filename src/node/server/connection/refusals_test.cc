@@ -66,9 +66,18 @@ TEST_F(LostLog, DoesNotCloseAPipelineWhoseCommandsComeInPiecesWithoutAPause) {
   front_.stall_log();
   send_for(500ms, pieces);
   set_cut_off(true);
-  send_for(4s, pieces);
+  send_for(12s, pieces);
   EXPECT_FALSE(client_.closed);
   EXPECT_THAT(client_.replies.back(), StartsWith("-NOTRUN"));
+}
+
+TEST_F(LostLog, DoesNotCloseAPipelineThatKeepsItsLinkBusyHoweverLongTheOutage) {
+  const std::vector<Bytes> pieces{kIncrement.substr(0, 5), kIncrement.substr(5, 5), kIncrement.substr(10)};
+  front_.stall_log();
+  send_for(500ms, pieces);
+  set_cut_off(true);
+  send_for(12s, pieces);
+  EXPECT_FALSE(client_.closed);
 }
 
 TEST_F(LostLog, InvitesNoResendOfAPipelineOfLongCommandsThatEachComeWhole) {

@@ -36,7 +36,8 @@ std::optional<Locator::Locations> Locator::Inquiry::locate(const Query& query, D
   const feed::Incarnation first = found.front().node;
   if (first == locator_.backend_.incarnation() || locator_.liveness_.has_answered(first, *began_at_)) return found;
   if (locator_.liveness_.was_heard_within(first, silence_max)) return found;
-  locator_.liveness_.ask(awaited_ = first, *began_at_);
+  locator_.liveness_.ask(first, *began_at_);
+  if (silence_max == 0us) awaited_ = first;  // else the inquiry may yet do without its answer
   return std::nullopt;
 }
 
