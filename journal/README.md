@@ -280,6 +280,7 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [A finished watch lapsed after an upgrade from 0.4.0](finished-watch-lapses-after-an-upgrade.md)
 - [A write of the Node.js wrapper overtakes those that were refused (open)](node-wrapper-is-overtaken.md)
 - [A node closed a watching connection, and its EXEC ran unguarded](watching-connection-is-closed.md)
+- [A malformed transaction left its watch behind](malformed-transaction-leaves-its-watch.md)
 
 ### Upgrades
 
@@ -394,6 +395,7 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [A rebuild from a node's copy forgot removals and earlier orders](rebuild-forgets-removals.md)
 - [After going back and upgrading again, a member was told that it had been removed](member-is-told-it-was-removed.md)
 - [A recovery waited for ever for addresses that a node had just left](recovery-awaits-addresses-just-left.md)
+- [SENTINEL MASTERS failed while the log took no writes](list-of-masters-waits-for-the-log.md)
 
 ### Users and settings
 
@@ -484,6 +486,7 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [A long line of waiters timed out beside its elements](long-line-times-out-beside-elements.md)
 - [A dead node's waiter slowed its key for good](dead-nodes-waiter-slows-its-key.md)
 - [A slow pipeline of large values was closed in its middle](pipeline-of-large-values-is-closed.md)
+- [An outage of over 8 s closed a pipeline of large values](long-outage-closes-a-pipeline.md)
 
 ### Copies, disks and catching up
 
