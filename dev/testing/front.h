@@ -54,6 +54,7 @@ class Front {
     uint32_t behaviour() const override { return behaviour_in_force; }
     ClusterId cluster() const override { return 1; }
     std::vector<feed::Member> members() const override;
+    size_t member_count() const override { return std::ranges::count(front_.nodes_, true, &Node::is_member); }
     const keyspace::Settings& settings() const override { return front_.data.catalog.settings; }
     machine::DatabaseSize database_size(int /*database*/) const override { return {}; }
     std::vector<machine::Figure> figures() const override { return {}; }
