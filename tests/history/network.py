@@ -4,7 +4,6 @@ A cut drops packets silently and in one direction. Clients, which run here, alwa
 """
 
 import subprocess
-import uuid
 from pathlib import Path
 from typing import Iterable
 
@@ -13,7 +12,6 @@ from harness import Process, wait_until
 # Put before a command, gives it a network in which it may do all this, and touches nothing of the machine's.
 PRIVATE = ["unshare", "--map-root-user", "--net"]
 ROUTER = "10.213.0.1"
-BOOT_ID = "/proc/sys/kernel/random/boot_id"
 
 
 def available() -> bool:
@@ -37,14 +35,10 @@ class Network:
 
     def add_host(self) -> tuple[str, list[str]]:
         """Its address, and what to put before a command to run it there."""
-        # Members tell machines apart by their boot ids, and a write from another machine takes a shorter way.
-        boot_id = self._directory / f"boot_id{len(self._holders)}"
-        boot_id.write_text(str(uuid.uuid4()))
-        hold = ["sh", "-c", f'mount --bind "$0" {BOOT_ID} && exec sleep infinity', boot_id]
-        holder = Process(["unshare", "--net", "--mount", *hold], self._directory / "namespaces.log")
+        holder = Process(["unshare", "--net", "--mount", "sleep", "infinity"], self._directory / "namespaces.log")
         holder.start()
         self._holders.append(holder)
-        wait_until(lambda: Path(f"/proc/{holder.pid}/root{BOOT_ID}").read_text() == boot_id.read_text(), "a namespace")
+        wait_until(lambda: Path(f"/proc/{holder.pid}/comm").read_text() == "sleep\n", "a namespace")
         host, link = f"10.213.1.{len(self._holders)}", f"host{len(self._holders)}"
         enter = ["nsenter", f"--target={holder.pid}", "--net", "--mount", "--wd"]
         _ip([f"link add name {link} type veth peer name eth0 netns {holder.pid}", f"link set {link} up"])

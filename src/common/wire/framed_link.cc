@@ -28,10 +28,7 @@ Status denial(fmt::format_string<Args...> format, Args&&... args) {
 }  // namespace
 
 FramedLink::FramedLink(io::Loop& loop, std::unique_ptr<io::Socket> socket, const ClusterId& cluster)
-    : socket_(std::move(socket)),
-      cluster_(cluster),
-      machine_(loop.machine_id()),
-      resume_(loop.alarm([this] { consume({}); })) {
+    : socket_(std::move(socket)), cluster_(cluster), resume_(loop.alarm([this] { consume({}); })) {
   socket_->start(*this);
 }
 
@@ -47,7 +44,7 @@ void FramedLink::greet(Service service, View callee_name) {
 void FramedLink::announce(View callee_name) {
   announced_ = cluster_;
   Bytes added;
-  Encoder(added).fixed(kDialect).string(callee_name).fixed(machine_);
+  Encoder(added).fixed(kDialect).string(callee_name).fixed(uint64_t{0});  // 0.5.0 wants those 8 bytes
   write_frame(Kind::kGreeting, {kMagic, bytes_of(kWireVersion), bytes_of(service_), bytes_of(announced_), added});
 }
 
@@ -184,7 +181,6 @@ void FramedLink::handle_greeting(View payload) {
   if (!heard_greeting_) {
     peer_dialect_ = fields.fixed<uint8_t>();
     callee_name_heard_ = fields.string();
-    if (peer_dialect_ >= 2) peer_machine_ = fields.fixed<uint64_t>();
   }
   if (!fields.ok()) return reject_header({});
   heard_greeting_ = true;

@@ -30,7 +30,6 @@ class FramedLink final : public Link, io::Socket::Handler {
   ClusterId peer_cluster() const override { return peer_cluster_; }
   View callee_name() const override { return callee_name_heard_; }
   uint8_t peer_dialect() const override { return peer_dialect_; }
-  bool spans_machines() const override { return machine_ != 0 && peer_machine_ != 0 && machine_ != peer_machine_; }
 
  private:
   enum class Kind : uint8_t { kMessage, kGreeting, kRefusal };
@@ -53,7 +52,6 @@ class FramedLink final : public Link, io::Socket::Handler {
 
   std::unique_ptr<io::Socket> socket_;
   const ClusterId& cluster_;
-  const uint64_t machine_;
   std::unique_ptr<io::Alarm> resume_;
   Link::Handler* handler_ = nullptr;
   Callback<void(Service)> greeted_;
@@ -61,7 +59,6 @@ class FramedLink final : public Link, io::Socket::Handler {
   ClusterId announced_ = 0;
   ClusterId peer_cluster_ = 0;
   uint8_t peer_dialect_ = 0;
-  uint64_t peer_machine_ = 0;
   Bytes callee_name_heard_;
   Bytes held_;  // a frame's beginning, or whole frames that arrived during a pause
   std::optional<Status> socket_closed_;

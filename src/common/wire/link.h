@@ -15,7 +15,7 @@ constexpr size_t kMessageBytesMax = 24 * kMiB;
 constexpr uint8_t kDialect = 3;
 
 // What a connection is for. One listening port serves several.
-enum class Service : uint8_t { kRaft = 1, kFeed, kAdmin, kSnapshot, kNodes, kShare, kRing, kRoom };
+enum class Service : uint8_t { kRaft = 1, kFeed, kAdmin, kSnapshot, kNodes, kShare, kRing, kRoom, kClock };
 
 // Destroying a link closes it and ends its callbacks; that is allowed inside one of them.
 class Link {
@@ -46,8 +46,6 @@ class Link {
   // said.
   virtual View callee_name() const { return {}; }
   virtual uint8_t peer_dialect() const { return 0; }
-  // Both ends have named their machines (io::Loop::machine_id), which dialect 1 does not, and those differ.
-  virtual bool spans_machines() const { return false; }
 };
 
 // A process's end of all its links, which it outlives. Cluster id 0 is accepted by, and accepts, any cluster.

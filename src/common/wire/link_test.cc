@@ -93,18 +93,12 @@ TEST(Link, EachSideTellsWhatItCallsTheCallee) {
   EXPECT_EQ(pair.accepted->link->callee_name(), "b:1");
 }
 
-TEST(Link, SpansMachinesOnlyIfBothEndsNameThemAndTheyDiffer) {
-  for (const auto& [caller, callee, spans] : {std::tuple(1, 2, true), {1, 1, false}, {0, 2, false}, {1, 0, false}}) {
-    Pair pair;
-    pair.world.machine("a").loop().set_machine_id(caller);
-    pair.world.machine("b").loop().set_machine_id(callee);
-    LinkRecorder link(pair.client->connect("b:1", Service::kRaft));
-    EXPECT_FALSE(link.link->spans_machines());
-    pair.world.run_for(1s);
-    EXPECT_EQ(link.link->peer_dialect(), kDialect);
-    EXPECT_EQ(link.link->spans_machines(), spans);
-    EXPECT_EQ(pair.accepted->link->spans_machines(), spans);
-  }
+TEST(Link, EachEndLearnsTheOthersDialect) {
+  Pair pair;
+  LinkRecorder link(pair.client->connect("b:1", Service::kRaft));
+  pair.world.run_for(1s);
+  EXPECT_EQ(link.link->peer_dialect(), kDialect);
+  EXPECT_EQ(pair.accepted->link->peer_dialect(), kDialect);
 }
 
 TEST(Link, ClusterLearntLaterIsAnnouncedAndChecked) {

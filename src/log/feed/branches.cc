@@ -199,7 +199,7 @@ void Branches::on_up(Child& child, const Up& up, Slice runs) {
     child.asks.push_back({up.ask, ticket, child.heard});
   }
   if (runs.bytes.empty()) return;
-  for_proposals_->submit(std::move(runs), {child.number, up.sent_by});
+  for_proposals_->submit(std::move(runs));
   if (long_sender_ != nullptr || for_proposals_->congested()) update_pauses();
 }
 

@@ -5,6 +5,7 @@
 #include "common/base/logging.h"
 #include "log/feed/branches.h"
 #include "log/feed/bypass.h"
+#include "log/feed/clock_reports.h"
 #include "log/feed/detour.h"
 #include "log/feed/inbox.h"
 #include "log/feed/origin.h"
@@ -290,6 +291,7 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
     branches_.answer(relayed);
     outlook_ = answer.outlook;
     note_dispute(answer);
+    clock_reporter_.on_answer(answer);
     outbox_.set_members(outlook_.members);
     window_bytes_ = std::clamp(kClusterWindowBytes / std::max(1U, outlook_.members), kWindowBytesMin, kWindowBytesMax);
     gate_.on_answer(answer.ask, answer.commit);
@@ -410,6 +412,7 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
   Inbox inbox_;
   Detour detour_;
   Bypass bypass_;
+  ClockReporter clock_reporter_{self_};
   Pulse pulse_;
   Outbox outbox_;
   Branches branches_;

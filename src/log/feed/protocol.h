@@ -44,8 +44,7 @@ struct Up {
   uint32_t weight = 1;
   std::vector<Vitals> vitals;
   std::vector<Register> registrations;
-  Added<UnixMs> sent_by;  // the latest that the time can be. Only for a leader on another machine
-  FIELDS(ask, urgent, sluggish, suspect, weight, vitals, registrations, sent_by)
+  FIELDS(ask, urgent, sluggish, suspect, weight, vitals, registrations)
 };
 // How often the sender stalls (pulse.h), whenever that changes. Not for a parent of dialect 1.
 struct Stalls {

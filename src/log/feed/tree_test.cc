@@ -285,8 +285,8 @@ TEST(Tree, AWriteClimbsInTwoHopsFromAnyDepth) {
     ASSERT_TRUE(node.write(10));
     tree.world.run_for(80ms);
     const Duration time = node.take_slowest_write();
-    EXPECT_GT(time, 7 * 5ms);
-    EXPECT_LT(time, 9 * 5ms);  // two up, one or two to commit, and four down
+    EXPECT_GT(time, 9 * 5ms);
+    EXPECT_LT(time, 11 * 5ms);  // two up, two to tell the time, one or two to commit, and four down
   }
 }
 

@@ -52,7 +52,7 @@ void Uplink::gather(Slice runs) {
   runs_.push_back(std::move(runs));
 }
 
-void Uplink::submit(Slice runs, Source /*source*/) {
+void Uplink::submit(Slice runs) {
   gather(std::move(runs));
   if (run_bytes_ >= kRunBytesEnough) return flush();
   if (runs_due_->pending()) return;
@@ -102,8 +102,8 @@ void Uplink::flush() {
     up.urgent = std::exchange(ask_urgent_, false);
     ask_wanted_ = false;
     asked_at_ = now;
-    if (timed_ask_ <= answered_ && now - timed_from_.steady >= kTimeHopEvery)
-      std::tie(timed_ask_, timed_from_) = std::pair(asked_, clocks());
+    if (timed_ask_ <= answered_ && now - timed_from_ >= kTimeHopEvery)
+      std::tie(timed_ask_, timed_from_) = std::pair(asked_, now);
     for (const auto& [incarnation, vitals] : vitals_) up.vitals.push_back(vitals);
     vitals_.clear();
   }
@@ -115,14 +115,12 @@ void Uplink::flush() {
   }
   if (std::exchange(run_bytes_, 0) > 0) runs_sent_at_ = now;
   runs_due_->cancel();
-  if (!runs_.empty() && clock_ && route_.from_leader && channel_.link().spans_machines())
-    up.sent_by = clock_->no_later_than(clocks());
   channel_.send(ToParent(std::move(up)), std::exchange(runs_, {}));
   if (channel_.backlog() > kBacklogBytesMax && !std::exchange(congested_, true)) channel_.watch_drain();
 }
 
 void Uplink::time_hop(const Answer& answer) {
-  ask_time_ = loop_.now() - timed_from_.steady;
+  ask_time_ = loop_.now() - timed_from_;
   const Duration hop = ask_time_ - Duration(std::min<uint64_t>(answer.held_us, INT64_MAX));
   if (hop >= 0us) round_trip_ = std::min(round_trip_, hop);
   const bool slow = hop > kSlowHop;
@@ -167,8 +165,7 @@ void Uplink::on_message(View head, Slice bulk) {
             answer.present = std::max(answer.time, std::exchange(present_, answer.ask == 0 ? answer.time : 0));
             answer.clocks_disagree = std::exchange(clocks_disagree_, answer.ask == 0 && answer.outlook.full);
             if (answer.ask <= answered_ || answer.ask > asked_) return;
-            if (std::exchange(answered_, answer.ask) < timed_ask_ && answer.ask >= timed_ask_)
-              clock_.emplace(timed_from_, answer.present);
+            answered_ = answer.ask;
             if (answer.ask == timed_ask_) time_hop(answer);
             if (ask_urgent_) flush_->this_turn();
             listener_->on_answer(answer);

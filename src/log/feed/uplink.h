@@ -3,22 +3,15 @@
 
 #include "log/feed/channel.h"
 #include "log/feed/protocol.h"
-#include "log/feed/witness_clock.h"
 
 namespace lockstep::feed {
-
-// The child that some runs came from. Those of one child stay in order.
-struct Source {
-  uint64_t child = 0;
-  std::optional<UnixMs> sent_by;  // as in an Up
-};
 
 // The way to the leader; or, on the leader, the log itself.
 class Upward {
  public:
   virtual ~Upward() = default;
-  virtual void submit(Slice runs, Source source) = 0;  // as in an Up
-  virtual uint64_t ask(bool urgent) = 0;               // an Answer with this number or a higher one will do
+  virtual void submit(Slice runs) = 0;    // as in an Up
+  virtual uint64_t ask(bool urgent) = 0;  // an Answer with this number or a higher one will do
   virtual void report(const Vitals& vitals) = 0;
   virtual void enroll(const Register& registration) = 0;
   virtual void set_weight(uint32_t /*weight*/) {}
@@ -62,8 +55,8 @@ class Uplink final : public Upward, private Channel::Handler {
   bool stranded() const { return loop_.now() < stranded_until_; }
   bool receiving_long_message() const { return channel_.incoming_bytes() > 0; }
 
-  void submit(Slice runs, Source source) override;  // others' proposals, which wait a little for company
-  void submit_run(std::vector<Slice> parts);        // this node's, which have waited already
+  void submit(Slice runs) override;           // others' proposals, which wait a little for company
+  void submit_run(std::vector<Slice> parts);  // this node's, which have waited already
   uint64_t ask(bool urgent) override;
   void report(const Vitals& vitals) override { vitals_[vitals.incarnation] = vitals; }
   void enroll(const Register& registration) override;
@@ -77,7 +70,6 @@ class Uplink final : public Upward, private Channel::Handler {
   void on_closed(const Status& /*cause*/) override { listener_->on_lost(*this, {}); }
   void on_piece() override { quiet_since_ = loop_.now(); }
   void on_drained() override;
-  raft::Now clocks() const { return {loop_.now(), loop_.wall_ms()}; }
   Instant ask_due() const;
   void gather(Slice runs);
   void flush();
@@ -118,8 +110,7 @@ class Uplink final : public Upward, private Channel::Handler {
   uint64_t timed_ask_ = 0;
   UnixMs present_ = 0;            // for the next answer
   bool clocks_disagree_ = false;  // likewise
-  raft::Now timed_from_;
-  std::optional<WitnessClock> clock_;
+  Instant timed_from_;
   Duration ask_time_{0};   // of the last one timed
   uint8_t slow_hops_ = 0;  // a bit for each of the last eight
   uint8_t long_hops_ = 0;  // likewise

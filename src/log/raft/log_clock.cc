@@ -10,6 +10,7 @@ constexpr UnixMs kNever = std::numeric_limits<UnixMs>::max();
 constexpr Duration kWordLife = 2s;
 // For moving time or holding it back. An older word may be of a clock that was put right since, or of a dead replica.
 constexpr Duration kFreshFor = 200ms;
+constexpr Duration kLeapMin = 250ms;  // a smaller step expires no key too early
 constexpr Duration kCastingVotePatience = 500ms;
 constexpr Duration kDisputePatience = 750ms;  // for a jump to be recognised, or another replica to answer
 // Log time that is ahead waits for the wall clocks. If that would make keys too late, it runs a tenth slow instead.
@@ -51,6 +52,7 @@ void LogClock::hear_wall(const Address& replica, UnixMs wall, UnixMs no_later_th
 
 void LogClock::note_answer(const Address& replica, Instant asked) {
   Witness& witness = heard_[replica];
+  has_been_answered_ = true;
   witness.asked = asked;
   witness.answered = witness.no_later_than;
   witness.trip = now_.steady - asked;
@@ -68,12 +70,12 @@ const LogClock::Witness* LogClock::witness(const Address& replica) const {
   return found != heard_.end() && now_.steady - found->second.heard <= kWordLife ? &found->second : nullptr;
 }
 
-LogClock::Poll LogClock::poll(const std::vector<Address>& replicas) const {
+LogClock::Poll LogClock::poll(const std::vector<Address>& replicas, std::optional<Instant> asked) const {
   const UnixMs own = std::max(now_.wall, reckoned());
   Poll poll{{own}, {own}, {now_.wall}};
   for (const Address& replica : replicas) {
     const Witness* other = witness(replica);
-    if (other == nullptr) continue;
+    if (other == nullptr || other->asked < asked) continue;
     const Duration age = now_.steady - other->heard;
     const UnixMs time = other->reached();
     if (age > kFreshFor && time > floor_) continue;
@@ -88,9 +90,23 @@ LogClock::Poll LogClock::poll(const std::vector<Address>& replicas) const {
   return poll;
 }
 
+// Readings are of different moments, so two clocks that were wrong in turn can look like a majority. A leap therefore
+// counts only once it is seen again, in the answers to a later question. A new leader has just asked for its votes.
+LogClock::Poll LogClock::poll_to_advance(const std::vector<Address>& replicas) {
+  Poll clocks = poll(replicas, std::nullopt);
+  const std::optional<UnixMs> reached = ranked(clocks.reached, majority_of(replicas.size()), std::greater{});
+  if (!has_been_answered_ || reached <= floor_ + (kLeapMin / 1ms)) {
+    leap_seen_.reset();
+    return clocks;
+  }
+  if (!leap_seen_) leap_seen_ = now_.steady;
+  return poll(replicas, leap_seen_);
+}
+
 void LogClock::begin_leading(const std::vector<Address>& replicas) {
   advanced_until_ = now_.steady;
   ahead_ = 0us;
+  has_been_answered_ = false;
   unweighed_.reset();
   disputed_since_.reset();
   for (auto& [address, witness] : heard_) witness.asked.reset();
@@ -123,7 +139,7 @@ void LogClock::pass_over_stopped_clock(const std::vector<Address>& replicas) {
 
 void LogClock::advance(const std::vector<Address>& replicas) {
   const size_t majority = majority_of(replicas.size());
-  const Poll clocks = poll(replicas);
+  const Poll clocks = poll_to_advance(replicas);
   const UnixMs certain = ranked(clocks.reached, majority, std::greater{}).value_or(0);
   const std::optional<UnixMs> most = ranked(clocks.at_most, majority, std::greater{});
   presumed_ = std::max(certain, std::min(clocks.reached.front(), most.value_or(kNever)));
@@ -175,13 +191,6 @@ bool LogClock::awaits_casting_vote(Instant asked, UnixMs latest, const std::vect
 }
 
 bool LogClock::disputed() const { return disputed_since_ && now_.steady - *disputed_since_ > kDisputePatience; }
-
-LogClock::Arrival LogClock::witnessed(UnixMs sent_by) const {
-  for (const auto& [address, other] : heard_) {
-    if (now_.steady - other.heard <= kWordLife && !may_stamp({other.heard, other.no_later_than})) return {now_.steady};
-  }
-  return {now_.steady, std::max(sent_by, no_later_than())};
-}
 
 bool LogClock::narrow(Arrival& arrival, const std::vector<Address>& replicas) const {
   const std::optional<UnixMs> latest = latest_at(arrival.at, replicas);

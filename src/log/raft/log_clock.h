@@ -4,12 +4,10 @@
 // - It is at least what a majority has reached, and at most `kTimeLeadMax` past that. The leader's own clock only
 //   places it between the two.
 // - A write is stamped once log time is within `kTimeLagMax` of the latest that it can have been sent. A machine that
-//   stood still with its clocks has no sign of it, so the leader needs a witness for that. It is the machine that the
-//   write came from, if that is another, and otherwise a majority that is asked after the write has arrived.
+//   stood still with its clocks has no sign of it, so the leader asks a majority after the write has arrived.
 //
 // A machine has two clocks, its wall clock and its reckoning, and a sound machine's are both right. So it has reached
-// the later of them, and says that it is no later than the earlier. Only replicas move log time. A witness whose
-// clocks are ahead only makes the leader ask a majority.
+// the later of them, and says that it is no later than the earlier. Only replicas move log time.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -43,6 +41,9 @@ class LogClock {
   void follow(UnixMs leader_time);
   // The answer to a barrier that this replica asked for then.
   void hear_barrier(Instant asked, UnixMs present) { reckoning_.bound(asked, present, floor_, now_.steady); }
+  void hear_node(const Address& node, UnixMs wall, size_t nodes) {
+    reckoning_.hear_node(node, wall, nodes, now_.steady);
+  }
   UnixMs reckoned() const { return reckoning_.least(now_.steady); }
   bool wall_is_slow() const { return reckoned() - now_.wall > kClocksAgreeWithin / 1ms; }
   UnixMs no_later_than() const;
@@ -66,9 +67,6 @@ class LogClock {
   // The clocks that can be heard are so far apart that no write would be stamped in time.
   bool disputed() const;
 
-  // Of a write that comes now, and that another machine says was sent by then. One of the two machines is right,
-  // unless both stood still, as guests of one host may. So a replica that has told a later time overrules them.
-  Arrival witnessed(UnixMs sent_by) const;
   // Lowers the time of an arrival to what a majority has said since. False until one has.
   bool narrow(Arrival& arrival, const std::vector<Address>& replicas) const;
   bool may_stamp(const Arrival& arrival) const { return arrival.latest <= floor_ + (kTimeLagMax / 1ms); }
@@ -96,7 +94,9 @@ class LogClock {
   };
 
   const Witness* witness(const Address& replica) const;
-  Poll poll(const std::vector<Address>& replicas) const;
+  // Given `asked`, only of those who have answered a question since then.
+  Poll poll(const std::vector<Address>& replicas, std::optional<Instant> asked) const;
+  Poll poll_to_advance(const std::vector<Address>& replicas);
   void pass_over_stopped_clock(const std::vector<Address>& replicas);
   void weigh_answers(const std::vector<Address>& replicas);
 
@@ -108,8 +108,10 @@ class LogClock {
   UnixMs presumed_ = 0;
   std::optional<Instant> unweighed_;  // the earliest question that was answered since the last advance
   std::optional<Instant> disputed_since_;
-  Duration ahead_{};        // of a majority's wall clocks, when they were last known
-  Instant advanced_until_;  // while ahead
+  std::optional<Instant> leap_seen_;  // since when a majority seems to be far past log time
+  bool has_been_answered_ = false;    // as the leader of this term
+  Duration ahead_{};                  // of a majority's wall clocks, when they were last known
+  Instant advanced_until_;            // while ahead
 };
 
 }  // namespace lockstep::raft

@@ -5,10 +5,8 @@
 namespace lockstep::raft {
 namespace {
 
-// A gap of this length is a jump if log time goes on as though under a quarter of it had passed. It could also be a
-// pause, during which another machine's clocks stood still. So a shorter one is left for a third replica to decide.
-constexpr Duration kJumpMin = 10min;
-constexpr int kJumpDivisor = 4;
+constexpr int kJumpDivisor = 4;           // a clock that shows under a quarter of a gap has not seen it
+constexpr Duration kNodePatience = 1s;    // for those that have not told their clocks yet
 constexpr Duration kOldWordsFor = 250ms;  // after a pause, they come out of the sockets
 
 Duration offset_of(UnixMs time, Instant at) { return std::chrono::milliseconds(time) - at.time_since_epoch(); }
@@ -36,14 +34,33 @@ void Reckoning::on_gap(Duration length, Instant now) {
   if (length < kJumpMin) return;
   gap_ += length;
   gap_ended_ = now;
+  node_walls_.clear();
 }
 
+void Reckoning::hear_node(const Address& node, UnixMs wall, size_t nodes, Instant now) {
+  if (gap_ == 0us || now - gap_ended_ < kOldWordsFor) return;
+  if (node_walls_.insert_or_assign(node, offset_of(wall, now)).second) another_node_heard_ = now;
+  nodes_ = nodes;
+}
+
+// If log time has not seen the gap, this machine's clocks have jumped, or those of the only other replica that answers
+// stood still during a real pause. Only the data nodes can tell which.
 void Reckoning::judge_gap(Duration word, Instant now) {
   if (gap_ == 0us || now - gap_ended_ < kOldWordsFor) return;
-  const Duration gap = std::exchange(gap_, 0us);
-  if (!most_ || word > *most_ - gap + (gap / kJumpDivisor)) return;
-  *most_ -= gap;
-  least_.reset();
+  if (most_ && word <= *most_ - gap_ + (gap_ / kJumpDivisor)) {
+    if (!nodes_saw_no_gap(word, now)) return;
+    *most_ -= gap_;
+    least_.reset();
+  }
+  gap_ = 0us;
+}
+
+// Half is enough, since one of two machines that each have a replica and a node may jump.
+bool Reckoning::nodes_saw_no_gap(Duration word, Instant now) const {
+  const auto agreeing = static_cast<size_t>(std::ranges::count_if(
+      node_walls_, [&](const auto& node) { return std::chrono::abs(node.second - word) <= gap_ / kJumpDivisor; }));
+  const size_t counted = now - another_node_heard_ < kNodePatience ? nodes_ : node_walls_.size();
+  return node_walls_.size() >= majority_of(nodes_) && 2 * agreeing >= counted;
 }
 
 }  // namespace lockstep::raft

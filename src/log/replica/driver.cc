@@ -63,6 +63,13 @@ void Driver::on_synced(size_t writes) {
   core_.on_synced(writes);
 }
 
+void Driver::hear_clock(const feed::ClockReport& report) {
+  wake();
+  const raft::Membership& members = core_.log().latest();
+  if (members.find_seat(report.node) != nullptr)
+    core_.clock().hear_node(report.node, report.wall, members.seats.size());
+}
+
 feed::Upward* Driver::upward() {
   if (retired_) return nullptr;
   if (sequencer_) return &*sequencer_;

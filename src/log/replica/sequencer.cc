@@ -26,15 +26,15 @@ Sequencer::Sequencer(raft::Core& core, const Storage& storage, Census& census, c
       term_(core.state().term()),
       member_manager_(core, storage, census, options) {}
 
-void Sequencer::submit(raft::Slice runs, feed::Source source) {
+void Sequencer::submit(raft::Slice runs) {
   dropped_ |= closed();
   const std::optional<size_t> count = feed::count_proposals(runs.bytes);
   if (dropped_ || !count) return;
   proposals_ += *count;
   gathered_bytes_ += runs.bytes.size();
   open_bytes_ += runs.bytes.size();
-  wake_();  // which reads the clocks
-  open_.push_back({std::move(runs), source, {}});
+  wake_();
+  open_.push_back(std::move(runs));
 }
 
 uint64_t Sequencer::ask(bool urgent) {
@@ -66,28 +66,14 @@ void Sequencer::heed_dispute() {
   open_.clear();
   held_.clear();
   ready_.clear();
-  held_from_.clear();
   gathered_bytes_ = open_bytes_ = narrowed_ = 0;
 }
 
 // One round serves a whole batch, so the leader sends no more rounds than entries.
 void Sequencer::seal() {
   crowded_ = open_.size() > 1;
-  const size_t held_before = held_.size();
-  for (Gathered& gathered : open_) {
-    // Not before now, when the followers' messages that waited beside these have been read too.
-    if (gathered.source.sent_by) gathered.arrival = core_.clock().witnessed(*gathered.source.sent_by);
-    if (core_.clock().may_stamp(gathered.arrival) && !held_from_.contains(gathered.source.child)) {
-      ready_.push_back(std::move(gathered.runs));
-    } else {
-      gathered.arrival.at = leader()->next_round_start();
-      ++held_from_[gathered.source.child];
-      held_.push_back(std::move(gathered));
-    }
-  }
-  const size_t newly_held = held_.size() - held_before;
-  witnessed_ = newly_held < open_.size();
-  if (newly_held > 0 && core_.state().majority() > 1) leader()->request_round(true);
+  for (raft::Slice& runs : open_) held_.push_back({std::move(runs), {leader()->next_round_start()}});
+  if (core_.state().majority() > 1) leader()->request_round(true);
   open_.clear();
   open_bytes_ = 0;
   sealed_at_ = core_.state().now.steady;
@@ -102,11 +88,10 @@ void Sequencer::narrow_held() {
 void Sequencer::release_held() {
   const raft::LogClock& clock = core_.clock();
   for (; !held_.empty(); held_.pop_front()) {
-    Gathered& oldest = held_.front();
+    Held& oldest = held_.front();
     if (!clock.may_stamp(oldest.arrival)) clock.narrow(oldest.arrival, core_.state().replicas());
     if (!clock.may_stamp(oldest.arrival)) return;
     ready_.push_back(std::move(oldest.runs));
-    if (--held_from_[oldest.source.child] == 0) held_from_.erase(oldest.source.child);
     if (narrowed_ > 0) --narrowed_;
   }
 }
@@ -149,11 +134,9 @@ void Sequencer::work() {
     commit_time_ += (std::min(core_.state().now.steady - timed_->second, kCommitTimeMax) - commit_time_) / 8;
     timed_.reset();
   }
-  const bool sealing = seal_at() <= core_.state().now.steady;
-  if (sealing) seal();
+  if (seal_at() <= core_.state().now.steady) seal();
   narrow_held();
-  // Held runs share the next batch's entry if there will be one, since every entry costs every node.
-  if (sealing || open_.empty() || !witnessed_) release_held();
+  release_held();
   while (!ready_.empty() && may_append()) append_entry();
   yield_if_disk_is_slow();
   yield_if_out_of_reach();

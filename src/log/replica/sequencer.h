@@ -1,6 +1,6 @@
 // The root of the tree, on the leader: it turns the proposals that have gathered into entries, and barriers into
-// rounds of heartbeats. Proposals gather, are sealed into a batch, and are appended. Those whose time no other machine
-// has witnessed are held for a round in between, and other children's pass them.
+// rounds of heartbeats. Proposals gather, are sealed into a batch, wait for the round that tells their time, and are
+// appended.
 #pragma once
 
 #include "log/feed/uplink.h"
@@ -13,7 +13,7 @@ class Sequencer final : public feed::Upward {
   // `wake` asks for `work` to be called in this turn.
   Sequencer(raft::Core& core, const Storage& storage, Census& census, const Options& options, Task wake);
 
-  void submit(raft::Slice runs, feed::Source source) override;
+  void submit(raft::Slice runs) override;
   uint64_t ask(bool urgent) override;
   void report(const feed::Vitals& vitals) override;
   void enroll(const feed::Register& registration) override;
@@ -33,9 +33,8 @@ class Sequencer final : public feed::Upward {
   uint64_t proposals() const { return proposals_; }
 
  private:
-  struct Gathered {
+  struct Held {
     raft::Slice runs;
-    feed::Source source;
     raft::LogClock::Arrival arrival;
   };
 
@@ -57,17 +56,15 @@ class Sequencer final : public feed::Upward {
   Task wake_;
   raft::Term term_;
   MemberManager member_manager_;
-  std::vector<Gathered> open_;
-  std::deque<Gathered> held_;
-  std::deque<raft::Slice> ready_;         // to be stamped
-  std::map<uint64_t, size_t> held_from_;  // how many of each child's
-  size_t narrowed_ = 0;                   // so many of the held have had a majority's answer
-  size_t gathered_bytes_ = 0;             // in all three
+  std::vector<raft::Slice> open_;
+  std::deque<Held> held_;
+  std::deque<raft::Slice> ready_;  // to be stamped
+  size_t narrowed_ = 0;            // so many of the held have had a majority's answer
+  size_t gathered_bytes_ = 0;      // in all three
   size_t open_bytes_ = 0;
   Instant sealed_at_;
   Position appended_ = 0;
   bool crowded_ = false;                               // the last batch joined several senders' runs
-  bool witnessed_ = false;                             // some of it was ready at once
   std::optional<std::pair<Position, Instant>> timed_;  // an uncommitted entry
   Duration commit_time_{};                             // a running mean
   Instant held_up_at_;

@@ -1,4 +1,5 @@
 // Stories of a whole log, of which one machine has wrong clocks.
+#include "testing/known_fault.h"
 #include "testing/log_story.h"
 
 namespace lockstep::log {
@@ -12,19 +13,12 @@ class Time : public lockstep::testing::LogStory {
     EXPECT_NEAR(cluster().ledger().history.back().time, truth(), 250);
     EXPECT_LT(cluster().ledger().time_lead_max, 150);
   }
-  // From now on that node runs on that replica's machine. The test must move their clocks together.
-  void move_in(size_t node, size_t host) {
-    cluster().node_machine(node).loop().set_machine_id(replica(host).loop().machine_id());
-    cluster().node_machine(node).restart();
-    ASSERT_TRUE(cluster().settles_within(2s));
-  }
   // Those machines stand still with their clocks, and the first node writes as they wake.
-  void expect_stamp_on_time_after_standstill(const std::vector<sim::Machine*>& frozen, Duration length,
-                                             bool followers_delayed = true) {
-    world().run_for(1500ms);  // for the node to have its shortcut, and the time from it
+  void expect_stamp_on_time_after_standstill(const std::vector<sim::Machine*>& frozen, Duration length) {
+    world().run_for(1500ms);  // for the node to have its shortcut
     const size_t first = leader();
     for (const size_t other : {first + 1, first + 2}) {
-      if (followers_delayed) world().network().stall(replica(other).name(), replica(first).name(), length + 20ms);
+      world().network().stall(replica(other).name(), replica(first).name(), length + 20ms);
     }
     for (sim::Machine* machine : frozen) machine->pause();
     world().run_for(length);
@@ -39,9 +33,13 @@ class Time : public lockstep::testing::LogStory {
     while (!cluster().ledger().history.at(written).has_writes) ++written;  // past a change of members
     EXPECT_GT(cluster().ledger().history.at(written).time, sent - 125);
   }
-  void set_hops(Duration delay) {
-    world().network().timing().delay = {delay, delay};
-    world().network().timing().split_chance = 0;
+  // With the third replica down, all clocks go on by 11 minutes but those of one replica and of the first nodes.
+  void stand_still_for_long(size_t first, size_t frozen, size_t frozen_nodes) {
+    replica(first + 2).kill();
+    for (const size_t other : {1 - frozen, size_t{2}}) replica(first + other).loop().step_clocks(11min);
+    for (size_t node = frozen_nodes; node < 3; ++node) cluster().node_machine(node).loop().step_clocks(11min);
+    cluster().ledger().wall_at_start += 11min / 1ms;
+    world().run_for(5s);
   }
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, Time, ::testing::Range<uint64_t>(1, 4));
@@ -51,73 +49,81 @@ TEST_P(Time, AMachineWithAReplicaAndEveryNodeHasOneVote) {
     for (const bool third_down : {false, true}) {
       begin();
       world().run_for(1s);
-      if (third_down) replica(leader() + 2).kill();
-      replica(leader() + wrong).loop().step_clocks(1h);
+      const size_t first = leader();
+      if (third_down) replica(first + 2).kill();
+      replica(first + wrong).loop().step_clocks(1h);
       for (size_t i = 0; i < 3; ++i) cluster().node_machine(i).loop().step_clocks(1h);
-      world().run_for(1s);
+      world().run_for(2s);
+      // Among two replicas that looks just like a standstill of the other, so writes wait for the third.
+      EXPECT_EQ(cluster().node(0)->client().clocks_disagree(), third_down);
+      if (third_down) replica(first + 2).start();
       expect_service_on_time();
     }
   }
 }
 
-TEST_P(Time, AWriteThatWaitedWhileTheLeadersMachineStoodStillIsStampedOnTime) {
+TEST_P(Time, AWriteThatWaitedWhileTheLeaderAndItsNodeStoodStillIsStampedOnTime) {
   for (const auto& [third_down, length] : {std::pair(false, 300ms), {true, 300ms}, {true, 900ms}}) {
     begin();
-    move_in(0, leader());
     if (third_down) replica(leader() + 2).kill();
     ASSERT_TRUE(cluster().settles_within(2s));
     expect_stamp_on_time_after_standstill({&replica(leader()), &cluster().node_machine(0)}, length);
   }
 }
 
-TEST_P(Time, ANodeElsewhereWitnessesTheLeadersStandstillWhateverItsWallClockSays) {
-  for (const Duration error : {Duration(0s), Duration(-250ms), Duration(-1h), Duration(1h)}) {
+TEST_P(Time, WithOneMachineOfThreeDownAnothersJumpIsKnownByTheSoundNode) {
+  for (const size_t wrong : {0, 1}) {
     begin();
-    cluster().node_machine(0).loop().set_wall_error(error);
-    replica(leader() + 2).kill();  // or another would lead
-    ASSERT_TRUE(cluster().settles_within(2s));
-    expect_stamp_on_time_after_standstill({&replica(leader())}, 200ms);
+    world().run_for(1s);
+    replica(leader() + 2).kill();
+    cluster().node_machine(2).kill();
+    replica(leader() + wrong).loop().step_clocks(1h);
+    cluster().node_machine(1).loop().step_clocks(1h);
+    world().run_for(2500ms);
+    ASSERT_TRUE(cluster().node(0)->write(10));
+    ASSERT_TRUE(cluster().poll_until([&] { return cluster().node(0)->idle(); }, 100ms));
+    EXPECT_NEAR(cluster().ledger().history.back().time, truth(), 250);
   }
 }
 
-TEST_P(Time, OneFollowerOverrulesAWitnessThatStoodStillWithTheLeader) {
-  for (const Duration length : {300ms, 450ms, 900ms}) {
+TEST_P(Time, ALongStandstillDuringTheOnlyOthersPauseIsNotTakenForAJump) {
+  for (const size_t frozen : {0, 1}) {
     begin();
-    replica(leader() + 2).kill();  // or two followers would move log time by themselves
-    ASSERT_TRUE(cluster().settles_within(2s));
-    expect_stamp_on_time_after_standstill({&replica(leader()), &cluster().node_machine(0)}, length,
-                                          /*followers_delayed=*/false);
+    world().run_for(1s);
+    const size_t first = leader();
+    stand_still_for_long(first, frozen, 1);
+    EXPECT_TRUE(cluster().node(0)->client().clocks_disagree());
+    replica(first + 2).start();
+    expect_service_on_time();
   }
 }
 
-TEST_P(Time, OnlyTheWritesFromTheLeadersMachineWaitForARound) {
+TEST_P(Time, KnownLimitALongStandstillOfHalfTheNodesTooLooksLikeAJump) {
   begin();
-  move_in(0, leader());
-  cluster().node_machine(1).loop().set_wall_error(1h);
-  set_hops(10ms);
-  world().run_for(3s);
-  for (size_t i = 0; i < 3; ++i) cluster().node(i)->take_slowest_write();
-  cluster().load(1ms, 10);
   world().run_for(1s);
-  EXPECT_GT(cluster().node(0)->take_slowest_write(), 50ms);
-  EXPECT_LT(cluster().node(1)->take_slowest_write(), 40ms);
-  EXPECT_LT(cluster().node(2)->take_slowest_write(), 40ms);
+  stand_still_for_long(leader(), 1, 2);
+  EXPECT_KNOWN_FAULT(cluster().settles_within(2s) && cluster().ledger().history.back().time < truth() - 250,
+                     "writes get the time of the clocks that stood still");
 }
 
-// One that overtook another would not count, and would be sent again only after seconds.
-TEST_P(Time, ANodesWritesStayInOrderWhileSomeWaitForARound) {
-  begin();
-  set_hops(10ms);
-  world().run_for(2s);
-  cluster().node(0)->take_slowest_write();
-  cluster().load(1ms, 10);
-  for (int step = 1; step <= 200; ++step) {
-    cluster().node_machine(0).loop().set_wall_error(step % 2 * 1s);
-    world().run_for(7ms);
+TEST_P(Time, ARestartOfAllReplicasGoesBackOnNoBarrierThatOnlyAnAbsentNodeHad) {
+  for (const Duration error : {0ms, 900ms, -900ms}) {
+    begin();
+    world().network().timing().delay = {20ms, 60ms};
+    replica(leader()).loop().set_wall_error(error);
+    for (const size_t node : {1, 2}) world().network().isolate(cluster().node_machine(node).name());
+    world().run_for(2s);
+    cluster().node(0)->client().request_barrier();
+    const UnixMs before = cluster().node(0)->barrier_time();
+    ASSERT_TRUE(world().run_until([&] { return cluster().node(0)->barrier_time() > before; }, 2s));
+    world().network().heal();
+    world().network().isolate(cluster().node_machine(0).name());
+    const size_t entries = cluster().ledger().history.size();
+    for (size_t i = 0; i < 3; ++i) replica(i).restart();
+    ASSERT_TRUE(cluster().poll_until([&] { return cluster().ledger().history.size() > entries; }, 15s));
+    EXPECT_GE(cluster().ledger().history.at(entries).time, cluster().node(0)->barrier_time());
+    world().network().heal();
   }
-  cluster().load(0ms, 0);
-  ASSERT_TRUE(cluster().settles_within(2s));
-  EXPECT_THAT(cluster().node(0)->take_slowest_write(), ::testing::AllOf(::testing::Gt(50ms), ::testing::Lt(65ms)));
 }
 
 TEST_P(Time, AJumpThatWasPutRightDoesNotSecondTheNextWrongClock) {
@@ -182,7 +188,6 @@ TEST_P(Time, TwoClocksThatDriftApartStampNothingWrongAndKeepLeases) {
   for (const size_t slow : {0, 1}) {
     begin();
     const size_t first = leader();
-    for (size_t i = 0; i < 3; ++i) move_in(i, first + slow);
     replica(first + 2).kill();
     replica(first + slow).loop().set_drift(-0.2);
     for (size_t i = 0; i < 3; ++i) cluster().node_machine(i).loop().set_drift(-0.2);
