@@ -70,6 +70,15 @@ void leave_out(io::Disk& disk, View directory, Manifest& manifest, size_t run, s
   tables.erase(tables.begin() + static_cast<ptrdiff_t>(place));
 }
 
+bool is_oldest_other_damaged(io::Disk& disk, View directory, const Manifest& manifest, uint64_t suspect) {
+  for (size_t run = manifest.runs.size(); run-- > 0;) {
+    for (const TableId& table : manifest.runs[run].tables) {
+      if (table.number != suspect) return !inspect_table(disk, directory, table).damage.ok();
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 Result<Inspection> inspect(io::Disk& disk, View directory) {
@@ -99,6 +108,7 @@ Status salvage(io::Disk& disk, View directory, std::optional<uint64_t> suspect, 
   Manifest manifest = found.value_or(Manifest());
   const bool is_useless = !manifest.history.mark.is_known() || (is_wrong && !manifest.coverage);
   manifest.make_unfinished();
+  if (suspect && is_oldest_other_damaged(disk, directory, manifest, *suspect)) suspect.reset();  // so all are read
   for (size_t run = 0; run < manifest.runs.size(); ++run) {
     const std::vector<TableId>& tables = manifest.runs[run].tables;
     for (size_t place = tables.size(); place-- > 0;) {
