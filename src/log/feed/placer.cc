@@ -94,6 +94,8 @@ Address Placer::choose() {
   Address best;
   std::pair<int, uint64_t> best_score{-1, 0};
   for (const auto& [replica, offer] : lobby_.offers()) {
+    // Its own parent would close the link that it has, in favour of the new one.
+    if (!seeking() && replica == avoid_ && !insisting_ && !offer.limps.value_or(false)) continue;
     std::pair<int, uint64_t> score{0, self_.rng.below(1000)};
     if (failures_ >= kFailuresBeforeInsisting) {
       score.first = 1;
