@@ -23,14 +23,12 @@ class Loop final : public Turns, private io::Interleaver {
   Instant now() override;
   UnixMs wall_ms() override;
   std::unique_ptr<io::Worker> worker(View name, io::Urgency urgency) override;
-  uint64_t machine_id() const override { return machine_id_; }
   size_t cores() const override { return cores_; }
   std::unique_ptr<io::Thread> start_thread(View name) override;
   void stop(int status) override;
 
   Timing& timing() { return timing_; }
   Processor& processor() { return processor_; }
-  void set_machine_id(uint64_t id) { machine_id_ = id; }  // equal for those whose clocks a test moves together
   void set_cores(size_t cores) { cores_ = cores; }
   void set_drift(double rate);      // 0.01: both clocks gain 1%
   void step_clocks(Duration step);  // both; back only by as much as they have run during a pause
@@ -85,7 +83,6 @@ class Loop final : public Turns, private io::Interleaver {
   Timing timing_;
   Processor processor_{timeline()};
   size_t cores_ = 1;
-  uint64_t machine_id_ = 0;
   Duration drift_since_{0};  // true time
   Duration local_then_;
   double drift_ = 0;

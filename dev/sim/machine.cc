@@ -1,7 +1,5 @@
 #include "sim/machine.h"
 
-#include "common/base/hash.h"
-
 namespace lockstep::sim {
 
 Machine::Machine(Timeline& timeline, Network& network, io::Chaos& chaos, View name)
@@ -14,9 +12,7 @@ Machine::Machine(Timeline& timeline, Network& network, io::Chaos& chaos, View na
             }),
       disk_(loop_),
       host_(network, loop_, name),
-      env_{loop_, host_, disk_, chaos} {
-  loop_.set_machine_id(hash64(name_));
-}
+      env_{loop_, host_, disk_, chaos} {}
 
 void Machine::kill() {
   disk_.interrupt([this] { loop_.run_jobs_early(); });

@@ -26,7 +26,6 @@ ClockFaults::ClockFaults(Cluster& cluster)
   for (Member& node : cluster.nodes()) {
     if (rng_.chance(0.6)) sharing_.push_back(&node);
   }
-  for (Member* member : sharing_) member->machine.loop().set_machine_id(wrong_->machine.loop().machine_id());
 }
 
 // Mostly near the promised bounds, where a fault is hardest to tell from a delay.

@@ -63,8 +63,6 @@ class Loop {
   virtual Instant now() = 0;  // read afresh on each call; keeps counting while the process or machine is paused
   virtual UnixMs wall_ms() = 0;
   virtual uint64_t entropy() = 0;
-  // Equal for all processes and containers under one running kernel, which share its clocks. 0 if it is not known.
-  virtual uint64_t machine_id() const { return 0; }
   virtual Duration idle_time() const { return 0us; }  // in all
 
   virtual std::unique_ptr<Alarm> alarm(Task task) = 0;

@@ -8,8 +8,6 @@
 #include <algorithm>
 
 #include "common/base/check.h"
-#include "common/base/hash.h"
-#include "common/io/directory_id.h"
 #include "common/io/linux/thread_pool.h"
 #include "common/io/linux/time_slice.h"
 
@@ -74,11 +72,6 @@ EventLoop::EventLoop(size_t cores, std::shared_ptr<Group> group)
 Instant EventLoop::now() { return read_clock(); }
 
 UnixMs EventLoop::wall_ms() { return std::chrono::system_clock::now().time_since_epoch() / 1ms; }
-
-uint64_t EventLoop::machine_id() const {
-  static const Bytes kBoot = boot_id();
-  return kBoot.empty() ? 0 : hash64(kBoot);
-}
 
 uint64_t EventLoop::entropy() {
   uint64_t value = 0;

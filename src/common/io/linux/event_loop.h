@@ -68,7 +68,6 @@ class EventLoop final : public Loop, SharedSends::Helper {
   Instant now() override;
   UnixMs wall_ms() override;
   uint64_t entropy() override;
-  uint64_t machine_id() const override;
   Duration idle_time() const override;
   std::unique_ptr<Alarm> alarm(Task task) override { return schedule_.alarm(std::move(task)); }
   std::unique_ptr<Worker> worker(View name, Urgency urgency) override;

@@ -25,8 +25,8 @@ Result<Inspection> inspect(io::Disk& disk, View directory);
 Status check_whole(io::Disk& disk, View directory);
 
 // Leaves out the damaged tables, which makes the store an unfinished copy that lacks just what they held. With a
-// `suspect`, only that table is read. Nothing is kept of a damaged checkpoint that `is_wrong`, or that has no mark. One
-// in which no damage is found stays as it is.
+// `suspect`, only that table and the oldest other are read, unless both are damaged. Nothing is kept of a damaged
+// checkpoint that `is_wrong`, or that has no mark. One in which no damage is found stays as it is.
 Status salvage(io::Disk& disk, View directory, std::optional<uint64_t> suspect, bool is_wrong);
 
 }  // namespace lockstep::store
