@@ -276,6 +276,10 @@ Status Driver::restart(const Restart& request, std::vector<raft::Address> crew) 
   }
   wake();
   log_warning("rebuilding the log on an operator's order");
+  // A node that is absent or has restarted may have had a later barrier than anyone here knows of. The operator has
+  // waited twice this step with no leader, so even a fast wall clock cannot take log time past the present.
+  const UnixMs known = std::max(core_.clock().floor(), request.base ? request.base->time : 0);
+  core_.clock().raise_floor(std::min<UnixMs>(core_.state().now.wall, known + (kMementosExpireWithin / 2 / 1ms)));
   core_.rebuild(request.epoch, request.base, request.order, std::move(crew));
   return {};
 }
