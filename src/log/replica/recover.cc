@@ -8,6 +8,8 @@ namespace lockstep::log {
 namespace {
 
 constexpr Duration kPatience = 3s;
+// A node that hangs seems in touch for a while, and a candidate that counted on it then waits for it in vain.
+constexpr Duration kCampaignsEndWithin = 10s;
 
 constexpr View kNodesCondition =
     "Data nodes that have restarted must be on the directories on which they last ran, not on copies whose originals "
@@ -75,17 +77,26 @@ Result<RecoveryPlan> plan_from(const Survey& survey) {
                   best.address, best.last.position, fmt::join(best.awaited->replicas, ", "), kNodesCondition)};
 }
 
+// Neither a candidate nor its voters say whom they await.
+bool shows_campaign(const Survey& survey) {
+  return std::ranges::any_of(survey, [](const auto& asked) {
+    const Result<Standing>& standing = asked.second;
+    return standing.ok() && standing->cluster != 0 && !standing->awaited;
+  });
+}
+
 }  // namespace
 
 void plan_recovery(io::Loop& loop, Admin& admin, Callback<void(Result<RecoveryPlan>)> done) {
   admin.beware_of_strangers();
-  admin.survey_until(loop.now() + kPatience, [&loop, settled_at = Instant::max(), done = std::move(done)](
+  admin.survey_until(loop.now() + kCampaignsEndWithin, [&loop, give_up_at = loop.now() + kPatience, settled_at = Instant::max(), done = std::move(done)](
                                                  const Survey& survey, bool last) mutable {
     Result<RecoveryPlan> plan = plan_from(survey);
     // The replicas may only just have come within the nodes' reach.
     settled_at = plan.ok() ? std::min(settled_at, loop.now() + kNodesCallWithin) : Instant::max();
     if (plan.ok() && leader_in(survey) == nullptr && loop.now() < settled_at) return false;
-    if (absl::IsUnavailable(plan.status()) && !last) return false;
+    const bool may_change = loop.now() < give_up_at || shows_campaign(survey);
+    if (absl::IsUnavailable(plan.status()) && may_change && !last) return false;
     done(std::move(plan));
     return true;
   });
