@@ -536,13 +536,12 @@ TEST_F(ThreeNodes, OneWhoseTablesWereDamagedWhileItWasAwayEndsWithASoundCopy) {
     member.start();
     ASSERT_TRUE(heals());
     const auto agrees = [&] { return ask(0, {"LOCKSTEP", "DIGEST"}) == ask(1, {"LOCKSTEP", "DIGEST"}); };
-    // The digest reads everything, so it may be the first to meet the damage. A first repair mends only that table.
-    for (int repairs = 0; repairs < 2 && !agrees(); ++repairs) ASSERT_TRUE(heals());
+    // The digest reads everything, so it may be the first to meet the damage.
+    if (!agrees()) ASSERT_TRUE(heals());
     EXPECT_TRUE(agrees());
     EXPECT_EQ(get(0, "gold"), "value");
   }
-  EXPECT_GE(member.figure("repairs"), 1);
-  EXPECT_LE(member.figure("repairs"), 2);
+  EXPECT_EQ(member.figure("repairs"), 1);
   EXPECT_EQ(Identity::read(disk, "data")->health, Identity::Health::kSound);
 }
 
