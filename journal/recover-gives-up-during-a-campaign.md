@@ -8,4 +8,4 @@ take 4 s more. A candidate does not say whom it awaits, and the command asked fo
 
 **Fix.** The command goes on asking while a campaign shows, for up to 10 s. Other refusals come as soon as before.
 
-**Test.** The simulator's runs that end with the loss of a zone. No smaller test shows it.
+**Test.** `LostZone.AnOrderOutlastsACampaignThatCountsOnAHungNode`.

@@ -100,6 +100,18 @@ TEST_P(LostZone, OneIsLostAndThenEachOtherReplicaRestarts) {
   expect_all_to_serve_again();
 }
 
+TEST_P(LostZone, AnOrderOutlastsACampaignThatCountsOnAHungNode) {
+  begin();
+  world().run_for(world().between(1s, 2s));
+  const size_t first = leader();
+  replica(first + 1).pause();
+  cluster().node_machine(lost).pause();
+  replica(first + 2).restart();
+  world().run_for(2s);  // until the campaign is under way
+  const Status order = recover();
+  EXPECT_TRUE(order.ok()) << message_of(order);
+}
+
 TEST_P(LostZone, OneReturnsAtAnyMomentAroundTheDropAndTheRecovery) {
   spread();
   lose(lost);

@@ -89,17 +89,18 @@ bool shows_campaign(const Survey& survey) {
 
 void plan_recovery(io::Loop& loop, Admin& admin, Callback<void(Result<RecoveryPlan>)> done) {
   admin.beware_of_strangers();
-  admin.survey_until(loop.now() + kCampaignsEndWithin, [&loop, give_up_at = loop.now() + kPatience, settled_at = Instant::max(), done = std::move(done)](
-                                                 const Survey& survey, bool last) mutable {
-    Result<RecoveryPlan> plan = plan_from(survey);
-    // The replicas may only just have come within the nodes' reach.
-    settled_at = plan.ok() ? std::min(settled_at, loop.now() + kNodesCallWithin) : Instant::max();
-    if (plan.ok() && leader_in(survey) == nullptr && loop.now() < settled_at) return false;
-    const bool may_change = loop.now() < give_up_at || shows_campaign(survey);
-    if (absl::IsUnavailable(plan.status()) && may_change && !last) return false;
-    done(std::move(plan));
-    return true;
-  });
+  admin.survey_until(loop.now() + kCampaignsEndWithin,
+                     [&loop, give_up_at = loop.now() + kPatience, settled_at = Instant::max(), done = std::move(done)](
+                         const Survey& survey, bool last) mutable {
+                       Result<RecoveryPlan> plan = plan_from(survey);
+                       // The replicas may only just have come within the nodes' reach.
+                       settled_at = plan.ok() ? std::min(settled_at, loop.now() + kNodesCallWithin) : Instant::max();
+                       if (plan.ok() && leader_in(survey) == nullptr && loop.now() < settled_at) return false;
+                       const bool may_change = loop.now() < give_up_at || shows_campaign(survey);
+                       if (absl::IsUnavailable(plan.status()) && may_change && !last) return false;
+                       done(std::move(plan));
+                       return true;
+                     });
 }
 
 }  // namespace lockstep::log
