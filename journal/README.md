@@ -396,6 +396,12 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [After going back and upgrading again, a member was told that it had been removed](member-is-told-it-was-removed.md)
 - [A recovery waited for ever for addresses that a node had just left](recovery-awaits-addresses-just-left.md)
 - [SENTINEL MASTERS failed while the log took no writes](list-of-masters-waits-for-the-log.md)
+- [Two clocks that were wrong in turn made a majority](clocks-wrong-in-turn-make-a-majority.md)
+- [A long standstill of one replica's clocks passed for a jump of the other's](long-standstill-passes-for-a-jump.md)
+- [A node that looked for a nearer replica lost its lease](node-dials-its-own-parent.md)
+- [A rebuild's entry was earlier than a barrier](rebuild-goes-back-on-a-barrier.md)
+- [`recover` gave up during a campaign that could not be won](recover-gives-up-during-a-campaign.md)
+- [Keys expired early when a writer's machine stood still with the leader's](witness-stands-still-with-the-leader.md)
 
 ### Users and settings
 
@@ -581,3 +587,4 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [On an idle cluster, a heavy write was refused because the last one had been slow](lone-heavy-write-is-refused.md)
 - [One `ZUNIONSTORE` took its node past its memory](results-held-several-times.md)
 - [The promised union of a million members was too much work](union-of-a-million-is-refused.md)
+- [A node whose tables were all damaged went out of service twice](wide-damage-takes-two-repairs.md)
