@@ -64,6 +64,7 @@ class Disk final : public io::Disk {
   void flip_bit(View path, uint64_t offset, int bit = 0);
   std::vector<Bytes> paths() const;  // of all files, sorted
   uint64_t used_bytes() const;
+  size_t open_files() const { return open_.size(); }
   uint64_t changes() const { return changes_; }  // calls so far that wrote, synced or renamed
 
   DiskImage copy() const { return image_; }

@@ -68,7 +68,9 @@ void LogCluster::move_node(size_t i) {
 
 void LogCluster::boot_node(size_t i) {
   nodes_[i]->boot([this, i, directory_id = hash64(nodes_[i]->name())](io::Env& env) {
-    const feed::Member self{.peer_address = fmt::format("node{}:{}", i, kPort + moves_[i]), .zone = zone(i)};
+    const feed::Member self{.peer_address = fmt::format("node{}:{}", i, kPort + moves_[i]),
+                            .zone = zone(i),
+                            .behaviour_version = shape_.behaviour_version};
     feed::ClientOptions options{.replicas = addresses_, .self = self, .directory_id = directory_id};
     if (shape_.labelled)
       options.origin = std::make_shared<feed::Origin>(env.disk, Bytes(ToyNode::kDirectory), env.loop.entropy(),

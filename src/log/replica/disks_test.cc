@@ -324,5 +324,41 @@ TEST_P(Disks, AReplicaThatDiesWhileItReplacesAnUnreadableBaseStartsAgain) {
   expect_all_current();
 }
 
+TEST_P(Disks, AReplicaOutlivesOneThatFailsAllReadsForAWhile) {
+  for (const Duration fault : {Duration(300ms), Duration(8s)}) {
+    begin({.replicas = 1, .nodes = 3, .retain_bytes = 512 * kMiB});
+    write_megabytes(40);  // more than a replica keeps in memory
+    replica(0).disk().fail_reads(true);
+    const uint64_t reads = cluster().standing(0)->counters.disk_reads;
+    cluster().add_node();
+    ASSERT_TRUE(cluster().poll_until(
+        [&] { return !replica(0).running() || cluster().standing(0)->counters.disk_reads > reads; }, 5s));
+    world().run_for(fault);
+    ASSERT_TRUE(replica(0).running());
+    if (fault > 1s) EXPECT_NE(cluster().init(), Status()) << "it must not pass for empty";
+    replica(0).disk().fail_reads(false);
+    EXPECT_TRUE(cluster().settles_within(10s)) << report();
+  }
+}
+
+TEST_P(Disks, FramesDoNotOverlapWhileAReplicaMayGoBackToTheReleaseOfAnOldNode) {
+  for (const uint32_t behaviour : {3, 4}) {
+    begin({.retain_bytes = 64 * kMiB, .behaviour_version = behaviour});
+    sim::Disk& disk = replica(leader()).disk();
+    for (size_t i = 0; i < 3; ++i) replica(i).disk().timing().sync = {5ms, 5ms};
+    cluster().load(1ms, 100);
+    world().run_for(500ms);
+    const Contents contents = *scan(disk, LogCluster::kDirectory, [](const raft::LogRecord&) {});
+    const auto file = *disk.open(segment_path(LogCluster::kDirectory, contents.end.segment), io::Access::kDirect);
+    raft::Slice rest = *read_blocks(*file, 0, contents.end.offset);
+    bool overlap = false;
+    while (const auto frame = parse_frame(rest, contents.root.cluster, contents.end.segment)) {
+      overlap |= frame->unsynced_bytes != 0;
+      rest.bytes.remove_prefix(frame->bytes());
+    }
+    EXPECT_EQ(overlap, behaviour == 4);
+  }
+}
+
 }  // namespace
 }  // namespace lockstep::log

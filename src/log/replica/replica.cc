@@ -1,6 +1,7 @@
 #include "log/replica/replica.h"
 
 #include "common/base/logging.h"
+#include "common/base/throttled_warning.h"
 #include "log/raft/succession.h"
 #include "log/replica/driver.h"
 
@@ -10,6 +11,7 @@ namespace {
 constexpr Duration kHandoverPoll = 1ms;
 constexpr Duration kBarrierPoll = 1ms;
 constexpr Duration kRetentionPeriod = 1s;
+constexpr Duration kReopenRetry = 1s;
 constexpr Duration kNodesHeardAfter = 1s;     // a plan to rebuild takes longer than this
 constexpr size_t kCallersMax = 2048;          // past it, the oldest is hung up on
 constexpr size_t kUnsentBytesMax = 1 * kMiB;  // so is one that asks without reading
@@ -24,7 +26,7 @@ class LogReplica final : public Replica {
         given_(std::move(options)),
         options_(given_),
         resize_(env.loop.alarm([this] { fit_retention(); })),
-        reopen_(env.loop.alarm([this] { stop_unless(open(Reading::kAll)); })),
+        reopen_(env.loop.alarm([this] { reopen(); })),
         stop_(env.loop.alarm([this] { stop_when_done(); })) {
     endpoint_.set_name(options_.address);
     endpoint_.serve(wire::Service::kAdmin, [this](auto link) { take_call(std::move(link), &LogReplica::on_admin); });
@@ -102,6 +104,15 @@ class LogReplica final : public Replica {
   void take_call(std::unique_ptr<wire::Link> link, Serve serve) {
     if (callers_.size() == kCallersMax) callers_.pop_front();
     callers_.emplace_back(*this, std::move(link), serve);
+  }
+
+  // Until its disk works again, the replica takes no part in the log, and tells operators why.
+  void reopen() {
+    opened_ = open(Reading::kAll);
+    if (opened_.ok()) return;
+    storage_.reset();
+    unopened_.warn(env_.loop.now(), "this replica waits for its disk: {}", message_of(opened_));
+    reopen_->after(kReopenRetry);
   }
 
   void drive(Storage::Stored stored) {
@@ -189,6 +200,10 @@ class LogReplica final : public Replica {
     const auto request = deserialize<AdminRequest>(head);
     if (!request || (caller.held_answer && caller.held_answer->pending())) return false;
     const auto answer = [&](const Status& status) { caller.channel.send(outcome(status)); };
+    if (!opened_.ok()) {  // it must not pass for empty
+      answer(absl::UnavailableError(fmt::format("its disk fails: {}", message_of(opened_))));
+      return true;
+    }
     std::visit(Cases{
                    [&](const Inquire& inquire) {
                      if (driver_ && driver_->disk_hangs()) return answer(absl::UnavailableError("its disk hangs"));
@@ -239,6 +254,8 @@ class LogReplica final : public Replica {
   std::optional<Driver> driver_;
   std::list<Caller> callers_;
   std::unique_ptr<io::Alarm> reopen_;
+  Status opened_;
+  ThrottledWarning unopened_;
   std::unique_ptr<io::Alarm> stop_;
   const Instant started_ = env_.loop.now();
   Instant stop_at_;

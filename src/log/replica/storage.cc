@@ -15,8 +15,9 @@ constexpr size_t kZerosBytes = 256 * kKiB;          // a segment may be this sho
 constexpr size_t kReserveBytesMax = 256 * kKiB;     // for the base of 1,000 nodes
 constexpr size_t kSegmentsPerOutline = 4;  // a start reads so many, and the outline of 20 GB is a hundredth of them
 constexpr Duration kPrepareRetry = 1s;
-constexpr Duration kWriteRetry = 100ms;
+constexpr Duration kRetry = 100ms;
 constexpr int kWriteTriesMax = 100;
+constexpr int kReadTriesMax = 10;
 constexpr Duration kRoomRememberedFor = 10min;  // others may have filled the disk, and only for a while
 
 uint64_t segment_bytes_within(uint64_t room) { return std::max<uint64_t>(room / 8 / kZerosBytes, 1) * kZerosBytes; }
@@ -56,6 +57,9 @@ Storage::Storage(io::Env& env, Bytes directory, size_t segment_bytes, Callback<v
       segment_bytes_(segment_bytes / io::kBlockBytes * io::kBlockBytes),
       on_synced_(std::move(on_synced)),
       retry_(env.loop.alarm([this] { retry_flights(); })),
+      retry_failed_(env.loop.alarm([this] {
+        for (Task& task : std::exchange(failed_, {})) task();
+      })),
       reader_(env.loop.worker("log-read", io::Urgency::kPrompt)),
       keeper_(env.loop.worker("log-segments", io::Urgency::kPrompt)) {
   for (size_t i = 0; i < kLanes; ++i) {
@@ -101,6 +105,7 @@ Status Storage::adopt(Contents& contents) {
     auto file = open_or_create(segment_path(directory_, number));
     if (!file.ok()) return file.status();
     const uint64_t size = (*file)->size();
+    if (!segments_.empty()) segments_.back().file.reset();
     segments_.push_back({number, std::move(*file), size});
   }
   offset_ = contents.end.offset;
@@ -147,6 +152,23 @@ void Storage::run_or_stop(io::Worker& worker, Job job, Task done) {
              [this, outcome, done = std::move(done)]() mutable { outcome->ok() ? done() : stop(*outcome); });
 }
 
+void Storage::run_when_room(io::Worker& worker, const std::shared_ptr<Job>& job, Task done, int tries) {
+  auto outcome = std::make_shared<Status>();
+  worker.run([outcome, job] { *outcome = (*job)(); },
+             [this, &worker, job, outcome, tries, done = std::move(done)]() mutable {
+               if (outcome->ok()) return done();
+               if (!absl::IsResourceExhausted(*outcome) || tries == kWriteTriesMax) return stop(*outcome);
+               try_again([this, &worker, job, tries, done = std::move(done)]() mutable {
+                 run_when_room(worker, job, std::move(done), tries + 1);
+               });
+             });
+}
+
+void Storage::try_again(Task task) {
+  if (failed_.empty()) retry_failed_->after(kRetry);
+  failed_.push_back(std::move(task));
+}
+
 void Storage::stop(const Status& cause) {
   log_error("the log cannot be written, so this replica stops: {}", message_of(cause));
   env_.loop.stop(1);
@@ -169,9 +191,9 @@ void Storage::write_next() {
   queue_.pop_front();
   if (const auto* hard_state = std::get_if<raft::HardState>(&write)) {
     const SavedHardState saved{.cluster = cluster_, .count = ++hard_states_, .hard_state = *hard_state};
-    run_or_stop(
-        *lanes_.front().worker, [this, saved] { return write_hard_state(*hard_state_file_, saved); },
-        [this] { finish_write(); });
+    run_when_room(*lanes_.front().worker,
+                  std::make_shared<Job>([this, saved] { return write_hard_state(*hard_state_file_, saved); }),
+                  [this] { finish_write(); });
   } else {
     outline_.clear();
     move_root(std::get<raft::Base>(write), {segments_.back().number, offset_}, [this] { finish_write(); });
@@ -195,13 +217,15 @@ Frame Storage::next_frame() const {
 bool Storage::begin_frame() {
   const bool overlaps = !flights_.empty();
   // A disk that is short of room has none to spare for the padding of more frames.
-  if (overlaps && (flights_.size() == kLanes || !overlap_.allows() || room() != UINT64_MAX)) return false;
+  if (overlaps && (!may_overlap_ || flights_.size() == kLanes || !overlap_.allows() || room() != UINT64_MAX))
+    return false;
   Frame frame = next_frame();
   const bool fits = offset_ + frame.bytes() <= segments_.back().size;
   if (overlaps && !(fits && frame.can_overlap())) return false;
   queue_.erase(queue_.begin(), queue_.begin() + std::ssize(frame.records));
   // Without a spare the segment grows, which is slower than overwriting but faster than waiting.
   if (spare_ && !fits) {
+    segments_.back().file.reset();
     segments_.push_back(*std::exchange(spare_, std::nullopt));
     offset_ = 0;
     ++segments_since_outline_;
@@ -222,8 +246,10 @@ void Storage::launch(const std::shared_ptr<Flight>& flight) {
   const Instant began = env_.loop.now();
   writing_since_ = std::min(writing_since_, began);
   auto written = std::make_shared<Status>();
+  // On a full disk, all that takes room goes through one worker. So no frame takes the reserve from a new base.
+  const bool takes_scarce_room = room() != UINT64_MAX && flight->offset + flight->frame.bytes() > segments_.back().size;
   run_or_stop(
-      *lane.worker,
+      takes_scarce_room ? *keeper_ : *lane.worker,
       [&lane, file = segments_.back().file, flight, written] {
         *written = write_frame(*file, flight->offset, flight->frame, lane.buffer);
         if (written->ok()) return file->sync();
@@ -266,7 +292,7 @@ void Storage::wait_for_room(const Status& cause) {
   if (retry_->pending()) return;
   if (++tries_without_room_ > kWriteTriesMax) return stop(cause);
   note_full_disk();
-  retry_->after(kWriteRetry);
+  retry_->after(kRetry);
 }
 
 // What was written of a frame is a torn one, which the next try overwrites or leaves behind. A frame that is alone is
@@ -352,6 +378,13 @@ void Storage::prepare_spare() {
                });
 }
 
+Status Storage::save_root(const Root& root) const {
+  Status written = write_root(env_.disk, directory_, root);
+  if (!absl::IsResourceExhausted(written) || !env_.disk.remove(reserve_path(directory_)).ok()) return written;
+  RETURN_IF_ERROR(env_.disk.sync_directory(directory_));
+  return write_root(env_.disk, directory_, root);
+}
+
 // It can be done without, until the disk is full.
 void Storage::keep_reserve() const {
   const Bytes path = reserve_path(directory_);
@@ -362,19 +395,31 @@ void Storage::keep_reserve() const {
   if (file.ok()) fill_with_zeros(**file, bytes, io::kBlockBytes).IgnoreError();  // as far as it fits
 }
 
-void Storage::read(Position from, Callback<void(Result<raft::Records>)> done) {
+void Storage::try_to_read(Position from, Callback<void(Result<raft::Records>)> done, int tries) {
   const Extents::Extent* extent = outline_.extents().find(from);
   if (extent == nullptr) return reader_->run([] {}, [done = std::move(done)]() mutable { done(raft::Records()); });
   const uint64_t number = extent->place.segment;
   auto records = std::make_shared<Result<raft::Records>>();
   if (reads_++ == 0) reading_since_ = env_.loop.now();
-  reader_->run([records, file = std::ranges::find(segments_, number, &Segment::number)->file, cluster = cluster_,
-                extent = *extent, from] { *records = read_extent(*file, cluster, extent, from); },
-               [this, records, number, done = std::move(done)]() mutable {
-                 reading_since_ = --reads_ == 0 ? Instant::max() : env_.loop.now();
-                 const bool recycled_meanwhile = number < segments_.front().number;
-                 done(recycled_meanwhile && !records->ok() ? raft::Records() : std::move(*records));
-               });
+  reader_->run(
+      [this, records, file = std::ranges::find(segments_, number, &Segment::number)->file, cluster = cluster_,
+       extent = *extent, from]() mutable {
+        if (!file) {
+          auto opened = env_.disk.open(segment_path(directory_, extent.place.segment), io::Access::kDirect);
+          if (!opened.ok()) return void(*records = opened.status());
+          file = std::move(*opened);
+        }
+        *records = read_extent(*file, cluster, extent, from);
+      },
+      [this, records, number, from, tries, done = std::move(done)]() mutable {
+        reading_since_ = --reads_ == 0 ? Instant::max() : env_.loop.now();
+        const bool recycled_meanwhile = number < segments_.front().number;
+        if (recycled_meanwhile && !records->ok()) return done(raft::Records());
+        if (records->ok() || absl::IsDataLoss(records->status()) || tries == kReadTriesMax)
+          return done(std::move(*records));
+        try_again(
+            [this, from, tries, done = std::move(done)]() mutable { try_to_read(from, std::move(done), tries + 1); });
+      });
 }
 
 uint64_t Storage::bytes_from(Position position) const {
@@ -418,31 +463,29 @@ void Storage::move_root(const raft::Base& base, Place start, Task done) {
     kept = freed.back();
     freed.pop_back();
   }
-  run_or_stop(
-      *keeper_,
-      [this, freed, root = Root{.cluster = cluster_, .base = base, .start = start}] {
-        Status written = write_root(env_.disk, directory_, root);
-        if (absl::IsResourceExhausted(written) && env_.disk.remove(reserve_path(directory_)).ok()) {
-          RETURN_IF_ERROR(env_.disk.sync_directory(directory_));
-          written = write_root(env_.disk, directory_, root);
-        }
-        RETURN_IF_ERROR(written);
-        if (!freed.empty()) RETURN_IF_ERROR(remove_segments(freed));
-        keep_reserve();
-        return Status();
-      },
-      // The old root needs that file until the new one is durable.
-      [this, kept, freed_bytes, last_bytes, done = std::move(done)]() mutable {
-        trimmed_bytes_ -= freed_bytes;
-        if (kept) {
-          recycled_bytes_ = last_bytes;
-          recyclable_.push_back(*kept);
-          recycling_ = false;
-          prepare_after_ = {};
-          prepare_spare();
-        }
-        done();
-      });
+  run_when_room(*keeper_,
+                std::make_shared<Job>([this, freed, count = ++roots_begun_,
+                                       root = Root{.cluster = cluster_, .base = base, .start = start}] {
+                  if (count > newest_root_written_) {  // or a later one has passed it while it waited for room
+                    RETURN_IF_ERROR(save_root(root));
+                    newest_root_written_ = count;
+                  }
+                  if (!freed.empty()) RETURN_IF_ERROR(remove_segments(freed));
+                  keep_reserve();
+                  return Status();
+                }),
+                // The old root needs that file until the new one is durable.
+                [this, kept, freed_bytes, last_bytes, done = std::move(done)]() mutable {
+                  trimmed_bytes_ -= freed_bytes;
+                  if (kept) {
+                    recycled_bytes_ = last_bytes;
+                    recyclable_.push_back(*kept);
+                    recycling_ = false;
+                    prepare_after_ = {};
+                    prepare_spare();
+                  }
+                  done();
+                });
 }
 
 }  // namespace lockstep::log

@@ -1,6 +1,6 @@
 // A replica's directory while it runs: group commit with several frames in flight, reading old entries, and recycling
 // trimmed segments. Only `open` and `format` block. A failed write or fsync stops the process, since what the disk
-// holds is then unknown. But one that finds the disk full waits a while for trimming.
+// holds is then unknown. But one that finds the disk full waits a while for room.
 #pragma once
 
 #include "common/io/env.h"
@@ -30,8 +30,10 @@ class Storage {
 
   // The caller bounds what is queued. All that gathers while no frame can be begun shares the next.
   void write(std::vector<raft::Write> writes);
-  // Some records, from that position on; none if it is not on disk. An error means that the disk is damaged.
-  void read(Position from, Callback<void(Result<raft::Records>)> done);
+  // Some records, from that position on; none if it is not on disk. An error means that the disk is damaged, or has
+  // failed for a while.
+  void read(Position from, Callback<void(Result<raft::Records>)> done) { try_to_read(from, std::move(done), 1); }
+  void allow_overlap(bool allowed) { may_overlap_ = allowed; }  // of frames; at first they may
 
   // Since when the disk has owed a write or a read, and finished none of that kind.
   Instant awaited_since() const { return std::min(writing_since_, reading_since_); }
@@ -50,7 +52,7 @@ class Storage {
  private:
   struct Segment {
     uint64_t number = 0;
-    std::shared_ptr<io::File> file;
+    std::shared_ptr<io::File> file;  // until it is written to its end. A long log has too many to keep open
     uint64_t size = 0;
   };
   // A frame, from its place being chosen until it and all before it are synced.
@@ -70,6 +72,10 @@ class Storage {
   Status adopt(Contents& contents);
   Status remove_segments(std::span<const uint64_t> numbers);
   void run_or_stop(io::Worker& worker, Job job, Task done);
+  // The same for a job that can be repeated, which it is for a while if it finds the disk full.
+  void run_when_room(io::Worker& worker, const std::shared_ptr<Job>& job, Task done, int tries = 1);
+  void try_to_read(Position from, Callback<void(Result<raft::Records>)> done, int tries);
+  void try_again(Task task);
   void write_next();
   Frame next_frame() const;
   bool begin_frame();
@@ -83,7 +89,8 @@ class Storage {
   void finish_write();
   void move_root(const raft::Base& base, Place start, Task done);
   void prepare_spare();
-  void keep_reserve() const;  // blocks
+  Status save_root(const Root& root) const;  // blocks
+  void keep_reserve() const;                 // blocks
 
   io::Env& env_;
   Bytes directory_;
@@ -109,18 +116,23 @@ class Storage {
   // spare.
   uint64_t trimmed_bytes_ = 0;
   uint64_t recycled_bytes_ = 0;
+  uint64_t roots_begun_ = 0;
+  uint64_t newest_root_written_ = 0;  // by that count. It is the keeper's
   uint64_t room_ = 0;
   Instant room_until_;
 
   std::deque<raft::Write> queue_;
   std::deque<std::shared_ptr<Flight>> flights_;  // all in the last segment
   OverlapJudge overlap_;
+  bool may_overlap_ = true;
   bool writing_ = false;  // a hard state or a base, which goes alone
   Instant writing_since_ = Instant::max();
   size_t reads_ = 0;
   Instant reading_since_ = Instant::max();
   int tries_without_room_ = 0;
-  std::unique_ptr<io::Alarm> retry_;
+  std::unique_ptr<io::Alarm> retry_;  // of flights
+  std::vector<Task> failed_;          // other jobs
+  std::unique_ptr<io::Alarm> retry_failed_;
   // Last, so that their jobs end before what those use.
   std::vector<Lane> lanes_;
   std::unique_ptr<io::Worker> reader_;

@@ -237,5 +237,36 @@ TEST(Storage, ReadsTheStoredSampleOfFormat1) {
             *io::read_file(system->env().disk, LOCKSTEP_SOURCE_DIR "/src/log/replica/samples/format-1.txt"));
 }
 
+TEST(Storage, ALongLogKeepsFewFilesOpen) {
+  Rig rig(1);
+  rig.write_synced(400);
+  ASSERT_GT(rig.machine.disk().paths().size(), 40);
+  EXPECT_LE(rig.machine.disk().open_files(), 3);
+  rig.machine.kill();
+  rig.machine.start();
+  EXPECT_EQ(rig.checksums_on_disk().size(), 400);
+  EXPECT_LE(rig.machine.disk().open_files(), 3);
+}
+
+TEST(Storage, ATrimOutlastsOthersTakingEvenTheReserveForAWhile) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    Rig rig(seed);
+    rig.write_synced(100);
+    rig.machine.disk().set_capacity(0);
+    Position trimmed = 0;
+    for (int trims = 0; trims < 5; ++trims) {
+      if (trims == 4) rig.machine.disk().set_capacity(UINT64_MAX);  // the last overtakes those that wait
+      ASSERT_TRUE(rig.machine.running());
+      trimmed = *rig.program().storage.next_trim();
+      rig.program().storage.trim({{{1, 0}, trimmed}});
+      rig.world.run_for(rig.world.between(300ms, 1s));
+    }
+    ASSERT_TRUE(rig.machine.running());
+    rig.machine.power_off();
+    rig.machine.start();
+    EXPECT_EQ(rig.checksums_on_disk().size(), 100 - trimmed);
+  }
+}
+
 }  // namespace
 }  // namespace lockstep::log

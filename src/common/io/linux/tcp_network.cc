@@ -3,12 +3,13 @@
 #include "common/base/throttled_warning.h"
 #include "common/io/linux/descriptor_limit.h"
 #include "common/io/linux/polled_socket.h"
+#include "common/io/linux/resolver.h"
 #include "common/io/linux/thread_pool.h"
 
 namespace lockstep::io {
 namespace {
 
-constexpr size_t kResolverThreadsMax = 8;
+constexpr size_t kDiallerThreadsMax = 256;  // a dead host with several addresses keeps one for 2 s at each dial
 constexpr int kAcceptsPerTurn = 64;
 constexpr Duration kAcceptPause = 50ms;
 
@@ -67,7 +68,9 @@ class TcpListener final : public Listener {
 class TcpNetwork final : public Network {
  public:
   explicit TcpNetwork(EventLoop& loop)
-      : loop_(loop), resolver_(loop, "resolver", Urgency::kPrompt, kResolverThreadsMax) {}
+      : loop_(loop),
+        diallers_(loop, "dialler", Urgency::kPrompt, kDiallerThreadsMax),
+        resolver_(loop, [](const Address& address) { return resolve(address, Lookup::kMayBlock); }) {}
 
   Result<std::unique_ptr<Listener>> listen(View address, Traffic traffic, Accept accept) override {
     const Result<Address> parsed = Address::parse(address);
@@ -95,19 +98,21 @@ class TcpNetwork final : public Network {
     } else if (const auto number = resolve(*parsed, Lookup::kNumbersOnly); number.ok()) {
       socket->attach(begin_connecting(number->front()));
     } else {
-      connect_by_name(*parsed, socket->weak());
+      resolver_.find(*parsed, [this, socket = socket->weak()](const Resolver::Answer& found) {
+        if (socket.expired()) return;
+        found.ok() ? dial(*found, socket) : (*socket.lock())->attach(found.status());
+      });
     }
     return socket;
   }
 
  private:
-  void connect_by_name(const Address& address, const std::weak_ptr<PolledSocket*>& socket) {
+  void dial(const std::vector<SocketAddress>& addresses, const std::weak_ptr<PolledSocket*>& socket) {
     auto found = std::make_shared<Result<Descriptor>>();
-    resolver_.run(
-        [address, socket, found] {
+    diallers_.run(
+        [addresses, socket, found] {
           if (socket.expired()) return;
-          const auto addresses = resolve(address, Lookup::kMayBlock);
-          *found = addresses.ok() ? connect_to_any(*addresses, [&] { return !socket.expired(); }) : addresses.status();
+          *found = connect_to_any(addresses, [&] { return !socket.expired(); });
         },
         [socket, found] {
           if (socket.expired()) return;
@@ -117,7 +122,8 @@ class TcpNetwork final : public Network {
 
   const int descriptors_ = claim_descriptors();
   EventLoop& loop_;
-  ThreadPool resolver_;
+  ThreadPool diallers_;
+  Resolver resolver_;
 };
 
 }  // namespace
