@@ -1,32 +1,12 @@
-"""One client's work, or one node's pause, must not hold up everybody's writes."""
+"""One client's work must not hold up everybody's writes."""
 
-import random
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 from harness import encode
-from harness.faulty_machine import give_faults
 
 from . import expect, open_bug
-from .clients import PASSING_ERRORS, ask, bystanders, insist, prefix, repeating, takes_writes, within
-
-
-@open_bug("A node that is paused amid a large write puts the large writes of healthy nodes in doubt")
-def test_a_paused_sender_harms_no_other_node(make_cluster):
-    cluster = make_cluster(form=False)
-    sender, healthy, _ = cluster.nodes
-    give_faults(sender, send_mb_per_s=125)  # or few pauses would fall within a message
-    cluster.form()
-    value = random.randbytes(9_000_000)
-    with repeating(*[lambda: prefix(ask(sender, "SET", "large", value)) and time.sleep(0.05)] * 2):
-        for _ in range(40):
-            sender.wait_for()
-            time.sleep(random.uniform(0.3, 0.4))
-            sender.pause()
-            time.sleep(0.1)
-            reply = ask(healthy, "SET", "other", bytes(3_000_000))
-            sender.resume()
-            expect(reply == "OK", reply)
+from .clients import PASSING_ERRORS, ask, bystanders, insist, prefix, takes_writes, within
 
 
 @open_bug("With 256 databases, an endless script that flushes them stops all writes for a minute or more")

@@ -30,6 +30,7 @@ Branches::Child::Child(Branches& owner, std::unique_ptr<wire::Link> link)
 
 void Branches::Child::on_message(View head, Slice bulk) {
   heard = parent.loop_.now();
+  if (channel.incoming_bytes() == 0) parent.long_senders_.on_end(number);
   auto message = deserialize<ToParent>(head);
   if (!message || std::holds_alternative<Attach>(*message) == place.has_value()) return parent.drop(*this);
   if (auto* attach = std::get_if<Attach>(&*message)) return parent.place(*this, std::move(*attach));
@@ -42,7 +43,9 @@ void Branches::Child::on_message(View head, Slice bulk) {
 
 void Branches::Child::on_piece() {
   heard = parent.loop_.now();
-  if (channel.incoming_bytes() >= kLongMessageBytes) parent.update_pauses();
+  if (channel.incoming_bytes() < kLongMessageBytes) return;
+  parent.long_senders_.on_piece(number);
+  parent.update_pauses();
 }
 
 Branches::Branches(io::Loop& loop, wire::Endpoint& endpoint, Bytes zone, const raft::Tail& tail,
@@ -200,19 +203,13 @@ void Branches::on_up(Child& child, const Up& up, Slice runs) {
   }
   if (runs.bytes.empty()) return;
   for_proposals_->submit(std::move(runs));
-  if (long_sender_ != nullptr || for_proposals_->congested()) update_pauses();
+  if (!long_senders_.empty() || for_proposals_->congested()) update_pauses();
 }
 
 void Branches::update_pauses() {
-  const auto sends_long = [](const Child& child) { return child.channel.incoming_bytes() >= kLongMessageBytes; };
-  if (std::ranges::none_of(children_,
-                           [&](const Child& child) { return &child == long_sender_ && sends_long(child); })) {
-    const auto next = std::ranges::find_if(children_, sends_long);
-    long_sender_ = next == children_.end() ? nullptr : &*next;
-  }
   const bool congested = upward_ != nullptr && for_proposals_->congested();
   for (Child& child : children_) {
-    const bool paused = child.place && (congested || (sends_long(child) && &child != long_sender_));
+    const bool paused = child.place && (congested || long_senders_.must_wait(child.number));
     if (std::exchange(child.paused, paused) == paused) continue;
     child.heard = child.resumed_at = loop_.now();
     child.channel.link().pause_reading(paused);
@@ -312,6 +309,10 @@ void Branches::tick() {
   children_.remove_if([&](const Child& child) {
     return child.ousted_at && (child.place->weight == 1 || now - *child.ousted_at > kOustedStaysFor);
   });
+  if (upward_ == nullptr || !for_proposals_->congested()) {
+    if (const std::optional<uint64_t> silent = long_senders_.tick())
+      drop(*std::ranges::find(children_, *silent, &Child::number));
+  }
   shed_excess();
   judge_stalls();
   update_pauses();

@@ -4,6 +4,7 @@
 
 #include <list>
 
+#include "log/feed/long_senders.h"
 #include "log/feed/uplink.h"
 
 namespace lockstep::feed {
@@ -42,6 +43,7 @@ class Branches {
  private:
   struct Child final : Channel::Handler {
     Child(Branches& owner, std::unique_ptr<wire::Link> link);
+    ~Child() override { parent.long_senders_.on_end(number); }
     void on_message(View head, Slice bulk) override;
     void on_closed(const Status& /*cause*/) override { parent.drop(*this); }
     void on_piece() override;
@@ -87,6 +89,7 @@ class Branches {
   Bytes zone_;
   const raft::Tail& tail_;
   Duration stranded_after_;
+  LongSenders long_senders_;  // before `children_`, which leave it as they end
   std::list<Child> children_;
   uint64_t children_seen_ = 0;
   std::unique_ptr<io::Alarm> tick_;
@@ -99,7 +102,6 @@ class Branches {
   std::optional<uint32_t> stalls_;
   bool limping_ = false;
   Instant warn_at_;
-  const Child* long_sender_ = nullptr;  // one huge proposal is taken in at a time
   uint32_t epoch_ = 0;
   Position through_ = 0;
 };

@@ -10,7 +10,9 @@ namespace {
 
 constexpr Duration kSweepInterval = 500ms;
 constexpr Duration kDropAfter = 2s;
-constexpr size_t kReadsMax = 4;            // each holds a reply in memory; others wait their turn
+// Further reads wait their turn. One counts as the longest until it is made, and then with its own length, so that a
+// few readers who are slow or paused hold up nobody.
+constexpr size_t kReadBytesMax = 4 * feed::kHistoryBytesMax;
 constexpr Duration kBatchReadFor = 100ms;  // the caller waits only so long
 constexpr size_t kDonorsMin = 2;
 constexpr size_t kDonorsMax = 8;
@@ -240,14 +242,14 @@ Position NodeService::readable(const Guest& guest) const {
 }
 
 void NodeService::start_reads() {
-  while (reads_ < kReadsMax && !read_queue_.empty()) {
+  while (read_bytes_ + feed::kHistoryBytesMax <= kReadBytesMax && !read_queue_.empty()) {
     const auto found = guests_.find(read_queue_.front());
     read_queue_.pop_front();
     if (found == guests_.end()) continue;
     Guest& guest = found->second;
     const Position from = *std::exchange(guest.wants, std::nullopt);
     guest.reading = true;
-    ++reads_;
+    hold_bytes(guest, feed::kHistoryBytesMax);
     const raft::Log& log = core_.log();
     const size_t bytes = std::min<uint64_t>(guest.wants_bytes.value_or(0), feed::kHistoryBytesMax);
     if (from > log.base().stamp.position && from <= readable(guest) && !log.tail().has(from)) {
@@ -278,6 +280,7 @@ void NodeService::read_on(uint64_t guest, Batch batch) {
     if (bytes > 0 && bytes <= batch.bytes_left && batch.next <= last && loop_.now() < batch.due)
       return read_on(guest, std::move(batch));
     reply_with_history(reader->second, std::move(batch.records));
+    start_reads();
   });
 }
 
@@ -291,11 +294,19 @@ void NodeService::reply_with_history(Guest& guest, raft::Records records) {
              raft::slices_of(records));
   guest.heard = loop_.now();
   guest.channel.watch_drain();
+  size_t bytes = 0;
+  for (const raft::LogRecord& record : records) bytes += record.size();
+  // The rest of the extent that it was read with stays in memory too.
+  hold_bytes(guest, std::min(bytes + feed::kHistoryBytesUsual, feed::kHistoryBytesMax));
+}
+
+void NodeService::hold_bytes(Guest& guest, size_t bytes) {
+  read_bytes_ += bytes - std::exchange(guest.read_bytes, bytes);
 }
 
 void NodeService::finish_reading(Guest& guest) {
   if (!std::exchange(guest.reading, false)) return;
-  --reads_;
+  hold_bytes(guest, 0);
   if (guest.wants) read_queue_.push_back(guest.number);
   start_reads();
 }
@@ -332,7 +343,7 @@ void NodeService::drop(Guest& guest) {
     core_.witnesses_in_touch().erase(guest.caller.start());
     core_.copies_in_touch().erase(guest.caller.start());
   }
-  reads_ -= guest.reading ? 1 : 0;
+  hold_bytes(guest, 0);
   guests_.erase(uint64_t{guest.number});
   start_reads();
 }

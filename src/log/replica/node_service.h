@@ -52,7 +52,8 @@ class NodeService {
     Position checkpointed = 0;
     std::optional<Position> wants;  // a read that has not begun
     std::optional<uint64_t> wants_bytes;
-    bool reading = false;  // holds one of `kReadsMax` until its reply has left
+    bool reading = false;   // until its reply has left
+    size_t read_bytes = 0;  // that this holds in memory, or may come to
   };
 
   void on_hello(Guest& guest, feed::Hello hello);
@@ -70,6 +71,7 @@ class NodeService {
   };
   void read_on(uint64_t guest, Batch batch);
   void reply_with_history(Guest& guest, raft::Records records);
+  void hold_bytes(Guest& guest, size_t bytes);
   void finish_reading(Guest& guest);
   feed::Donors donors_for(const feed::Caller& caller);
   void drop(Guest& guest);
@@ -86,7 +88,7 @@ class NodeService {
   std::map<uint64_t, Guest> guests_;
   uint64_t guests_seen_ = 0;
   std::deque<uint64_t> read_queue_;  // one item a guest
-  size_t reads_ = 0;
+  size_t read_bytes_ = 0;            // of all guests
   std::unique_ptr<io::Alarm> sweep_;
 };
 
