@@ -321,9 +321,11 @@ def test_a_shards_file_does_not_flush_other_shards(shards, shared_cluster, clien
 @pytest.mark.parametrize("count", [30, 100, 1000])
 @pytest.mark.parametrize("name", ["{}", "user:{}", "user:{}:gold", "{{tag}}{}"])
 def test_a_whole_servers_file_flushes_everything(redis_server, shared_cluster, client, name, count):
-    client.pipeline([("SET", f"old{key}", 1) for key in range(200)])
     redis_server.client().pipeline([*(("SET", name.format(key), 1) for key in range(count)), ("SAVE",)])
     file = redis_server.directory / "dump.rdb"
+    # The cluster then forgets the shards of other tests.
+    lockstep("import", "--from", file, "--to", addresses(shared_cluster), "--flush", check=True)
+    client.pipeline([("FLUSHALL",), *(("SET", f"old{key}", 1) for key in range(200))])
     lockstep("import", "--from", file, "--to", addresses(shared_cluster), "--flush", check=True)
     assert client("STRICT", "DBSIZE") == count
 

@@ -6,8 +6,8 @@ from binascii import crc_hqx
 import pytest
 
 from datasets import contents
-from harness import PROGRAM, Process, lockstep, wait_until
-from importing import addresses, held, start_following
+from harness import PROGRAM, Process, RedisServer, free_port, lockstep, wait_until
+from importing import addresses, cut_over, held, start_following
 
 
 @pytest.fixture
@@ -19,8 +19,8 @@ def cluster(make_cluster):
 def imported(cluster, tmp_path):
     """Imports a file with these keys, which says no more of its source than the `properties`."""
 
-    def run(keys, *flags, properties=b""):
-        records = b"".join(b"\0%c%s\1x" % (len(key), key.encode()) for key in keys)
+    def run(keys, *flags, properties=b"", deadline=b""):
+        records = b"".join(deadline + b"\0%c%s\1x" % (len(key), key.encode()) for key in keys)
         (tmp_path / "keys.rdb").write_bytes(b"REDIS0011" + properties + b"\xfe\0" + records + b"\xff" + bytes(8))
         return lockstep("import", "--from", tmp_path / "keys.rdb", "--to", addresses(cluster), *flags)
 
@@ -72,10 +72,59 @@ def test_a_large_file_does_not_flush_a_shard_that_no_import_has_recorded(cluster
     assert imported([f"guild:{number}" for number in range(2000)], "--flush").returncode == 0
 
 
+def test_nor_does_a_small_one_flush_the_keys_that_came_while_a_shard_was_followed(cluster, imported, tmp_path):
+    flags = ["--cluster-enabled", "yes", "--cluster-port", free_port(), "--cluster-require-full-coverage", "no"]
+    with RedisServer(tmp_path / "shard", flags) as shard:
+        shard.client()("CLUSTER", "ADDSLOTS", shard.client()("CLUSTER", "KEYSLOT", "gold"))
+        with start_following(shard, cluster, tmp_path, "--name", "first") as follower:
+            wait_until(lambda: "following" in follower.output() and shard.client().ask("SET", "gold", 1) == "OK")
+            cut_over(follower)
+    cluster.client()("SET", "gems", 1)
+    for keys, properties in (["gems"], b""), ([], b"\xfa\x0avalkey-ver\x059.1.0"):
+        assert "other shards'" in imported(keys, "--flush", properties=properties).stderr
+    assert cluster.client()("GET", "gold") == b"1"
+
+
+@pytest.mark.parametrize("name", ["slots 0-8191", "slots 0-16383"])
+def test_nor_those_of_an_import_that_left_only_its_name(cluster, imported, name):
+    """As release 0.5.0 does, for a live shard and for a file. The key b is in slot 3300, and a in 15495."""
+    client = cluster.client()
+    client.pipeline([("LOCKSTEP", "IMPORTS", name), ("SET", "b", 1)])
+    for _ in range(2):
+        assert "other shards'" in imported(["a"], "--flush").stderr
+    client("FLUSHALL")
+    for _ in range(2):
+        assert imported(["a"], "--flush").returncode == 0
+        assert client("SET", "b", 1, "NX")
+
+
+@pytest.mark.parametrize("names", [([], ["--name", "second"]), (["--name", "first"], [])])
+def test_a_follower_writes_nothing_after_another_imports_flush(redis_server, cluster, imported, tmp_path, names):
+    with start_following(redis_server, cluster, tmp_path, *names[0]) as follower:
+        wait_until(lambda: "following" in follower.output())
+        assert imported(["gold"], "--flush", *names[1]).returncode == 0
+        redis_server.client()("SET", "gold", "late")
+        assert follower.wait() == 1
+    assert cluster.client()("GET", "gold") == b"x"
+
+
+def test_a_key_that_has_expired_in_the_file_replaces_nothing(cluster, imported):
+    cluster.client()("SET", "session", "live")
+    assert imported(["session"], "--replace", deadline=b"\xfc\1\1" + bytes(6)).returncode == 0
+    assert cluster.client()("GET", "session") == b"live"
+
+
 def test_numbered_keys_do_not_pass_for_a_shard(cluster, imported):
     cluster.client().pipeline([("SET", f"old:{number}", 1) for number in range(200)])
     assert imported([f"user:{number}:preferences" for number in range(100, 150)], "--flush").returncode == 0
     assert cluster.client()("DBSIZE") == 50
+
+
+def test_nor_does_an_exported_file(cluster, imported, tmp_path):
+    cluster.client()("SET", "a", 1)
+    lockstep("export", *cluster.admin_flags, "--to", tmp_path / "own.rdb", check=True)
+    assert imported(["b"], "--flush").returncode == 0
+    lockstep("import", "--from", tmp_path / "own.rdb", "--to", addresses(cluster), "--flush", check=True)
 
 
 def test_quick_imports_do_not_use_up_their_numbers(cluster, imported):

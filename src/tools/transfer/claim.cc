@@ -9,6 +9,7 @@ Bytes claim_on(View name) { return fmt::format("{} claimed", name); }
 
 Claim::Claim(Errand& errand, const Destination& destination, View name, View source, Visitor<Slots()> ask_slots)
     : errand_(errand), destination_(destination), has_default_name_(name.empty()), name_(name) {
+  list_.keep_older_imports();
   if (has_default_name_) {
     // The source may be slow to answer.
     const Bytes start = fmt::format("starting:{:016x}", hash64(source));
@@ -16,18 +17,23 @@ Claim::Claim(Errand& errand, const Destination& destination, View name, View sou
     const Slots slots = ask_slots();
     if (std::ranges::any_of(list_.default_names(slots, start), &ImportList::Name::is_later))
       fail("nothing was imported: {}", Uploader::kOvertaken);
-    list_.add(name_ = default_name(slots));
+    list_.add_default_name(name_ = default_name(slots));
   }
   holder_.take_over(claim_on(name_));
 }
 
 // An import that claims the name after the last check here also takes the ids after this one, and so ends it.
-void Claim::take_over(const Slots& written, Visitor<void(View name)> take_ids) {
-  const auto others = has_default_name_ ? list_.default_names(written, name_) : std::vector<ImportList::Name>();
+void Claim::take_over(const Slots& written, bool flushes, Visitor<void(View name)> take_ids) {
+  const auto others =
+      has_default_name_ || flushes ? list_.default_names(written, name_) : std::vector<ImportList::Name>();
   for (const auto& [other, is_later] : others) {
     holder_.expect_not_overtaken();
     if (!is_later) Uploader(errand_, destination_).take_over(claim_on(other));
     take_ids(other);
+  }
+  for (const Bytes& other : flushes ? list_.given_names(written) : std::vector<Bytes>()) {
+    holder_.expect_not_overtaken();
+    if (other != name_) take_ids(other);
   }
   holder_.expect_not_overtaken();
   take_ids(name_);

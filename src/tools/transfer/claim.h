@@ -18,8 +18,9 @@ class Claim {
   const Bytes& name() const { return name_; }
   ImportList& list() { return list_; }
 
-  // Fails if a later import has begun. `take_ids` ends the writes of the imports of one name.
-  void take_over(const Slots& written, Visitor<void(View name)> take_ids);
+  // Fails if a later import has begun. `take_ids` ends the writes of the imports of one name. One that
+  // `flushes` those slots also ends their followers of any other name.
+  void take_over(const Slots& written, bool flushes, Visitor<void(View name)> take_ids);
   void begin_loading(const Slots& filled);
   // Fails if another import has taken over from that uploader, or has flushed what was loaded.
   void expect_unharmed(Uploader& writer);

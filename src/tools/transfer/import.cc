@@ -72,7 +72,11 @@ class Loader final : public rdb::FileSink {
   }
 
   rdb::ValueSink& key(const rdb::Key& key) override {
-    if (inspector_.rejects(number_++)) return leave_out(key);
+    const bool is_rejected = inspector_.rejects(number_++);
+    // The source no longer has such a key, so it replaces nothing. But a follower may yet hear of a later deadline.
+    if (options_.replace && !options_.follow && key.deadline && *key.deadline < lanes_[0].uploader.cluster_time())
+      return discard_;
+    if (is_rejected) return leave_out(key);
     Pieces& pieces = lanes_[keys++ % kLanes].pieces;
     pieces.key(key);
     return pieces;
@@ -147,6 +151,7 @@ void flush(Uploader& uploader, ImportList& list, const Share& share) {
   }
   uploader.finish();
   list.add_flush(slots_of(share));
+  if (!share) list.add_emptied();
 }
 
 uint64_t count_keys_if(Uploader& uploader, Visitor<bool(View key)> counts) {
@@ -161,17 +166,18 @@ uint64_t count_keys_in(Uploader& uploader, const Source::Slots& slots) {
   return count_keys_if(uploader, [&](View key) { return slots.test(server::slot_of(key)); });
 }
 
-// The list does not know every import, nor the keys that one got while it followed. But many keys speak for themselves.
+// The list does not know every import. But many keys speak for themselves.
 bool has_keys_apart_from(Uploader& uploader, ImportList& list, const Source::Slots& slots) {
   constexpr size_t kCommonSlotsMin = 20;  // where chance would give so many, it gives none about once in 10^9 times
   const std::set<uint64_t> samples = list.samples_outside(slots);
-  if (samples.empty() && (slots.all() || !uploader.may_scan())) return false;
+  const Source::Slots others = list.slots_of_other_shards(slots);
+  if (samples.empty() && others.none() && (slots.all() || !uploader.may_scan())) return false;
   Source::Slots held;
-  const uint64_t sampled = count_keys_if(uploader, [&](View key) {
+  const uint64_t foreign = count_keys_if(uploader, [&](View key) {
     held.set(server::slot_of(key));
-    return samples.contains(hash64(key));
+    return others.test(server::slot_of(key)) || samples.contains(hash64(key));
   });
-  return sampled > 0 || ((held & slots).none() && held.count() * slots.count() >= kCommonSlotsMin * slots.size());
+  return foreign > 0 || ((held & slots).none() && held.count() * slots.count() >= kCommonSlotsMin * slots.size());
 }
 
 // A file does not say which of the slots that it leaves empty are its shard's, and an older one not even whether it is
@@ -183,7 +189,7 @@ void expect_no_other_shards(Uploader& uploader, ImportList& list, const ShardFil
   fail(
       "nothing was imported: {} {} from one shard of a Redis Cluster, and --flush would delete keys that may be other "
       "shards'. Give --replace instead; to start afresh, send FLUSHALL to the cluster first",
-      name, file.is_of_shard() ? "is" : "has no slot in common with an earlier import, so it may be");
+      name, file.is_of_shard() ? "is" : "may be");
 }
 
 void expect_no_keys(Uploader& uploader, Source* source) {
@@ -300,13 +306,18 @@ std::optional<Handover> copy(Errand& errand, io::File& file, View name, View mar
     uploader->take_over(of);
     loader.take_over(of);
   };
-  claim->take_over(options.flush ? slots_of(share) : filled, [&](View import) {
+  claim->take_over(options.flush ? slots_of(share) : filled, options.flush, [&](View import) {
     if (options.name.empty() && import == claim->name()) take_ids(fmt::format("{} {}", name, mark));
     take_ids(fmt::format("{} named", import));
   });
   if (!options.flush && !options.replace) expect_no_keys(*uploader, live);  // a late write may have come meanwhile
   if (options.flush) flush(*uploader, claim->list(), share);
-  if (!filled.all() && !contents.is_of_whole_server()) claim->list().add_filled(filled, contents.sample());
+  if (share) {
+    if (!share->all()) claim->list().add_shard(*share);
+  } else if (!filled.all() && !contents.is_of_whole_server()) {
+    claim->list().add_filled(filled, contents.sample());
+  }
+  if (options.follow && !options.name.empty()) claim->list().add_given_name(options.name, filled);
   claim->begin_loading(filled);
   try {
     load.run(loader);
@@ -332,8 +343,8 @@ void run_import(Errand& errand, const ImportOptions& options) {
   if (options.check_only && options.follow) fail("give --check or --follow, not both");
   Result<std::unique_ptr<io::File>> file = errand.env().disk.open(options.source, io::Access::kBuffered);
   const bool live = absl::IsNotFound(file.status()) && io::Address::parse(options.source).ok();
-  if (!file.ok() && may_hold_password(options.source))
-    fail("--from takes a file or HOST:PORT, not a URL. Give a password with --from-password-file");
+  if (!file.ok() && !live && (may_hold_password(options.source) || options.source.find(':') != Bytes::npos))
+    fail("--from takes a file that can be read or HOST:PORT, not a URL. Give a password with --from-password-file");
   if (!live) must(file.status());
   if (!live && options.follow) fail("--follow needs a server's HOST:PORT in --from, and {} is a file", options.source);
 

@@ -14,6 +14,10 @@ using Slots = Source::Slots;
 constexpr View kName = "slots ";
 constexpr View kFlushed = "flushed:";
 constexpr View kFilled = "filled:";
+constexpr View kGivenName = "named:";
+constexpr View kShard = "shard:";
+constexpr View kEmptied = "emptied";
+constexpr View kKept = "kept";  // any default name that was added later is of release 0.5.0
 
 Bytes ranges_of(const Slots& slots) {
   std::vector<Bytes> ranges;
@@ -24,18 +28,19 @@ Bytes ranges_of(const Slots& slots) {
   return absl::StrJoin(ranges, ",");
 }
 
-bool overlaps(View ranges, const Slots& slots) {
+Slots slots_in(View ranges) {
+  Slots slots;
   for (const auto part : ranges | std::views::split(',')) {
     const View range(part.begin(), part.end());
     const size_t dash = range.find('-');
     const auto last = static_cast<size_t>(parse_integer(range.substr(dash + 1)).value_or(0));
     auto slot = static_cast<size_t>(parse_integer(range.substr(0, dash)).value_or(-1));
-    for (; slot <= last && slot < slots.size(); ++slot) {
-      if (slots[slot]) return true;
-    }
+    for (; slot <= last && slot < slots.size(); ++slot) slots.set(slot);
   }
-  return false;
+  return slots;
 }
+
+bool overlaps(View ranges, const Slots& slots) { return (slots_in(ranges) & slots).any(); }
 
 // A file's slots are scattered, so ranges would be long. This is a bitmap, without the zeros at its ends.
 void encode_bitmap(const Slots& slots, Encoder& out) {
@@ -72,6 +77,54 @@ std::vector<ImportList::Name> ImportList::default_names(const Slots& slots, View
     }
   }
   return names;
+}
+
+std::vector<Bytes> ImportList::read_since(View mark) {
+  std::vector<Bytes> entries = read();
+  entries.erase(std::ranges::find(entries, mark), entries.end());
+  return entries;
+}
+
+void ImportList::add_default_name(View name) {
+  add(name);
+  add(kKept);
+}
+
+void ImportList::add_given_name(View name, const Slots& filled) {
+  add(fmt::format("{}{} {}", kGivenName, ranges_of(filled), name));
+}
+
+std::vector<Bytes> ImportList::given_names(const Slots& slots) {
+  std::vector<Bytes> names;
+  for (const View entry : read_since(kEmptied)) {
+    if (!entry.starts_with(kGivenName)) continue;
+    const View rest = entry.substr(kGivenName.size());
+    const size_t space = rest.find(' ');
+    if (overlaps(rest.substr(0, space), slots)) names.emplace_back(rest.substr(space + 1));
+  }
+  return names;
+}
+
+void ImportList::add_emptied() { add(kEmptied); }
+
+void ImportList::add_shard(const Slots& slots) { add(Bytes(kShard) + ranges_of(slots)); }
+
+void ImportList::keep_older_imports() {
+  for (const View entry : read_since(kKept)) {
+    if (entry.starts_with(kName)) add_shard(slots_in(entry.substr(kName.size())));
+  }
+  add(kKept);
+}
+
+// Release 0.5.0 named the import of a file by all slots, though the file may have been any shard's.
+Slots ImportList::slots_of_other_shards(const Slots& slots) {
+  Slots others;
+  for (const View entry : read_since(kEmptied)) {
+    if (!entry.starts_with(kShard)) continue;
+    const Slots shard = slots_in(entry.substr(kShard.size()));
+    if (shard.all() || (shard & slots).none()) others |= shard;
+  }
+  return others & ~slots;
 }
 
 void ImportList::add_flush(const Slots& slots) { add(Bytes(kFlushed) + ranges_of(slots)); }

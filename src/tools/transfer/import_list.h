@@ -22,16 +22,28 @@ class ImportList {
 
   void add(View mark) { uploader_.enlist(mark); }                  // a default name, or any other text
   std::vector<Name> default_names(const Slots& slots, View mark);  // that have any of these slots, beside that entry
+  void add_default_name(View name);
+  void add_given_name(View name, const Slots& filled);  // of an import that follows
+  std::vector<Bytes> given_names(const Slots& slots);   // that have filled any of these
 
   void add_flush(const Slots& slots);
   bool has_flush_since(View mark, const Slots& slots);
 
-  // For an import whose source may be a shard.
+  void add_emptied();  // once the whole cluster has been flushed, so that no earlier import has keys in it
+
+  void add_shard(const Slots& slots);  // of a live source
+  // Call it before adding any name. Release 0.5.0 left only its default name, which a later import takes for its own.
+  void keep_older_imports();
+  // Where any key may be of another shard than the one that has keys in these slots.
+  Slots slots_of_other_shards(const Slots& slots);
+
+  // For a file that may be a shard's.
   void add_filled(const Slots& slots, const std::vector<uint64_t>& sample);
   std::set<uint64_t> samples_outside(const Slots& slots);  // of those that filled none of these
 
  private:
   std::vector<Bytes> read() { return uploader_.enlist(""); }
+  std::vector<Bytes> read_since(View mark);
 
   Uploader& uploader_;
 };

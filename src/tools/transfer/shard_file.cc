@@ -19,13 +19,14 @@ bool is_at_least(View version, int64_t major, int64_t minor) {
 
 void ShardFile::note_key(const rdb::Key& key) {
   used_.set(server::slot_of(key.name));
-  has_other_databases_ = has_other_databases_ || key.database != 0;
+  is_unsharded_ = is_unsharded_ || key.database != 0;
   sample_.emplace(key.deadline.value_or(INT64_MAX), hash64(key.name));
   if (sample_.size() > kSampleSize) sample_.erase(sample_.begin());
 }
 
 void ShardFile::note_property(View name, View value) {
   if (name == "slot-info") lists_slots_ = true;
+  if (name == "lockstep-slots") is_unsharded_ = true;
   if ((name == "redis-ver" && is_at_least(value, 7, 4)) || (name == "valkey-ver" && is_at_least(value, 8, 0)))
     would_list_slots_ = true;
 }

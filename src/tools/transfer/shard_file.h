@@ -15,9 +15,7 @@ class ShardFile {
 
   // Up to Redis 7.2 a file does not say, so neither may hold.
   bool is_of_shard() const { return lists_slots_; }
-  bool is_of_whole_server() const {
-    return !lists_slots_ && (has_other_databases_ || (would_list_slots_ && used_.any()));
-  }
+  bool is_of_whole_server() const { return !lists_slots_ && (is_unsharded_ || (would_list_slots_ && used_.any())); }
 
   const Source::Slots& used_slots() const { return used_; }
   // The hashes of a few of the names, of the keys that last longest. They show whether a cluster still has its data.
@@ -28,7 +26,7 @@ class ShardFile {
   std::set<std::pair<UnixMs, uint64_t>> sample_;  // with their deadlines
   bool lists_slots_ = false;
   bool would_list_slots_ = false;
-  bool has_other_databases_ = false;
+  bool is_unsharded_ = false;
 };
 
 }  // namespace lockstep::transfer

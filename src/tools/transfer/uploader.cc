@@ -80,7 +80,7 @@ Client& Uploader::client() {
 void Uploader::take_over(View name) {
   constexpr uint64_t kJumpMin = kNumbersPerMs / 2;
   id_ = fmt::format("import-{:016x}", hash64(name));
-  last_number_ = static_cast<uint64_t>(errand_.env().loop.wall_ms() - clock_error_) * kNumbersPerMs;
+  last_number_ = static_cast<uint64_t>(cluster_time()) * kNumbersPerMs;
   Bytes reply = run_nothing(last_number_);
   for (uint64_t step = kNumbersPerMs; is_used(reply) && last_number_ + step < INT64_MAX / 2; step *= 2)
     reply = run_nothing(last_number_ += step);

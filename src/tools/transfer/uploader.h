@@ -25,7 +25,7 @@ class Uploader {
 
   static constexpr View kOvertaken =
       "another import of the same name or slots has begun, so this one ends. To run side by side, each needs its own "
-      "--name";
+      "--name, and no --flush";
 
   Uploader(Errand& errand, Destination destination);
   void report_to(Report report) { report_ = std::move(report); }  // until then a failure throws
@@ -52,6 +52,7 @@ class Uploader {
   void tie_next() { next_bond_ = Bond::kTied; }  // to the last command: both are applied at once, or both fail
 
   const Limits& limits() const { return limits_; }  // as they were at the start
+  UnixMs cluster_time() const { return errand_.env().loop.wall_ms() - clock_error_; }
 
   uint64_t count_keys();
   bool may_scan();  // a user with rules may not
