@@ -1,4 +1,4 @@
-# A write of the Node.js wrapper overtakes those that were refused (open)
+# A write of the Node.js wrapper overtook those that were refused
 
 Found by: a tester of the connectors (a model), on the real system.
 
@@ -8,13 +8,15 @@ A program pushed a number each millisecond without awaiting, over a link with 1 
 
 ## The cause
 
-By reading: `NOTRUN` leaves a connection usable. A write that was sent before the client saw that reply, and arrives once the node serves again, runs ahead of the retries.
+`NOTRUN` leaves a connection usable. A write that was sent before the client saw that reply, and arrived once the node served again, ran ahead of the retries.
 
 ## The fix
 
-None. The wrapper could have only one write on its way, at a round of the log for each. A node could refuse the `ONCE` writes behind a refused one, but cannot see when its client has learnt of that, and other clients are promised a usable connection.
-So it takes a way for a connection to ask for that. The wrapper's README states the limit.
+The wrapper begins each connection with `CONSISTENCY ORDERED`. A refusal or a doubt there covers all later input. A node of 0.5.0 refuses that word, and the wrapper goes on without it.
+
+One write at a time would cost a round of the log for each. And a node cannot do this for every `ONCE`, since other clients are promised a usable connection.
+An error that is a command's own reply now also counts as headway in a burst (no test).
 
 ## Test
 
-`test_the_node_wrapper_keeps_the_order_of_refused_writes`, which is expected to fail.
+`test_the_node_wrapper_keeps_the_order_of_refused_writes`, and `Pipelines.AnOrderedConnectionRunsNothingAfterADoubt`.

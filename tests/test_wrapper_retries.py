@@ -157,3 +157,16 @@ def test_a_burst_that_makes_headway_may_outlast_the_patience():
 def test_the_option_of_automatic_pipelines_does_no_harm():
     with ScriptedNode(lambda _, words: b":1\r\n" if words[0] == "ONCE" else None) as node:
         assert increment_in_node_js(node, enableAutoPipelining=True) == 1
+
+
+@pytest.mark.parametrize("order, mark", [(b"+ORDERED", b" (connect again)"), (b"-ERR CONSISTENCY takes STRICT", b"")])
+def test_a_script_that_a_node_refuses_is_retried(order, mark):
+    tries = itertools.count(1)
+
+    def answer(_, words):
+        if words[0] == "ONCE":
+            return b"-TRYAGAIN overloaded%s\r\n" % mark if next(tries) % 4 else b":1\r\n"
+        return order + b"\r\n" if words[0] == "CONSISTENCY" else None
+
+    with ScriptedNode(answer) as node:
+        assert Lockstep([node.address]).eval("return 1", 0) == run_node_js(node, "db.eval('return 1', 0)") == 1

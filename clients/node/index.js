@@ -9,6 +9,8 @@ const { setTimeout: sleep } = require("node:timers/promises");
 const { Command, Redis } = require("ioredis");
 
 const PASSING = /^(LOADING|CLUSTERDOWN|TRYAGAIN|NOTRUN|INDOUBT|ERR max number of clients) /;
+const NODES_MARK = "(connect again)"; // ends each of those on an ordered connection, unless a script has made it up
+const RUNS_SCRIPT = /^(eval|fcall)/i;
 const USES_NO_NUMBER = /^(OOM|NOSCRIPT|NOPERM) /;
 const USED = /^STALESEQ |already used for another command/;
 const CONNECTION_STATE = /^(auth|consistency|discard|exec|hello|monitor|multi|quit|reset|select|(un)?watch|[ps]?(un)?subscribe)$/;
@@ -51,6 +53,7 @@ class Link {
   #waiting = []; // calls, until it is ready
   #ready;
   #closed = false;
+  #isOrdered = false; // its node runs nothing behind a command that has to be retried
   signsOfLife = 0; // given while a command was blocked
   oldestAnswered = Infinity; // the place of a call
   level = false; // whether its node is known to have all that the client has seen elsewhere
@@ -70,10 +73,24 @@ class Link {
     this.redis = new Redis({ connectTimeout: 2000, keepAlive: 5000, ...options, ...FIXED_OPTIONS, ...address });
     this.redis.on("error", (error) => (this.cause = error));
     this.redis.on("connect", () => this.redis.stream.on("data", () => this.#silence?.refresh()));
-    const [table] = await this.send([["COMMAND"]]);
+    const [[table]] = await Promise.all([this.send([["COMMAND"]]), this.#askForOrder()]);
     if (this.cause?.name === "ReplyError") throw this.cause; // ioredis goes on after a refused SELECT
     const rows = table.flatMap((row) => [row, ...row[9]]);
     this.table = new Map(rows.map((row) => [String(row[0]), row[2].map(String)]));
+  }
+
+  async #askForOrder() {
+    try {
+      this.#isOrdered = String(await this.send([["CONSISTENCY", "ORDERED"]])) === "ORDERED";
+    } catch (error) {
+      if (!error.message.startsWith("ERR ")) throw error; // as a node before release 0.6.0 answers
+    }
+  }
+
+  /** Whether this error is the command's own reply, which a retry would not change. */
+  isFinal(error, runsScript) {
+    if (error.name !== "ReplyError") return false;
+    return !PASSING.test(error.message) || Boolean(runsScript && this.table && this.#isOrdered && !error.message.endsWith(NODES_MARK));
   }
 
   /** Waits until the call with this place may be sent. Those that wait together go on in the order of their places. */
@@ -224,8 +241,7 @@ class Transaction extends Commands {
 
 /**
  * A failed command is retried on the next node for `patience` milliseconds. Reads reflect this client's earlier writes,
- * also after it has moved. Commands are retried in the order in which they were given, but one that was already on its way
- * can overtake one that was refused. Further options go to ioredis.
+ * also after it has moved. Writes take effect in the order in which they were given. Further options go to ioredis.
  */
 class Lockstep extends Commands {
   #nodes;
@@ -280,7 +296,7 @@ class Lockstep extends Commands {
       const [reply] = await link.send([[...prefix, ...words]], flags.includes("blocking"));
       link.level ||= flags.includes("readonly") && !flags.includes("write");
       return reply;
-    });
+    }, RUNS_SCRIPT.test(words[command.name === "strict" ? 1 : 0]));
   }
 
   #transaction(watches, given) {
@@ -298,11 +314,11 @@ class Lockstep extends Commands {
   }
 
   /** `attempt` calls its second argument for the words that number a write. */
-  async #numbered(attempt) {
+  async #numbered(attempt, runsScript = false) {
     let taken;
     let sent = 0;
     const number = () => (sent++, (taken ??= this.#takeNumber()).words);
-    const run = () => this.#retry((link) => attempt(link, number), () => sent > 0);
+    const run = () => this.#retry((link) => attempt(link, number), () => sent > 0, runsScript);
     try {
       return await run();
     } catch (error) {
@@ -335,7 +351,7 @@ class Lockstep extends Commands {
   }
 
   /** While `isInDoubt`, an error from logging in would pass for the write's own, and so for proof that it has not run. */
-  async #retry(attempt, isInDoubt = () => false) {
+  async #retry(attempt, isInDoubt = () => false, runsScript = false) {
     const place = this.#calls++;
     for (let deadline; ; ) {
       if (this.#closed) throw new GaveUp("the client was disconnected");
@@ -347,8 +363,11 @@ class Lockstep extends Commands {
         link.oldestAnswered = Math.min(link.oldestAnswered, place);
         return reply;
       } catch (error) {
-        const final = error.name === "ReplyError" && !PASSING.test(error.message);
-        if (final && link.table) throw error;
+        const final = link.isFinal(error, runsScript);
+        if (final && link.table) {
+          link.oldestAnswered = Math.min(link.oldestAnswered, place);
+          throw error;
+        }
         const madeHeadway = link.oldestAnswered < place || link.signsOfLife > signsOfLife;
         this.#leave(link, madeHeadway);
         if (final) throw isInDoubt() ? new GaveUp(SHUT_OUT, { cause: error }) : error;

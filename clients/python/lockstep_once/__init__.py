@@ -28,8 +28,10 @@ _REPLY_SECONDS = 6  # a node that is alive answers sooner
 _PROBE_SECONDS = 2
 _KEEPALIVE = {"TCP_KEEPIDLE": 5, "TCP_KEEPINTVL": 2, "TCP_KEEPCNT": 5}
 _PASSING = ("CLUSTERDOWN", "TRYAGAIN", "NOTRUN", "INDOUBT")
+_NODES_MARK = "(connect again)"  # ends each of those on an ordered connection, unless a script has made it up
 _OTHERS_ID = "ONCE id belongs to another user"
 _REPLY_ERRORS = (redis.ResponseError, redis.AuthenticationError)
+_ANSWERS = (redis.ResponseError, redis.BusyLoadingError)
 _USED = ("already used for another command", "STALESEQ")
 _EMPTY = "EMPTY_RESPONSE"  # redis-py's option for a command that is not to be sent, with its value
 _CONNECTION_STATE = {
@@ -144,7 +146,9 @@ class _Node(redis.Redis):  # type: ignore[misc]
         options["retry"] = redis.retry.Retry(redis.backoff.NoBackoff(), 0)
         super().__init__(**options)
         self.response_callbacks: dict[str, Any] = {}
-        self._prober = redis.Redis(**{**options, "socket_timeout": _REPLY_SECONDS, "max_connections": None})
+        self._options = options
+        for_probes = {"socket_timeout": _REPLY_SECONDS, "max_connections": None, "single_connection_client": False}
+        self._prober = redis.Redis(**{**options, **for_probes})
         self.signs_of_life = 0  # given while a command was blocked
 
     def parse_response(self, connection: Any, command_name: Any, blocks: bool = False, **options: Any) -> Any:
@@ -157,6 +161,21 @@ class _Node(redis.Redis):  # type: ignore[misc]
             connection.disconnect()
             raise
         return super().parse_response(connection, command_name, **options)
+
+    def call_script(self, attempt: Callable[[Any], Any]) -> Any:
+        """On a connection of its own, where the node marks its errors. It returns one that only looks like those."""
+        alone = _Node(**{**self._options, "single_connection_client": True})
+        is_ordered = False
+        try:
+            with suppress(redis.ResponseError):  # from a node before release 0.6.0
+                is_ordered = _text(alone.execute_command("CONSISTENCY", "ORDERED")) == "ORDERED"
+            return attempt(alone)
+        except _ANSWERS as error:
+            if is_ordered and _may_pass(error) and not str(error).endswith(_NODES_MARK):
+                return error
+            raise
+        finally:
+            alone.disconnect()
 
     def disconnect(self) -> None:
         self.connection_pool.disconnect()
@@ -210,10 +229,12 @@ class Lockstep(redis.Redis):  # type: ignore[misc]
         flags = self._flags_of(words)
         blocks = "blocking" in flags
         sent = {**options, "blocks": blocks}
+        name = words[1] if words[0].lower() == "strict" and len(words) > 1 else words[0]
+        script = _text(name).lower().startswith(("eval", "fcall"))
         if "write" in flags:
-            reply = self._write(lambda node, once: node.execute_command(*once, *words, **sent), blocks)
+            reply = self._write(lambda node, once: node.execute_command(*once, *words, **sent), blocks, script)
         else:
-            reply = self._retry(lambda node: self._read(node, words, sent, strict, "readonly" in flags), blocks)
+            reply = self._retry(lambda node: self._read(node, words, sent, strict, "readonly" in flags), blocks, script)
         return self._convert(args[0], reply, options)
 
     def _read(
@@ -252,7 +273,9 @@ class Lockstep(redis.Redis):  # type: ignore[misc]
         subcommand = f"{name}|{_text(words[1])[:32].lower()}" if len(words) > 1 else name
         return self._flags.get(subcommand, self._flags.get(name, {"write"}))  # it may be newer than the table
 
-    def _write(self, send: Callable[[Any, tuple[str, str, int]], Any], blocks: bool = False) -> Any:
+    def _write(
+        self, send: Callable[[Any, tuple[str, str, int]], Any], blocks: bool = False, script: bool = False
+    ) -> Any:
         def attempt(once: tuple[str, str, int], node: Any) -> Any:
             sent.append(once)
             return send(node, once)
@@ -261,14 +284,14 @@ class Lockstep(redis.Redis):  # type: ignore[misc]
         while True:
             with self._number() as once:
                 try:
-                    return self._retry(partial(attempt, once), blocks)
+                    return self._retry(partial(attempt, once), blocks, script)
                 except _REPLY_ERRORS as error:
                     was_retried = sent.count(once) > 1
                     if not isinstance(error, redis.exceptions.NoPermissionError) or _OTHERS_ID not in str(error):
                         if not (was_retried and _uses_no_number(error)) or self._withdraw(once):
                             raise
                         with _in_doubt():
-                            return self._retry(partial(attempt, once), blocks)
+                            return self._retry(partial(attempt, once), blocks, script)
                     self._others_ids.add(once[1])
                     if was_retried:  # the first may have run, under the user of that time
                         raise GaveUp("the user was changed while a write was retried") from error
@@ -304,18 +327,21 @@ class Lockstep(redis.Redis):  # type: ignore[misc]
         finally:
             idle.append(taken)
 
-    def _retry(self, attempt: Callable[[Any], Any], blocks: bool = False) -> Any:
+    def _retry(self, attempt: Callable[[Any], Any], blocks: bool = False, script: bool = False) -> Any:
         deadline = None
         pause = 0.005
+        may_be_scripts_error = False
         while True:
             index = self._current
             node = self._nodes[index]
             signs_of_life = node.signs_of_life
             try:
-                return attempt(node)
+                reply = node.call_script(attempt) if may_be_scripts_error else attempt(node)
+                break
             except redis.RedisError as error:
                 if not _may_pass(error):
                     raise
+                may_be_scripts_error |= script and isinstance(error, _ANSWERS)
                 if deadline is None or (blocks and node.signs_of_life > signs_of_life):
                     deadline = time.monotonic() + self._patience
                 if time.monotonic() >= deadline:
@@ -329,6 +355,9 @@ class Lockstep(redis.Redis):  # type: ignore[misc]
                     self._moves += index != self._current
             time.sleep(random.uniform(0, pause))
             pause = min(2 * pause, 0.25)
+        if isinstance(reply, Exception):
+            raise reply
+        return reply
 
 
 class Transaction(redis.client.Pipeline):  # type: ignore[misc]

@@ -96,7 +96,8 @@ constexpr View kSeeInfo = "See INFO, SLOWLOG and `lockstep status`.";
 constexpr Command kNode[] = {
     local("strict", -2, "command [argument ...]",
           "Runs a read that reflects every write acknowledged anywhere before it."),
-    local("consistency", 2, "STRICT|SESSION", "Sets whether this connection's reads are strict.", kFast),
+    local("consistency", 2, "STRICT|SESSION|ORDERED",
+          "Sets whether this connection's reads are strict, or that nothing runs behind a refusal.", kFast),
     local("once", -4, "client-id sequence command [argument ...]",
           "Runs a command at most once, however often and wherever it is sent.", kWrite),
     local("lockstep|position", 2, "", "Gives the log position that this node has applied.", kFast),

@@ -247,8 +247,13 @@ Flow once(Call& call) {
 }
 
 void consistency(Call& call) {
+  if (commands::is_word(call.args[1], "ordered")) {
+    call.connection.keep_order(true);
+    return call.reply().status("ORDERED");
+  }
   const bool strict = commands::is_word(call.args[1], "strict");
-  if (!strict && !commands::is_word(call.args[1], "session")) refuse("ERR CONSISTENCY takes STRICT or SESSION");
+  if (!strict && !commands::is_word(call.args[1], "session"))
+    refuse("ERR CONSISTENCY takes STRICT, SESSION or ORDERED");
   call.session.strict = strict;
   call.session.chose_consistency = true;
   call.reply().ok();

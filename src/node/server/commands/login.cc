@@ -113,6 +113,7 @@ void reset(Call& call) {
   session.reply_mode = ReplyMode::kOn;
   session.strict = is_routed(session.port);
   session.chose_consistency = false;
+  call.connection.keep_order(false);
   if (session.redirection) session.redirection->reads_anywhere = false;
   session.database = 0;
   session.name.clear();

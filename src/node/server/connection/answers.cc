@@ -132,10 +132,10 @@ void Pipeline::give_up(Started& start, const Started* end) {
       doubted_ = true;
       ++home_->counters.in_doubt;
       clients_.watch_keeper.on_doubt(connection_);
-      fail(request, error_reply(kWriteInDoubt));
+      fail(request, error_reply(refusals_.marked(kWriteInDoubt)));
     } else if (unanswered_.has_write_behind(request)) {
       request.is_in_doubt = !request.is_logged;
-      fail(request, error_reply(kReadInDoubt));
+      fail(request, error_reply(refusals_.marked(kReadInDoubt)));
     } else {
       fail(request, refusal_reply(cause, {}));
     }

@@ -250,7 +250,8 @@ Bytes Pipeline::refusal_reply(Refusal cause, View text, bool watched) {
   const Resend resend = watched || session_.is_watching() ? Resend::kNothing : Resend::kAnything;
   ++home_->counters.refused;
   if (text.empty() && cause == Refusal::kTryAgain) text = home_->hindrance();
-  return error_reply(refusals_.refuse(cause, text, resend, inbox_.offset(), inbox_.received(), home_->loop.now()));
+  return error_reply(
+      refusals_.marked(refusals_.refuse(cause, text, resend, inbox_.offset(), inbox_.received(), home_->loop.now())));
 }
 
 }  // namespace lockstep::server

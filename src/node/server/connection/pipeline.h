@@ -83,6 +83,7 @@ class Pipeline {
   bool bars_writes() const { return refusals_.bars_writes(); }  // the next one closes it
   Flow refuse_barred();  // one that bars writes: closes it, or refuses if it is too soon for that
   bool bars_watch() { return bars_writes() && !read_refusal(); }  // its transaction could not run here
+  void keep_order(bool is_ordered) { refusals_.keep_order(is_ordered); }
   bool follows_write() const { return refusals_.follows_write(); }
   void note_try_without_effect() { refusals_.on_write_without_effect(); }
   bool has_job() const { return first_.job != nullptr; }

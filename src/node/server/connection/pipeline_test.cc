@@ -232,6 +232,17 @@ TEST_F(Pipelines, AWriteThatIsNotAppliedInTimeIsInDoubtAndWhatFollowsIsNotRun) {
   EXPECT_EQ(codes("WAITAOF 1 1 0; GET n"), R"([1, 1] "1")");
 }
 
+TEST_F(Pipelines, AnOrderedConnectionRunsNothingAfterADoubt) {
+  client_("CONSISTENCY ORDERED");
+  front_.stall_log();
+  EXPECT_EQ(codes("INCR n", 1990ms), "INDOUBT");
+  front_.stall_log(false);
+  front_.world.run_for(3s);
+  EXPECT_THAT(client_("SET later 1"), ::testing::EndsWith("(connect again)"));
+  EXPECT_THAT(client_("GET n"), ::testing::EndsWith("(connect again)"));
+  EXPECT_EQ(front_.connect()("GET later"), "nil");
+}
+
 TEST_F(Pipelines, NoReadHoldsUpTheWritesBehindIt) {
   const Duration start = front_.world.now();
   for (int pair = 0; pair < 200; ++pair) client_.send("INCR n; GET n");

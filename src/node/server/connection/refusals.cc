@@ -96,14 +96,15 @@ void Refusals::on_write_logged(uint64_t sweeps) {
 
 void Refusals::cover(Refusal cause, uint64_t received) {
   cause_ = cause;
-  refused_until_ = received;
+  refused_until_ = is_ordered_ ? UINT64_MAX : received;
 }
+
+Bytes Refusals::marked(View error) const { return Bytes(error) + (is_ordered_ ? " (connect again)" : ""); }
 
 Bytes Refusals::refuse(Refusal cause, View reason, Resend resend, uint64_t offset, uint64_t received, Instant now) {
   if (offset >= refused_until_) refused_at_ = now;
   active_at_ = now;
-  refused_until_ = received;
-  cause_ = cause;
+  cover(cause, received);
   const Wording wording = wording_of(cause);
   if (reason.empty()) reason = wording.reason;
   if (burst_.writes > 0 || burst_.sequel != Sequel::kNone)

@@ -29,6 +29,10 @@ class Refusals {
   void on_write_without_effect() { --burst_.writes; }
   void cover(machine::Refusal cause, uint64_t received);  // all up to there is to be refused
 
+  // For CONSISTENCY ORDERED: a refusal or a doubt then covers all later input too, so nothing overtakes a retry.
+  void keep_order(bool is_ordered) { is_ordered_ = is_ordered; }
+  Bytes marked(View error) const;  // on such a connection, so that no script's own error passes for the node's
+
   // What a library may be led to send again.
   enum class Resend : uint8_t {
     kAnything,
@@ -64,6 +68,7 @@ class Refusals {
 
   machine::Refusal cause_ = machine::Refusal::kTryAgain;
   bool invited_resend_ = false;
+  bool is_ordered_ = false;
   bool more_expected_ = false;    // the last input filled the buffer, so the socket probably holds more
   uint8_t lone_bursts_left_ = 0;  // of one request each, before a refused pipeline is taken to be over
   Burst burst_;
