@@ -32,7 +32,7 @@ void time_to_live(Call& call) {
 
 void persist_command(Call& call) {
   Object object = call.db.find(call.args[1]);
-  call.reply.integer(object && persist(call, object, call.args[1]) ? 1 : 0);
+  call.reply.integer(condition(call, static_cast<bool>(object)) && persist(call, object, call.args[1]) ? 1 : 0);
 }
 
 constexpr auto kCommands = std::to_array<Command>({

@@ -17,11 +17,6 @@ constexpr auto kConditionals =
                          "msetnx", "renamenx", "rpushx", "set", "setnx", "smove", "xadd"});
 constexpr auto kEmptyReplies = std::to_array<View>({"$-1\r\n", "*-1\r\n", "_\r\n", "*0\r\n", "~0\r\n"});
 
-// Writes that name fields, members or entries: in every argument past the key, or in every second one.
-constexpr auto kOnElements = std::to_array<View>({"hdel", "sadd", "smove", "srem", "xack", "xdel", "zrem"});
-constexpr auto kElementThenValue = std::to_array<View>({"hincrby", "hincrbyfloat", "hmset", "hset", "hsetnx"});
-constexpr auto kValueThenElement = std::to_array<View>({"lrem", "zadd", "zincrby"});
-
 bool has(std::span<const View> words, View word) { return std::ranges::find(words, word) != words.end(); }
 
 bool runs_script(const Command& command) { return command.name.starts_with("eval") || command.name == "fcall"; }
@@ -57,16 +52,6 @@ View reply_since(const Call& call, resp::Reply::Mark start) {
 uint64_t hash_of_shape(View reply, uint64_t seed) {
   for (resp::Token token; resp::next_token(reply, token) == resp::Parse::kDone;)
     seed = hash64(bytes_of(token.type), seed);
-  return seed;
-}
-
-// Like its keys, these say what a call wrote to. It counts from the end, since options may come first.
-uint64_t hash_of_elements(const Command& command, const Call& call, uint64_t seed) {
-  const bool ends_in_value = has(kElementThenValue, command.name);
-  const bool has_pairs = ends_in_value || has(kValueThenElement, command.name);
-  if (!has_pairs && !has(kOnElements, command.name)) return seed;
-  for (size_t index = call.args.size() - (ends_in_value ? 2 : 1); index >= 2; index -= has_pairs ? 2 : 1)
-    seed = hash64(call.args[index], seed);
   return seed;
 }
 
@@ -107,6 +92,7 @@ bool EffectDetector::lets_hold(const Call& call, View element, bool holds) {
   const uint64_t hash = hash_of_condition(call, element);
   holds = holds && !std::ranges::binary_search(to_deny_, hash);
   told_[hash] |= holds;
+  if (holds) course_ = hash64(bytes_of(hash), course_);  // in another run it may not be asked, for lack of the key
   return condition(call, holds, element);
 }
 
@@ -123,8 +109,7 @@ void EffectDetector::note(const Command& command, const Call& call, cache::Txn::
   if (!command.has(kWrite) || runs_script(command) || !comes_to_something(command, call, before, start)) return;
   has_effect_ = true;
   course_ = hash64(command.name, course_ + call.scope.database);
-  for_each_key(command, call.args, [&](size_t index) { course_ = hash64(call.args[index], course_); });
-  course_ = hash_of_elements(command, call, course_);
+  for (const View argument : call.args.subspan(1)) course_ = hash64(argument, course_);
   const View told = reply_since(call, start);
   const bool takes = is_pop(command) && command.name != "getex";
   course_ = takes ? hash64(told, course_) : hash_of_shape(told, course_);

@@ -35,8 +35,8 @@ class EffectDetector {
   std::vector<uint64_t> vain_pops() const;  // but not those that found something at another time
   std::vector<uint64_t> unmet() const { return {unmet_.begin(), unmet_.end()}; }  // hashes, in order
   std::vector<uint64_t> denied() const;  // those among them of which the client was told, and which never held
-  // A hash of the calls that had an effect, in order: their commands and keys, the shapes of their replies, and what
-  // they took. It leaves out counts and values, which follow the data.
+  // A hash of the calls that had an effect, in order: all their words, the told conditions that held, the shapes of
+  // their replies, and what they took. It leaves out the counts and sums in replies, which follow the data.
   uint64_t course() const { return course_; }
 
  private:

@@ -66,7 +66,7 @@ void reschedule(Call& call, Args fields, std::optional<UnixMs> deadline, const C
   Rescheduling change(call, hash, deadline);
   call.reply.array(fields.size());
   for (const View field : fields) {
-    if (!hash.get(field)) {
+    if (!condition(call, hash.get(field).has_value(), field)) {
       call.reply.integer(kNoField);
     } else {
       const bool allowed =

@@ -69,6 +69,13 @@ TEST(ReplayedCommands, ThatDoSomethingElseAreNamed) {
       {"SET k 1", "DEL k", script("if not c('GET', 'k') then return redis.error_reply('closed') end")},
       {"SET k 1", "DEL k", script("if c('GET', 'k') then c('DECR', 'gold') end")},
       {"SET k ann", "SET k bob", script("c('INCR', c('GET', 'k'))")},
+      {"SET k 100", "DEL k", script("c('SET', 'copy', c('GET', 'k') or 0)")},
+      {"DEL k", "SET k 1", split("EXPIRE k 99")},
+      {"DEL k", "SET k 1 EX 99", split("PERSIST k")},
+      {"SET k 1", "DEL k", split("EXPIRE k 99 NX")},
+      {"SET k 1", "DEL k", split("EXPIRE k 99")},
+      {"HSET k f 1", "DEL k", split("HEXPIRE k 99 FIELDS 1 f")},
+      {"HSET k f 1", "HSET k g 1", split("HEXPIRE k 99 FIELDS 1 g")},
       {"RPUSH k old new", "LPOP k", split("LPOP k")},
       {"SET k !", "SET k z", split("BITFIELD k OVERFLOW FAIL INCRBY u8 0 -50")}};
   for (const Story& story : stories) {
@@ -157,6 +164,30 @@ TEST(ReplayedCommands, OfTheWholeTableGiveTheirFirstReplyOrHaveNoEffectOrAreName
   }
   EXPECT_GT(differing[true], 100);
   EXPECT_GT(differing[false], 100);
+}
+
+TEST(ReplayedCommands, OfTheWholeTableAreNamedIfAScriptGivesThemAnyOtherWord) {
+  int effective = 0;
+  for (uint64_t seed = 1; seed <= 30; ++seed) {
+    Rng rng(seed);
+    TwoRuns runs;
+    for (int number = 0; number < 300; ++number) {
+      Words words = testing::random_command([&](uint64_t bound) { return rng.below(bound); });
+      const commands::Command* command = commands::lookup(std::vector<View>(words.begin(), words.end()));
+      if (command == nullptr || !command->has(commands::kWrite) || words.size() < 2) continue;
+      const size_t place = 1 + rng.below(words.size() - 1);
+      const bool differs = rng.chance(0.5);
+      runs.run({"SET", "word", words[place] + (differs ? "1" : "")});
+      runs.mistake({"SET", "word", words[place]});
+      const Bytes source = fmt::format("ARGV[{}] = redis.call('GET', 'word') redis.call(unpack(ARGV))", place + 1);
+      words.insert(words.begin(), {"EVAL", source, "0"});
+      const bool is_named = runs.run(words).is_named;
+      if (!differs || runs.cluster.outcome.no_effects.front().kind != NoEffect::Kind::kPartial) continue;
+      ++effective;
+      ASSERT_TRUE(is_named) << fmt::format("seed {}: {}", seed, words);
+    }
+  }
+  EXPECT_GT(effective, 300);
 }
 
 }  // namespace
