@@ -643,8 +643,6 @@ def test_a_following_backup_that_was_damaged_is_no_success(make_cluster, tmp_pat
         if damage == "rotated":
             path.rename(tmp_path / "rotated")
         path.write_bytes(bytes([saved[0] ^ 1]) + saved[1:] if damage == "flipped" else b"")
-        if damage == "flipped":  # it notices the others by itself
-            follower.signal(signal.SIGTERM)
         assert follower.wait() == 1
         assert "can restore" not in follower.output()
 
@@ -659,3 +657,10 @@ def test_a_first_backup_whose_log_file_could_not_grow_can_be_run_again(make_clus
         wait_until(lambda: cluster.client()("SET", "save", os.urandom(1 << 20)) and not first.running)
         assert first.wait() == 1 and "No space" in first.output()
     assert back_up(cluster, backup).returncode == 0
+
+
+def test_a_new_file_system_counts_as_empty(shared_cluster, tmp_path):
+    for name in "backup", "node":
+        (tmp_path / name / "lost+found").mkdir(parents=True)
+    lockstep("backup", *shared_cluster.admin_flags, "--dir", tmp_path / "backup", check=True)
+    lockstep("restore", "--from", tmp_path / "backup", "--dir", tmp_path / "node", check=True)

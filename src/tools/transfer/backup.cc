@@ -1,7 +1,5 @@
 #include "tools/transfer/backup.h"
 
-#include <absl/cleanup/cleanup.h>
-
 #include <atomic>
 
 #include "common/base/logging.h"
@@ -12,7 +10,9 @@ namespace lockstep::transfer {
 namespace {
 
 constexpr Duration kBetweenCommits = 500ms;
-constexpr int kHeadTriesMax = 5;  // an election may replace the last entry
+constexpr Duration kBetweenChecksMin = 2s;
+constexpr int kRestPerCheck = 20;  // so that reading the backup again takes little of its disk's time
+constexpr int kHeadTriesMax = 5;   // an election may replace the last entry
 
 Status lost_history() {
   return failure(
@@ -108,50 +108,74 @@ class Recorder final : private LogTail::Owner {
   std::optional<Origin::Head> goal_;  // whose time is reported once the backup has reached it
 };
 
-// Reads all of the backup on a thread of its own, since that may take longer than the log keeps its entries. Returns
-// what it has found to be restorable, which leaves out what a recorder adds meanwhile.
+// Reads all of the backup on a thread of its own, since that may take longer than the log keeps its entries. It leaves
+// out what a recorder adds meanwhile.
+class Check {
+ public:
+  Check(Errand& errand, const Bytes& directory)
+      : archive_(Archive::open_whole(errand.env().disk, directory)),
+        worker_(errand.env().loop.worker("check", io::Urgency::kPrompt)) {
+    worker_->run([this] { read(); },
+                 [this, &errand, start = errand.now()] {
+                   next_due_ = errand.now() + std::max(kBetweenChecksMin, kRestPerCheck * (errand.now() - start));
+                   errand.wake();
+                 });
+  }
+  Check(const Check&) = delete;
+  Check& operator=(const Check&) = delete;
+  ~Check() { is_wanted_ = false; }
+
+  bool has_passed() const {  // fails if it has found damage
+    if (next_due_ && !damage_.ok()) fail("{}. Start a new backup in another directory", message_of(damage_));
+    return next_due_.has_value();
+  }
+  Instant next_due() const { return next_due_.value_or(Instant::max()); }
+  Bytes restorable() const { return archive_.describe(); }
+
+ private:
+  void read() {
+    try {
+      archive_.check_snapshot(archive_.snapshot_directory());
+      archive_.replay([&](const feed::Entry& /*entry*/) { return is_wanted_.load(); });
+    } catch (const Failed& failed) {
+      damage_ = failed.cause;
+    }
+  }
+
+  Archive archive_;
+  std::atomic<bool> is_wanted_ = true;
+  Status damage_;
+  std::optional<Instant> next_due_;  // once it has ended
+  std::unique_ptr<io::Worker> worker_;
+};
+
+// Returns what is restorable.
 Bytes check(Errand& errand, const Bytes& directory, Recorder* recorder) {
-  const Archive archive = Archive::open_whole(errand.env().disk, directory);
-  std::atomic<bool> wanted = true;
-  Status damage;
-  bool done = false;
-  const std::unique_ptr<io::Worker> worker = errand.env().loop.worker("check", io::Urgency::kPrompt);
-  const absl::Cleanup give_up = [&] { wanted = false; };
-  worker->run(
-      [&] {
-        try {
-          archive.check_snapshot(archive.snapshot_directory());
-          archive.replay([&](const feed::Entry& /*entry*/) { return wanted.load(); });
-        } catch (const Failed& failed) {
-          damage = failed.cause;
-        }
-      },
-      [&] {
-        done = true;
-        errand.wake();
-      });
-  while (!done) {
+  Check reading(errand, directory);  // NOLINT(misc-const-correctness): its worker changes it
+  while (!reading.has_passed()) {
     const Instant commit_due = errand.now() + kBetweenCommits;
-    errand.wait([&] { return done || errand.now() >= commit_due; });
+    errand.wait([&] { return reading.has_passed() || errand.now() >= commit_due; });
     if (recorder != nullptr) recorder->record_for(0s);
     errand.progress([] { return "checking the backup"; });
   }
-  if (!damage.ok()) fail("{}. Start a new backup in another directory", message_of(damage));
-  return archive.describe();
+  return reading.restorable();
 }
 
-void follow_log(Origin& origin, const Archive& archive, Recorder& recorder) {
+void follow_log(Origin& origin, const Bytes& directory, const Archive& archive, Recorder& recorder) {
   Errand& errand = origin.errand;
   const std::vector<Bytes> snapshot_files = must(errand.env().disk.list(archive.snapshot_directory()));
   errand.stop_gently();
   log_info("following the log; the backup has {}", archive.describe());
+  std::optional<Check> reading(std::in_place, errand, directory);
   while (!errand.asked_to_stop()) {
     recorder.record_for(kBetweenCommits);
     archive.check_presence(snapshot_files);
+    if (reading->has_passed() && errand.now() >= reading->next_due()) reading.emplace(errand, directory);
     recorder.report(origin);
   }
   // The log may be down, and then this is the last word on how far the backup reaches.
   log_info("stopping once the latest writes are copied; the backup has {}", archive.describe());
+  recorder.reach_head(origin);  // before a check that is under way is waited for
 }
 
 }  // namespace
@@ -165,6 +189,7 @@ void run_backup(Origin origin, const Bytes& directory, bool follow) {
   Archive archive(disk, directory);
   std::vector<Bytes> names = must(disk.list(directory));
   std::erase(names, fmt::format("{}.new", Contents::kFileName));  // of a first run that failed at once
+  std::erase(names, "lost+found");
   if (!archive.exists() && !names.empty()) fail("{} is not empty, and is not a backup", directory);
   if (archive.exists() && archive.contents().cluster != head.cluster)
     fail("{} is a backup of another cluster", directory);
@@ -181,8 +206,7 @@ void run_backup(Origin origin, const Bytes& directory, bool follow) {
   recorder.reach(head.commit);
   Bytes restorable = check(errand, directory, &recorder);
   if (follow) {
-    follow_log(origin, archive, recorder);
-    recorder.reach_head(origin);
+    follow_log(origin, directory, archive, recorder);
     restorable = check(errand, directory, nullptr);
   } else {
     origin.tell_of_backup(head.time);

@@ -209,7 +209,8 @@ Status run_restore(Errand& errand, const RestoreOptions& options, Guard* guard) 
   std::optional<Hindsight> hindsight;
   if (!options.skipped.empty()) hindsight.emplace(errand, archive, options.skipped, guard != nullptr);
   must(disk.make_directory(options.directory));
-  if (!must(disk.list(options.directory)).empty()) fail("{} is not empty", options.directory);
+  if (std::ranges::any_of(must(disk.list(options.directory)), [](View name) { return name != "lost+found"; }))
+    fail("{} is not empty", options.directory);
   must(disk.lock_directory(options.directory));
 
   const store::Options store = store_in(options.directory + "/store", options.memory_bytes);
