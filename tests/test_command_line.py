@@ -47,7 +47,7 @@ def test_every_subcommand_shows_an_example_of_flags_that_it_has():
         ("status --log 127.0.0.1", "HOST:PORT"),
         ("status --log 127.0.0.1:70000", "port"),
         ("status --log 127.0.0.1:1,127.0.0.1:1", "twice"),
-        ("status --log 127.0.0.1:1 --secret-file absent", "absent"),
+        ("status --log 127.0.0.1:1 --secret-file ./absent", "./absent"),
         ("status --config absent", "absent"),
     ],
 )

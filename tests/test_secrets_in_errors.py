@@ -25,6 +25,14 @@ def test_a_server_that_quotes_the_login(make_cluster, tmp_path):
     "words",
     [
         "status --config {file}",
+        "status -a{secret}",
+        "status {secret}",
+        "status --log 127.0.0.1:1,{secret}",
+        "status --log 127.0.0.1:1:{secret}",
+        "status --log {secret}@127.0.0.1",
+        "status --log 127.0.0.1:1 --secret-file {secret}",
+        "import --check --from 127.0.0.1:1,password={secret}",
+        "import --check --from {file} --from-password-file {secret}",
         "status --secret={secret}",
         "status --log redis://ann:{secret}@127.0.0.1:1",
         "status redis://ann:{secret}@127.0.0.1:1",
@@ -35,3 +43,9 @@ def test_a_secret_in_the_wrong_place(tmp_path, words):
     (tmp_path / "secret").write_text(SECRET + "==\n")
     result = lockstep(*words.format(file=tmp_path / "secret", secret=SECRET).split())
     assert result.returncode != 0 and result.stderr and SECRET not in result.stdout + result.stderr
+
+
+def test_an_export_does_not_name_a_file_after_a_login(shared_cluster, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    result = lockstep("export", *shared_cluster.admin_flags, "--to", f"ann:{SECRET}@{shared_cluster.nodes[0].address}")
+    assert result.returncode == 2 and SECRET not in result.stdout + result.stderr + str(list(tmp_path.iterdir()))

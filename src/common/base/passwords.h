@@ -7,8 +7,15 @@ namespace lockstep {
 
 // Whether what was given for an address has the form of a URL or of `user:password@host`, and so must not be repeated.
 inline bool may_hold_password(View address) {
-  const size_t at = address.rfind('@');
-  return address.find("://") != View::npos || (at != View::npos && address.find(':') != View::npos);
+  return address.find("://") != View::npos || address.find('@') != View::npos;
+}
+
+// What may be shown of a faulty address. Some clients take a password behind the port, so it ends where that does.
+inline Bytes start_of_address(View address) {
+  const size_t host_end = address.find_first_of(":,;=?/ ", address.starts_with('[') ? address.find(']') : 0);
+  const bool has_port = host_end != View::npos && address[host_end] == ':';
+  const size_t end = has_port ? address.find_first_not_of("0123456789", host_end + 1) : host_end;
+  return Bytes(address.substr(0, end)) + (end == View::npos ? "" : "...");
 }
 
 // What may be shown of a server's answer to a login. One that does not know AUTH quotes its arguments, or their starts.

@@ -13,6 +13,15 @@
 namespace lockstep::cli {
 namespace {
 
+// With or without a login before it, or options behind it.
+bool names_server(View target) {
+  if (target.starts_with('/') || target.starts_with('.')) return false;
+  const size_t at = target.rfind('@');
+  if (at != View::npos && target.find(':') < at) return true;
+  target.remove_prefix(at + 1);
+  return io::Address::parse(target.substr(0, target.find(','))).ok();
+}
+
 class Export final : public Verb {
  public:
   void declare(Flags& flags) override {
@@ -36,6 +45,8 @@ class Export final : public Verb {
     RETURN_IF_ERROR(process_.open());
     if (to_.find("://") != Bytes::npos)
       return misuse("--to takes a file or HOST:PORT, not a URL. Give a password with --to-password-file");
+    if (!follow_ && names_server(to_))
+      return misuse("--to takes a server only with --follow. If that is a file's name, put ./ before it");
     transfer::Destination server;
     if (follow_) {
       server.nodes = absl::StrSplit(to_, ',');

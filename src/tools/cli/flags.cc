@@ -95,6 +95,8 @@ Flag Flags::addresses(View name, std::vector<Bytes>& values, View help) {
     values.clear();
     for (const absl::string_view item : absl::StrSplit(to_absl(text), ',')) {
       const Result<Bytes> address = parse_address(from_absl(absl::StripAsciiWhitespace(item)));
+      if (!address.ok() && !values.empty())  // it may be a password
+        return failure("what follows {} is not an address: write HOST:PORT", values.back());
       RETURN_IF_ERROR(address.status());
       if (std::ranges::find(values, *address) != values.end()) return failure("{} is listed twice", *address);
       values.push_back(*address);

@@ -5,6 +5,7 @@
 #include <CLI/Config.hpp>
 #include <CLI/Formatter.hpp>
 #include <csignal>
+#include <filesystem>
 
 #include "common/base/logging.h"
 #include "common/base/passwords.h"
@@ -70,7 +71,7 @@ class Program {
     }
     const Result<int> status = run_and_flush(*verbs_.at(&app).second);
     if (status.ok()) return *status;
-    fmt::print(stderr, "{}: {}\n", command(), message_of(status.status()));
+    fmt::print(stderr, "{}: {}\n", command(), without_secrets(status.status()));
     return is_misuse(status.status()) ? kMisused : kRefused;
   }
 
@@ -116,15 +117,35 @@ class Program {
     return &chosen() == &app_ ? "lockstep" : fmt::format("lockstep {}", verbs_.at(&chosen()).first);
   }
 
+  // What was given for a secret's file may be the secret itself, unless that file or its directory exists.
+  Bytes without_secrets(const Status& status) const {
+    const View error = message_of(status);
+    if (is_misuse(status)) return Bytes(error);
+    for (const CLI::Option* option : chosen().get_options()) {
+      const Bytes flag = option->get_name();
+      if (!flag.ends_with("password-file") && !flag.ends_with("secret-file") && !flag.ends_with("key-file")) continue;
+      for (const std::filesystem::path path : option->results()) {
+        std::error_code ignored;
+        if (!exists(path, ignored) && !exists(path.parent_path(), ignored) && error.find(path.native()) != View::npos)
+          return fmt::format("{} takes the name of a file, and there is no such file", flag);
+      }
+    }
+    return Bytes(error);
+  }
+
+  // A flag's value may be a secret, and so may a stray word.
+  Bytes describe_unknown(View word) const {
+    if (word.starts_with('-'))
+      return fmt::format("unknown flag {}",
+                         quoted(word.substr(0, word.starts_with("--") ? word.find_first_of("=: ") : 2)));
+    if (chosen().get_subcommands({}).empty() || may_hold_password(word)) return "an argument has no flag before it";
+    return fmt::format("unknown argument {}", quoted(View(start_of_address(word))));
+  }
+
   // A mistyped flag also leaves a required one missing, and it is the former that the user needs to hear of.
-  // Its value may be a secret.
   int misused(View cause) const {
     const std::vector<Bytes> unknown = app_.remaining(true);
-    const Bytes line = unknown.empty() ? Bytes(cause)
-                       : may_hold_password(unknown[0]) && !unknown[0].starts_with("--")
-                           ? "an argument cannot be a URL"
-                           : fmt::format("unknown {} {}", unknown[0].starts_with('-') ? "flag" : "argument",
-                                         quoted(View(unknown[0]).substr(0, unknown[0].find('='))));
+    const Bytes line = unknown.empty() ? Bytes(cause) : describe_unknown(unknown[0]);
     fmt::print(stderr, "{0}: {1}; see {2}`{0} --help`\n", command(), line, config_.empty() ? "" : config_ + " and ");
     return kMisused;
   }
