@@ -161,6 +161,81 @@ def test_a_lost_reply_does_not_cost_a_copy_of_a_leaderboard(make_cluster, redis_
     assert without_bookmark(target) == held(cluster)
 
 
+def lose_first_reply(gate, word):
+    """Returns a list that gathers the transactions after it."""
+    later = []
+
+    def judge(transaction):
+        if word not in transaction:
+            return PASS
+        gate.judge = lambda transaction: later.append(bytes(transaction)) or PASS
+        return LOSE_REPLY
+
+    gate.judge = judge
+    return later
+
+
+@pytest.fixture(params=["redis", "standby"])
+def server(request, make_cluster):
+    is_redis = request.param == "redis"
+    return request.getfixturevalue("redis_server") if is_redis else make_cluster(logs=1, nodes=1).nodes[0]
+
+
+def test_nor_of_a_string(make_cluster, server, tmp_path):
+    cluster, gate = make_cluster(logs=1, nodes=1), Gate(server.port)
+    write(cluster.client(), "SET", "names", "veteran")
+    with exporter(cluster, gate.address, tmp_path) as export:
+        await_output(export, "following")
+        later = lose_first_reply(gate, b"newcomer")
+        write(cluster.client(), "APPEND", "names", "newcomer")
+        finish(export)
+    assert later and b"veteran" not in b"".join(later)
+    assert without_bookmark(server.client()) == held(cluster)
+
+
+def test_a_write_that_met_another_type_unseen_is_made_up_for(make_cluster, server, tmp_path):
+    cluster, gate = make_cluster(logs=1, nodes=1), Gate(server.port)
+    with exporter(cluster, gate.address, tmp_path) as export:
+        await_output(export, "following")
+        server.client()("SET", "bag", "stray")
+        lose_first_reply(gate, b"sword")
+        write(cluster.client(), "RPUSH", "bag", "sword")
+        finish(export)
+    assert without_bookmark(server.client()) == held(cluster)
+
+
+@pytest.mark.parametrize("lifetime", [(), ("EX", 3600)])
+def test_a_target_whose_keys_were_deleted_is_no_success(make_cluster, server, tmp_path, lifetime):
+    cluster = make_cluster(logs=1, nodes=1)
+    write(cluster.client(), "SET", "gold", 1, *lifetime)
+    with exporter(cluster, server.address, tmp_path) as export:
+        await_output(export, "following")
+        assert server.client()("DEL", "gold") == 1
+        assert export.stop() == 1 and "lacks at least 1" in export.output()
+
+
+@pytest.mark.parametrize("keeps_policy", [False, True])
+def test_a_target_that_evicted_and_restarted_gets_its_keys_again(make_cluster, tmp_path, keeps_policy):
+    cluster, policy = make_cluster(logs=1, nodes=1), ["--maxmemory", "1gb", "--maxmemory-policy", "volatile-lru"]
+    write(cluster.client(), "RPUSH", "cart", "sword")
+    write(cluster.client(), "EXPIRE", "cart", 3600)
+    with RedisServer(tmp_path / "redis", policy * keeps_policy) as target:
+        with exporter(cluster, target.address, tmp_path) as export:
+            await_output(export, "following")
+            export.kill()
+            target.client()("CONFIG", "SET", "maxmemory-policy", "volatile-lru", "maxmemory", 1)
+            wait_until(lambda: not target.client()("EXISTS", "cart"))
+            target.client()("SAVE")
+            target.kill()
+            target.start()
+            if keeps_policy:  # then not even a count of the keys shows it
+                write(cluster.client(), "RPUSH", "cart", "shield")
+            export.start()
+            await_output(export, "following", 2)
+            finish(export)
+        assert without_bookmark(target.client()) == held(cluster)
+
+
 def test_a_transaction_that_never_gets_through_is_halved(make_cluster, redis_server, tmp_path):
     cluster, gate = make_cluster(logs=1, nodes=1), Gate(redis_server.port)
     gate.judge = lambda transaction: LOSE_REQUEST if transaction.count(b"RPUSH") > 20 else PASS

@@ -166,14 +166,14 @@ class KeySpeller {
   size_t bytes_ = 0;
 };
 
+}  // namespace
+
 void scan(const Copy& copy, store::Space space, Visitor<void(View name, View record)> visit) {
   must(copy.records->scan(space, 0, [&](const store::Key& key, View record) {
     if (key.space == space) visit(key.name, record);
     return key.space == space;
   }));
 }
-
-}  // namespace
 
 void spell_libraries(const Copy& copy, TakePart take) {
   scan(copy, copy.state.catalog.functions, [&](View name, View record) {

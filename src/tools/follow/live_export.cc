@@ -3,6 +3,7 @@
 #include <sstream>
 
 #include "common/base/logging.h"
+#include "tools/follow/comparison.h"
 #include "tools/follow/key_commands.h"
 #include "tools/follow/stale_keys.h"
 #include "tools/follow/target.h"
@@ -15,7 +16,8 @@ using transfer::must;
 
 constexpr size_t kQuickTransactionBytes = 64 * kKiB;
 constexpr Duration kBetweenBookmarks = 1s;  // while nothing is written
-constexpr Duration kBetweenEvictionChecks = 10s;
+constexpr Duration kBetweenVitals = 10s;
+constexpr int64_t kKeysScannedAtEndMax = 100'000;  // the application's writers are waiting then
 constexpr Duration kBetweenRepairsMin = 500ms;
 constexpr Duration kBetweenRepairsMax = 60s;  // while it is far behind, when most would have to be repeated
 constexpr int kRestPerRepair = 4;
@@ -34,11 +36,12 @@ struct Progress {
   keyspace::Version version = 0;  // of the last write that was sent whole
   size_t commands_of_next = 0;    // that were sent, if the next write goes in parts
   int staged_in = -1;             // the database that has the staging key, if any has
-  int64_t evicted_keys = -1;      // by the target before the first copy, if that is known
+  Vitals vitals;                  // the target's, from before any write past `exact` was sent
 
   Bytes note() const {
-    return fmt::format("{} {} {} {} {} {} {} {}", exact, entry.position, entry.term.epoch, entry.term.round, version,
-                       commands_of_next, staged_in, evicted_keys);
+    return fmt::format("{} {} {} {} {} {} {} {} {} {} {} {}", exact, entry.position, entry.term.epoch, entry.term.round,
+                       version, commands_of_next, staged_in, vitals.evicted_keys, vitals.run, int{vitals.may_evict},
+                       vitals.transactions, vitals.failed_writes);
   }
   static std::optional<Progress> parse(const Bytes& note) {
     Progress read;
@@ -46,7 +49,9 @@ struct Progress {
     in >> read.exact >> read.entry.position >> read.entry.term.epoch >> read.entry.term.round >> read.version >>
         read.commands_of_next;
     const bool is_of_first_format = in.eof();
-    if (!is_of_first_format) in >> read.staged_in >> read.evicted_keys;
+    if (!is_of_first_format) in >> read.staged_in >> read.vitals.evicted_keys;
+    if (!in.eof())
+      in >> read.vitals.run >> read.vitals.may_evict >> read.vitals.transactions >> read.vitals.failed_writes;
     if (is_of_first_format && read.commands_of_next > 0)  // it counted a write's commands another way
       fail("an export of release 0.5.0 stopped in the middle of a write. Let that release send the rest of it first");
     return in ? std::optional(read) : std::nullopt;
@@ -83,16 +88,22 @@ class LiveExport {
   void step() {
     forward(UINT64_MAX);
     const Instant due = follower_.is_near_end() ? repair_allowed_ : repair_allowed_ + kBetweenRepairsMax;
-    if (!stale_.empty() && errand_.now() >= due && position() >= sent_->entry.position) repair();
-    if (errand_.now() >= eviction_check_due_) expect_no_evictions();
+    if (has_doubts() && errand_.now() >= due && position() >= sent_->entry.position) repair();
+    if (errand_.now() >= vitals_due_) read_vitals();
     follower_.save_if_due();
   }
 
   void finish(Position end) {
     while (position() < std::max(end, sent_->entry.position)) step();
-    while (!stale_.empty()) repair();
-    send_gathered();
-    expect_no_evictions();
+    int64_t missing = 0;
+    do {
+      missing = count_missing_keys(target_, repair(), kKeysScannedAtEndMax);
+      send_gathered();
+      read_vitals();
+    } while (has_doubts());
+    if (missing > 0)
+      fail("{} lacks at least {} of the cluster's keys. Let nobody else write there, empty it, and run this again",
+           target_.address(), missing);
     fmt::print("{} has every write up to position {}\n", target_.address(), position());
     follower_.save();
   }
@@ -107,6 +118,9 @@ class LiveExport {
     bool goes_on = false;  // the next has more of the same write, or of the same key
   };
 
+  // Whether the target has forgotten its counts, and with them any evictions since they were last read.
+  enum class Gap : uint8_t { kNone, kUnwatched, kMayHaveEvicted };
+
   // An export that is following is not ended before this one knows that it can go on from there.
   std::optional<Progress> find_progress() {
     const std::optional<Progress> progress = Progress::parse(target_.last_note());
@@ -118,6 +132,8 @@ class LiveExport {
     sent_ = take_over();
     if (!sent_ || sent_->exact < start) fail("{} has just lost writes. Run this again", target_.address());
     follower_.expect(sent_->entry);
+    vitals_ = sent_->vitals;
+    earlier_failures_ = read_vitals();
     if (sent_->staged_in < 0 || sent_->commands_of_next > 0) return;
     gather({{sent_->staged_in, {"DEL", target_.staging_key()}}});  // of a repair, which begins anew
     send_gathered();
@@ -136,7 +152,7 @@ class LiveExport {
     const Position present = position();
     for (; follower_.applied() < present; follower_.save_if_due()) follower_.wait();
     const Copy copy = follower_.copy();
-    const int64_t evicted_keys = target_.evicted_keys();
+    read_vitals();
     if (!target_.was_empty()) gather({{.words = {"FLUSHALL"}}});  // of what an interrupted copy has left
     if (target_.has_libraries()) gather({{.words = {"FUNCTION", "FLUSH"}}});
     uint64_t parts = 0;
@@ -148,27 +164,31 @@ class LiveExport {
     // A cluster to which the empty target is being exported has that export's bookmark, and no other key.
     if (keys == 1) target_.expect_no_loop({&gathered_, 0, gathered_.size()});
     send_gathered();
-    while (!stale_.empty()) send_stale(copy);
+    while (has_doubts()) send_stale(copy);
     while (follower_.next(copy.state.position)) continue;
     sent_ = {copy.state.position, copy.state.roster.bookmark().stamp, copy.state.version};
-    sent_->evicted_keys = evicted_keys;
+    sent_->vitals = vitals_;
     send_gathered();
     log_info("copied {} keys", keys);
   }
 
-  // A restart sets the count back to 0, so this must be asked before a run ends at a limit of the target's.
-  void expect_no_evictions() {
-    if (!sent_) return;  // a later run copies anew
-    eviction_check_due_ = errand_.now() + kBetweenEvictionChecks;
-    const int64_t count = target_.evicted_keys();
-    const int64_t before = std::exchange(sent_->evicted_keys, count);
-    if (count == before || count == 0 || before < 0) return;
-    target_.condemn(kDiffers);
-    fail(
-        "{} has evicted keys, so it differs from the cluster. Set its maxmemory-policy to noeviction, empty it, and "
-        "run this again",
-        target_.address());
+  // Fails if the target has evicted keys. Returns which writes may have failed since the last reading.
+  Failures read_vitals() {
+    vitals_due_ = errand_.now() + kBetweenVitals;
+    const Vitals before = std::exchange(vitals_, target_.vitals());
+    if (vitals_.has_evicted_since(before)) {
+      if (sent_) target_.condemn(kDiffers);  // or else a later run copies anew
+      fail(
+          "{} has evicted keys, so it differs from the cluster. Set its maxmemory-policy to noeviction, empty it, and "
+          "run this again",
+          target_.address());
+    }
+    if (vitals_.counts_anew_since(before))
+      gap_ = std::max(gap_, before.may_evict || vitals_.may_evict ? Gap::kMayHaveEvicted : Gap::kUnwatched);
+    return target_.is_standby() ? Failures::kOfLibraries : vitals_.failures_since(before);
   }
+
+  bool has_doubts() const { return !stale_.empty() || !unconfirmed_.empty() || gap_ != Gap::kNone; }
 
   void forward(Position at_most) {
     follower_.wait();
@@ -194,8 +214,9 @@ class LiveExport {
   }
 
   void note_if_exact() {
-    if (!stale_.empty()) return;
+    if (has_doubts()) return;
     sent_->exact = position();
+    if (position() >= sent_->entry.position) sent_->vitals = vitals_;
     quick_bytes_ = SIZE_MAX;
   }
 
@@ -204,10 +225,7 @@ class LiveExport {
     size_t count = write.size();
     if (write.version > sent_->version) count = wholes_.empty() ? std::min(count, sent_->commands_of_next) : 0;
     if (count == 0) return 0;
-    Batch{&write, 0, count}.each([&](const Effects::Command& command, size_t /*place*/) {
-      stale_.note_unanswered(command, target_.time());
-      return true;
-    });
+    note_unanswered({&write, 0, count}, earlier_failures_);
     if (count < write.size() && sent_->staged_in >= 0) staged_ = Staging::of({&write, 0, count}, {}, true).open;
     return count;
   }
@@ -220,20 +238,30 @@ class LiveExport {
   }
 
   // The target is brought to the position of a copy, and then gets the stale keys from that.
-  void repair() {
+  Copy repair() {
     const Instant start = errand_.now();
-    const Copy copy = follower_.copy();
+    Copy copy = follower_.copy();
     while (position() < copy.state.position) forward(copy.state.position);
     send_stale(copy);
     note_if_exact();
     repair_allowed_ = errand_.now() + std::max(kBetweenRepairsMin, kRestPerRepair * (errand_.now() - start));
+    return copy;
   }
 
   void send_stale(const Copy& copy) {
     const auto take = [&](std::vector<Effects::Command> part, bool goes_on) { gather(std::move(part), goes_on); };
-    const StaleKeys::Keys keys = stale_.take();
+    StaleKeys::Keys keys = stale_.take();
+    keys.merge(keys_of_other_types(target_, copy, unconfirmed_.take()));
     if (stale_.take_libraries()) spell_libraries(copy, take);
     for (const auto& [database, key] : keys) spell_key(copy, database, key, take);
+    send_gathered();
+    const Gap gap = std::exchange(gap_, Gap::kNone);
+    if (gap == Gap::kNone || (gap == Gap::kUnwatched && count_missing_keys(target_, copy) == 0)) return;
+    log_warning("{} may have evicted keys before it restarted, so every key is sent again", target_.address());
+    for (int database = 0; database < copy.state.catalog.database_count(); ++database) {
+      scan(copy, copy.state.catalog.databases[database].keys,
+           [&](View key, View /*record*/) { spell_key(copy, database, key, take); });
+    }
     send_gathered();
   }
 
@@ -300,7 +328,7 @@ class LiveExport {
       if (!last.goes_on) after->version = last.version;
     }
     const Result<Target::Outcome> outcome = target_.run(batch, staging, after ? after->note() : Bytes(kCopying), retry);
-    if (!outcome.ok() && !absl::IsAborted(outcome.status())) expect_no_evictions();
+    if (!outcome.ok() && !absl::IsAborted(outcome.status())) read_vitals();  // it may have evicted first
     RETURN_IF_ERROR(outcome.status());
     sent_ = after;
     staged_ = staging.open;
@@ -308,12 +336,19 @@ class LiveExport {
     return {};
   }
 
-  // The transaction may have taken too long for its reply, and so would those that repair it, without end.
-  void doubt(Batch batch) {
+  void note_unanswered(Batch batch, Failures failures) {
     batch.each([&](const Effects::Command& command, size_t /*place*/) {
-      stale_.note_unanswered(command, target_.time());
+      const bool is_stale = may_have_failed(command, failures);
+      is_stale ? stale_.add(command) : void(stale_.note(command, target_.time()));
+      is_stale || failures == Failures::kNone ? void(unconfirmed_.note(command, target_.time()))
+                                              : unconfirmed_.add(command);
       return true;
     });
+  }
+
+  // The transaction may have taken too long for its reply, and so would those that repair it, without end.
+  void doubt(Batch batch) {
+    note_unanswered(batch, read_vitals());
     quick_bytes_ = std::max(transaction_bytes_ / 2, kQuickTransactionBytes);
   }
 
@@ -324,8 +359,9 @@ class LiveExport {
       unexplained = fmt::format("a command: {}", quoted(View(own->second)));
     batch.each([&](const Effects::Command& command, size_t place) {
       const auto error = errors.find(place);
+      unconfirmed_.note(command, target_.time());
       if (stale_.note(command, target_.time()) || error == errors.end()) return true;
-      stale_.note_unanswered(command, target_.time());
+      stale_.add(command);
       Bytes& first = has_met_limit(command, error->second) ? past_limit : unexplained;
       const View subject = command.words.size() > 1 ? command.words[1] : View();
       if (first.empty())
@@ -338,7 +374,7 @@ class LiveExport {
            target_.address(), unexplained);
     }
     if (past_limit.empty()) return;
-    expect_no_evictions();
+    read_vitals();
     fail("{} failed {}. Mend the cause, and run this again", target_.address(), past_limit);
   }
 
@@ -347,10 +383,14 @@ class LiveExport {
   std::optional<Progress> sent_;  // none until the first copy is whole
   Follower follower_;
   StaleKeys stale_;
+  StaleKeys unconfirmed_;  // a write to them has failed unseen only if somebody else has given them another type
+  Vitals vitals_;
+  Gap gap_ = Gap::kNone;
+  Failures earlier_failures_ = Failures::kAtLimits;  // among the writes of the run before this one
   std::optional<Staging::Key> staged_;
   Instant repair_allowed_ = errand_.now();
   Instant bookmark_due_;
-  Instant eviction_check_due_;
+  Instant vitals_due_;
 
   Effects::Write gathered_;  // of several small writes, or of one large one
   std::vector<Whole> wholes_;

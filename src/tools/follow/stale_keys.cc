@@ -13,6 +13,11 @@ bool may_fail_alone(const keyspace::Effects::Command& command) {
   return std::ranges::count(kUnlimited, View(command.words[0])) == 0;
 }
 
+bool may_have_failed(const keyspace::Effects::Command& command, Failures failures) {
+  if (failures == Failures::kOfLibraries) return command.words[0] == "FUNCTION";
+  return failures == Failures::kAny || (failures == Failures::kAtLimits && may_fail_alone(command));
+}
+
 bool StaleKeys::note(const keyspace::Effects::Command& command, UnixMs ran_by) {
   if (command.words[0] == "FUNCTION") return libraries_;
   bool is_doubtful = command.holds_until <= ran_by;
@@ -31,11 +36,7 @@ bool StaleKeys::note(const keyspace::Effects::Command& command, UnixMs ran_by) {
   return is_doubtful && !effect.blind;
 }
 
-void StaleKeys::note_unanswered(const keyspace::Effects::Command& command, UnixMs ran_by) {
-  if (!may_fail_alone(command)) {
-    note(command, ran_by);
-    return;
-  }
+void StaleKeys::add(const keyspace::Effects::Command& command) {
   const std::vector<View> args(command.words.begin(), command.words.end());
   if (args[0] == "FUNCTION") libraries_ = true;
   if (args[0] == "SWAPDB") swap_databases(transfer::to_database(args[1]), transfer::to_database(args[2]));

@@ -6,11 +6,13 @@
 #include <set>
 
 #include "node/data/keyspace/effects.h"
+#include "tools/follow/vitals.h"
 
 namespace lockstep::follow {
 
 // Whether it can fail in a transaction that runs, on data that is the cluster's.
 bool may_fail_alone(const keyspace::Effects::Command& command);
+bool may_have_failed(const keyspace::Effects::Command& command, Failures failures);
 
 class StaleKeys {
  public:
@@ -18,7 +20,7 @@ class StaleKeys {
 
   // For each command in order, with the target's time after it. Returns whether it may have gone wrong.
   bool note(const keyspace::Effects::Command& command, UnixMs ran_by);
-  void note_unanswered(const keyspace::Effects::Command& command, UnixMs ran_by);  // instead, if its reply was not seen
+  void add(const keyspace::Effects::Command& command);  // instead, if all that it writes is in doubt
 
   bool empty() const { return keys_.empty() && !libraries_; }
   Keys take() { return std::exchange(keys_, {}); }

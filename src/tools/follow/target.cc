@@ -172,21 +172,32 @@ bool Target::is_known_empty() {
   return watched_.has_value();  // a broken connection has lost its watch
 }
 
-int64_t Target::evicted_keys() {
+Bytes Target::ask(std::initializer_list<View> args) {
   Bytes request;
-  encode_request({"INFO", "stats"}, request);
+  encode_request(args, request);
   while (true) {
-    if (const auto replies = exchange(request, 1))
-      return parse_integer(transfer::info_field(replies->front(), "evicted_keys")).value_or(0);
+    if (const auto replies = exchange(request, 1)) return replies->front();
   }
 }
 
-bool Target::has_libraries() {
-  Bytes request;
-  encode_request({"FUNCTION", "LIST"}, request);
-  while (true) {
-    if (const auto replies = exchange(request, 1)) return !parse(replies->front()).items.empty();
+Vitals Target::vitals() {
+  return is_standby() ? Vitals() : Vitals::in(ask({"INFO", "server", "memory", "stats", "commandstats"}));
+}
+
+bool Target::has_libraries() { return !parse(ask({"FUNCTION", "LIST"})).items.empty(); }
+
+std::vector<Bytes> Target::types_of(std::span<const Staging::Key> keys) {
+  Bytes requests;
+  for (const auto& [database, key] : keys) {
+    encode_request({"SELECT", IntegerText(database).view()}, requests);
+    is_standby() ? encode_request({"STRICT", "TYPE", key}, requests) : encode_request({"TYPE", key}, requests);
   }
+  encode_request({"SELECT", "0"}, requests);
+  std::optional<std::vector<Bytes>> replies;
+  while (!replies) replies = exchange(requests, 2 * keys.size() + 1);
+  std::vector<Bytes> types(keys.size());
+  for (size_t index = 0; index < keys.size(); ++index) types[index] = parse((*replies)[2 * index + 1]).text;
+  return types;
 }
 
 Result<Target::Outcome> Target::run(Batch batch, const Staging& staging, View note, Retry retry) {

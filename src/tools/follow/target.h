@@ -5,6 +5,7 @@
 #pragma once
 
 #include "tools/follow/batch.h"
+#include "tools/follow/vitals.h"
 #include "tools/transfer/uploader.h"
 
 namespace lockstep::follow {
@@ -35,7 +36,10 @@ class Target {
   bool was_empty() const { return was_empty_; }  // when this run took over
   Bytes staging_key() const { return key_ + ":staged"; }
   bool is_standby() const { return !standby_id_.empty(); }
-  int64_t evicted_keys();                              // since its start
+  const Bytes& bookmark_key() const { return key_; }
+  Vitals vitals();  // none for a standby, whose nodes each count for themselves and evict nothing
+  Bytes keyspace() { return ask({"INFO", "server", "keyspace"}); }  // and its time
+  std::vector<Bytes> types_of(std::span<const Staging::Key> keys);
   bool has_libraries();                                // a user that may not list them has none
   UnixMs time() const { return time_; }                // by its own clock, no earlier than the last transaction
   Duration round_trip() const { return round_trip_; }  // the shortest so far
@@ -50,6 +54,7 @@ class Target {
   std::optional<Result<Outcome>> refusal_of(const Bytes& error);
   std::nullopt_t reconnect(const Status& cause, View reply = {});
 
+  Bytes ask(std::initializer_list<View> args);  // until it is answered
   bool connect();
   bool is_known_empty();
   Bytes next_bookmark(View note);

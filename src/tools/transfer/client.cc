@@ -1,6 +1,7 @@
 #include "tools/transfer/client.h"
 
 #include "common/base/logging.h"
+#include "common/base/numbers.h"
 #include "common/base/passwords.h"
 
 namespace lockstep::transfer {
@@ -89,6 +90,13 @@ View info_field(View info, View name) {
   if (line == View::npos) return {};
   const View rest = info.substr(line + name.size() + 2);
   return rest.substr(0, rest.find('\r'));
+}
+
+int64_t number_in(View field, View name) {
+  const size_t at = field.find(fmt::format("{}=", name));
+  if (at == View::npos) return 0;
+  const View rest = field.substr(at + name.size() + 1);
+  return parse_integer(rest.substr(0, rest.find_first_of(",\r"))).value_or(0);
 }
 
 }  // namespace lockstep::transfer

@@ -1,0 +1,46 @@
+#include "tools/follow/vitals.h"
+
+#include <ranges>
+
+#include "common/base/numbers.h"
+#include "node/commands/command.h"
+#include "tools/transfer/client.h"
+
+namespace lockstep::follow {
+
+using transfer::info_field;
+using transfer::number_in;
+
+Vitals Vitals::in(View info) {
+  constexpr View kPrefix = "cmdstat_";
+  const View run_id = info_field(info, "run_id");
+  Vitals vitals{
+      .evicted_keys = parse_integer(info_field(info, "evicted_keys")).value_or(0),
+      .run = run_id.empty() ? 0 : hash64(run_id),
+      .may_evict = info_field(info, "maxmemory") != "0" && info_field(info, "maxmemory_policy") != "noeviction",
+      .transactions = number_in(info_field(info, "cmdstat_exec"), "calls")};
+  for (const auto part : info | std::views::split('\n')) {
+    const View line(part.begin(), part.end());
+    if (!line.starts_with(kPrefix)) continue;
+    const commands::Command* command = commands::find_command(line.substr(0, line.find(':')).substr(kPrefix.size()));
+    // An export sends no scripts, and a reader's EVALSHA often fails.
+    if (command != nullptr && command->has(commands::kWrite) && !command->name.starts_with("eval"))
+      vitals.failed_writes += number_in(line, "failed_calls");
+  }
+  return vitals;
+}
+
+bool Vitals::counts_anew_since(const Vitals& earlier) const {
+  return earlier.run != 0 && (run != earlier.run || transactions < earlier.transactions);
+}
+
+bool Vitals::has_evicted_since(const Vitals& earlier) const {
+  return earlier.is_known() && evicted_keys > 0 && (evicted_keys != earlier.evicted_keys || counts_anew_since(earlier));
+}
+
+Failures Vitals::failures_since(const Vitals& earlier) const {
+  if (earlier.run == 0 || earlier.transactions == 0 || counts_anew_since(earlier)) return Failures::kAtLimits;
+  return failed_writes == earlier.failed_writes ? Failures::kNone : Failures::kAny;
+}
+
+}  // namespace lockstep::follow

@@ -1,0 +1,31 @@
+// What a Redis or Valkey has counted since its start. Two readings tell an export what it has not seen between them.
+#pragma once
+
+#include "common/base/bytes.h"
+
+namespace lockstep::follow {
+
+// Which of the commands whose replies were not seen may have failed.
+enum class Failures : uint8_t {
+  kNone,
+  kOfLibraries,  // a standby has the cluster's limits for all else
+  kAtLimits,     // nothing is known
+  kAny,          // some write has failed
+};
+
+struct Vitals {
+  static Vitals in(View info);  // INFO server memory stats commandstats
+
+  bool is_known() const { return evicted_keys >= 0; }
+  bool counts_anew_since(const Vitals& earlier) const;  // after a restart, a failover or CONFIG RESETSTAT
+  bool has_evicted_since(const Vitals& earlier) const;
+  Failures failures_since(const Vitals& earlier) const;
+
+  int64_t evicted_keys = -1;
+  uint64_t run = 0;  // a hash of the process's id, or 0 if that is not known
+  bool may_evict = false;
+  int64_t transactions = 0;
+  int64_t failed_writes = 0;
+};
+
+}  // namespace lockstep::follow
