@@ -64,16 +64,11 @@ These earlier sightings, which were never explained, **did not reproduce** on 0.
 ## Tools
 
 - 0.5.0's export ignores the bookmark's new words, so going back in the middle of a staged write would add the rest to the old value. Going forward in the middle of a write asks for 0.5.0, which may be unable to follow an upgraded cluster.
-- An empty shard's file from Valkey lists no slots, so it may pass for a whole server's, and flush the others.
-- After an import's `--flush`, a follower of another name writes on for up to 5 s.
-- `may_fail_alone` trusts `XGROUP`, `XCLAIM` and `XADD`, which an older Redis may refuse only as they run. With a lost reply, an export would not see that.
 - A full standby may have no room for a key that is staged again after a kill.
 - *Seen once:* `changes --memory 64mb` peaked at 117 MB, and took 87 s in place of 21, on a larger node's scripts. It also makes a checkpoint for each entry that restores a trimmed stream with pending entries.
-- The Node.js wrapper counts only successes as headway, so a long burst of errors renews no patience.
 - *0.5.0:* `import --follow` has 256 KB in flight, so between regions it takes under 2 MB/s. It repairs keys in doubt only when it is level, which behind a busy source is never.
-- *0.5.0:* with `--replace`, a key that has expired in the file deletes the cluster's live one. A key that pops have emptied stays held, so the source's `FLUSHALL` deletes a later key of that name.
 - *0.5.0:* `Backfill::on_reply` believes one replica's "trimmed", though another with a larger `--retain` may have the entries.
-- *0.5.0:* `backup` and `restore` refuse a directory that holds only `lost+found`. `redis-cli --functions-rdb` looks refused.
+- *0.5.0:* `redis-cli --functions-rdb` looks refused.
 - *Seen once on 0.5.0:* `import --follow` left a stream with other delivery counts than the source's. 13,300 stream commands, compared one by one, did not show it again.
 - *Seen on 0.5.0:* with short deadlines on fields, an import differed from a Valkey 9.1.0 primary in 5 keys, as did the replica that it read from. `replica lead` beside replicas of 0.4.0 tries for 15 s, and says only "closed the connection".
 - *Seen:* `test_differential.py` with Valkey 9.1 as its reference fails the same 27 tests on both releases.

@@ -1,12 +1,14 @@
 """The change feed and exports resume where they can, and show nothing wrong."""
 
 import time
+from pathlib import Path
 
-from exporting import exporter, feed, lines_of, trim_past
+from exporting import await_output, exporter, feed, lines_of, trim_past
 from harness import wait_until
+from importing import cut_over, start_following
 
 from . import expect, open_bug
-from .clients import ask, insist
+from .clients import ask, insist, settle
 
 
 @open_bug("A standby lacks a key for a while if the write that extends its deadline arrives late")
@@ -32,3 +34,28 @@ def test_a_feed_starts_before_the_first_run_of_its_directory(make_cluster, tmp_p
         assert changes.running or "position" in changes.output()
         expect(changes.running, changes.output()[-300:])
         assert lines_of(changes)[0]["commands"] == [[0, "SET", "later", "1"]]
+
+
+@open_bug("A follower with less memory than the nodes passes its --memory while it applies a large job")
+def test_a_feed_keeps_to_its_memory(make_cluster, tmp_path):
+    cluster = make_cluster(logs=1, nodes=1, node_flags=["--memory", "2gb"])
+    job = "for i = 1, 400000 do redis.call('SET', i, string.rep('x', 100)) end redis.call('SET', 'last', 1)"
+    with feed(cluster, tmp_path, "feed", "--memory", "64mb") as changes:
+        await_output(changes, "printing")
+        settle(cluster.nodes[0], "ONCE", "job", 1, "EVAL", job, 0)
+        await_output(changes, '"last"')
+        peak_kb = int(Path(f"/proc/{changes.pid}/status").read_text().split("VmHWM:")[1].split()[0])
+        expect(peak_kb <= 64 << 10, f"{peak_kb} kB")
+
+
+@open_bug("With --replace, a source's FLUSHALL deletes a later key under a name that its pops had emptied", steady=True)
+def test_a_sources_flush_spares_a_key_that_it_no_longer_has(make_cluster, redis_server, tmp_path):
+    cluster, source = make_cluster(logs=1, nodes=1), redis_server.client()
+    source("RPUSH", "jobs", 1)
+    with start_following(redis_server, cluster, tmp_path, "--replace") as importer:
+        await_output(importer, "following")
+        source("LPOP", "jobs")
+        wait_until(lambda: insist(cluster.nodes[0], "SET", "jobs", "own", "NX"))
+        source("FLUSHALL")
+        cut_over(importer)
+    expect(insist(cluster.nodes[0], "EXISTS", "jobs"), "it is gone")
