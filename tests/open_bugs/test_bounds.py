@@ -1,13 +1,12 @@
 """No client may use up what others need, and no node may get in that is too small."""
 
-import shutil
 import time
 from contextlib import ExitStack, suppress
 
-from harness import lockstep, wait_until
+from harness import wait_until
 
 from . import expect, open_bug
-from .clients import allow_many_connections, ask, figure, fill, insist, prefix, settle, within
+from .clients import allow_many_connections, ask, figure, insist, prefix, settle, within
 
 
 @open_bug("Stuck clients that a node has closed go on counting toward its limit on connections")
@@ -55,28 +54,3 @@ def test_no_subscriber_keeps_others_from_publishing(make_cluster):
     reply = settle(node, "PUBLISH", channel, "news")
     expect("patterns" not in str(reply), reply)
     assert reply == 0
-
-
-@open_bug("Nodes that are too small for restored data get in if they start first, and leave the cluster full")
-def test_small_nodes_are_refused_after_a_restore(make_cluster):
-    old, new = make_cluster(logs=1, nodes=1), make_cluster(form=False, logs=1, nodes=1)
-    backup, (large,) = old.directory / "backup", new.nodes
-    fill(old.nodes[0], 60)
-    lockstep("backup", "--dir", backup, *old.admin_flags, check=True)
-    lockstep("restore", "--from", backup, "--dir", large.directory, check=True)
-    new.logs[0].start()
-    lockstep("init", "--from", large.directory, *new.admin_flags, check=True)
-    small = [new.add_node(["--disk", "100mb"]) for _ in range(2)]
-    for node in small:
-        shutil.copytree(large.directory, node.directory)
-    for node in small:
-        node.start()
-    time.sleep(0.3)
-    large.start()
-    large.wait_for()
-    within(10, lambda: not any(node.running for node in small))
-    reply = ask(large, "SET", "probe", 1)
-    for node in small:
-        node.stop()
-    expect(prefix(reply) != "OOM", reply)
-    assert reply == "OK"

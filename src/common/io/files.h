@@ -5,6 +5,15 @@
 
 namespace lockstep::io {
 
+// Whether a file could not be opened for a fault of the device or the file system. EIO and EUCLEAN have no code of
+// their own, unlike a lack of descriptors or rights, which no repair would cure.
+inline bool is_spoilt(const Status& opened) { return absl::IsUnknown(opened); }
+// Of a file that could not be read: whether its sectors or its inode are to blame.
+inline bool is_to_blame(Disk& disk, View path) {
+  const Status opened = disk.open(path, Access::kBuffered).status();
+  return opened.ok() || is_spoilt(opened);
+}
+
 Result<Bytes> read_file(Disk& disk, View path, size_t bytes_max = kGiB);
 
 // A crash leaves the old contents or the new. The contents carry a checksum, which `read_sealed` verifies (DataLoss).

@@ -360,5 +360,26 @@ TEST_P(Disks, FramesDoNotOverlapWhileAReplicaMayGoBackToTheReleaseOfAnOldNode) {
   }
 }
 
+TEST_P(Disks, AFileThatCannotBeOpenedIsRepairedFromPeers) {
+  begin({.retain_bytes = 64 * kMiB});
+  const size_t hurt = leader() + 1;
+  sim::Disk& disk = replica(hurt).disk();
+  write_megabytes(45);
+  for (int place = 0; place < 5; ++place) {
+    replica(hurt).kill();
+    const Contents contents = *scan(disk, LogCluster::kDirectory, [](const raft::LogRecord&) {});
+    ASSERT_GE(contents.segments.size(), 3);
+    disk.spoil_inode(std::array{segment_path(LogCluster::kDirectory, contents.segments[1]),
+                                segment_path(LogCluster::kDirectory, contents.segments.back()),
+                                segment_path(LogCluster::kDirectory, contents.segments.front()),
+                                hard_state_path(LogCluster::kDirectory), root_path(LogCluster::kDirectory)}[place]);
+    ASSERT_EQ(scan(disk, LogCluster::kDirectory, [](const raft::LogRecord&) {}).status(), Status()) << place;
+    replica(hurt).start();
+    ASSERT_TRUE(trusted_within(hurt, 3s)) << place;
+    expect_all_current();
+    EXPECT_EQ(scan(disk, LogCluster::kDirectory, [](const raft::LogRecord&) {})->damage, "");
+  }
+}
+
 }  // namespace
 }  // namespace lockstep::log

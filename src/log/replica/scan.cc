@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/io/files.h"
+
 namespace lockstep::log {
 namespace {
 
@@ -88,11 +90,20 @@ Result<Salvage> salvage(io::Disk& disk, View directory, io::File& file) {
   return found;
 }
 
+Result<Salvage> salvage_segment(io::Disk& disk, View directory, uint64_t segment) {
+  auto file = disk.open(segment_path(directory, segment), io::Access::kDirect);
+  if (io::is_spoilt(file.status()) && disk_reads(disk, directory)) {
+    file = disk.open(segment_path(directory, segment), io::Access::kDirect);
+    if (io::is_spoilt(file.status())) return Salvage{.last_bad = UINT64_MAX};
+  }
+  if (!file.ok()) return file.status();
+  return salvage(disk, directory, **file);
+}
+
 // Unreadable counts as damaged.
 Result<Root> salvage_root(io::Disk& disk, View directory) {
   auto root = read_root(disk, directory);
-  if (root.ok() || !disk.open(root_path(directory), io::Access::kBuffered).ok() || !disk_reads(disk, directory))
-    return root;
+  if (root.ok() || !io::is_to_blame(disk, root_path(directory)) || !disk_reads(disk, directory)) return root;
   root = read_root(disk, directory);
   if (root.ok() || absl::IsFailedPrecondition(root.status())) return root;
   return absl::DataLossError(root.status().message());
@@ -107,7 +118,10 @@ void skip_outlined(io::Disk& disk, View directory, Contents& contents) {
        extent = outline->extents().first_after_segment(extent->place.segment)) {
     segments.push_back(extent->place.segment);
   }
-  if (!std::ranges::includes(contents.unused, segments)) return;
+  const auto opens = [&](uint64_t segment) {
+    return disk.open(segment_path(directory, segment), io::Access::kBuffered).ok();
+  };
+  if (!std::ranges::all_of(segments, opens)) return;
   contents.end = outline->end();
   // One whose entries were all replaced has no extent, but is a link in the chain of frames.
   std::ranges::copy_if(contents.unused, std::back_inserter(contents.segments), [&](uint64_t segment) {
@@ -150,9 +164,7 @@ Result<Contents> scan(io::Disk& disk, View directory, Visitor<void(const raft::L
   bool unreadable = false;
   for (const uint64_t segment : contents.unused) {
     if (segment < start.segment) continue;
-    const auto file = disk.open(segment_path(directory, segment), io::Access::kDirect);
-    if (!file.ok()) return file.status();
-    const auto found = salvage(disk, directory, **file);
+    const auto found = salvage_segment(disk, directory, segment);
     if (!found.ok()) return found.status();
     const uint64_t from = segment == start.segment ? start.offset : 0;
     ++contents.segments_read;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/base/logging.h"
+#include "common/io/files.h"
 
 namespace lockstep::log {
 namespace {
@@ -30,6 +31,17 @@ Status fill_with_zeros(io::File& file, size_t bytes, size_t step = kZerosBytes) 
     RETURN_IF_ERROR(file.write(offset, zeros.slice().bytes.substr(0, bytes - offset)));
   }
   return file.sync();
+}
+
+// For a file whose contents are not needed.
+Result<std::unique_ptr<io::File>> open_or_create(io::Disk& disk, View path) {
+  auto file = disk.open(path, io::Access::kDirect);
+  if (io::is_spoilt(file.status())) {
+    RETURN_IF_ERROR(disk.remove(path));
+  } else if (!absl::IsNotFound(file.status())) {
+    return file;
+  }
+  return disk.create(path, io::Access::kDirect);
 }
 
 Result<raft::Records> read_extent(io::File& file, ClusterId cluster, const Extents::Extent& extent, Position from) {
@@ -87,11 +99,7 @@ Result<std::optional<Storage::Stored>> Storage::open(Reading reading) {
 Status Storage::adopt(Contents& contents) {
   io::Disk& disk = env_.disk;
   cluster_ = contents.saved.cluster = contents.root.cluster;
-  const auto open_or_create = [&](const Bytes& path) {
-    auto file = disk.open(path, io::Access::kDirect);
-    return absl::IsNotFound(file.status()) ? disk.create(path, io::Access::kDirect) : std::move(file);
-  };
-  auto hard_state_file = open_or_create(hard_state_path(directory_));
+  auto hard_state_file = open_or_create(disk, hard_state_path(directory_));
   if (!hard_state_file.ok()) return hard_state_file.status();
   hard_state_file_ = std::move(*hard_state_file);
   const bool damaged = !contents.damage.empty();
@@ -102,7 +110,8 @@ Status Storage::adopt(Contents& contents) {
 
   if (contents.segments.empty()) contents.segments.push_back(contents.end.segment);
   for (const uint64_t number : contents.segments) {
-    auto file = open_or_create(segment_path(directory_, number));
+    const Bytes path = segment_path(directory_, number);
+    auto file = contents.end == contents.root.start ? open_or_create(disk, path) : disk.open(path, io::Access::kDirect);
     if (!file.ok()) return file.status();
     const uint64_t size = (*file)->size();
     if (!segments_.empty()) segments_.back().file.reset();

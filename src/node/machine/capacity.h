@@ -15,10 +15,9 @@ inline bool is_smaller_than_all(const Checkpoint& state, uint64_t memory_bytes) 
   return state.catalog.behaviour >= 2 && memory_bytes < state.catalog.capacity.memory_bytes;
 }
 
-// Whether the cluster has limits, and no node at that address has a part in them. Such a node has not served there.
+// Whether no node at that address has a part in the cluster's limits. Such a node has not served there.
 inline bool is_newcomer(const Checkpoint& state, const Bytes& address) {
-  const auto& counted = state.catalog.since2.memory_bytes;
-  return !counted.empty() && !counted.contains(address);
+  return state.catalog.behaviour >= 2 && !state.catalog.since2.memory_bytes.contains(address);
 }
 
 // Whether that member should say how much memory it has, which also makes its disk count.

@@ -17,8 +17,8 @@ Result<bool> has_file(io::Disk& disk, View directory, View name) {
 Result<Identity> read_identity(io::Disk& disk, View path) {
   Result<Identity> identity = Identity::read(disk, path);
   if (identity.ok() || io::read_sealed(disk, path, Identity::kFileName).ok()) return identity;
-  RETURN_IF_ERROR(disk.open(fmt::format("{}/{}", path, Identity::kFileName), io::Access::kBuffered).status());
-  return Identity{.health = Identity::Health::kDoubted};  // it has a bad sector
+  if (!io::is_to_blame(disk, fmt::format("{}/{}", path, Identity::kFileName))) return identity;
+  return Identity{.health = Identity::Health::kDoubted};
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include "node/member/hot_keys.h"
 
+#include "common/base/hash.h"
 #include "common/io/files.h"
 
 namespace lockstep::node {
@@ -9,11 +10,8 @@ constexpr View kFileName = "hot";
 constexpr size_t kBytesMax = 64 * kMiB;  // some millions of names, which a disk takes a minute or two to read
 constexpr size_t kBytesMin = 16 * kKiB;  // fewer records are back within a moment anyway
 constexpr Duration kListingPeriod = 60s;
-constexpr uint64_t kMissesPerListingMin = 1000;
 constexpr size_t kListedPerTurn = 1024;
 constexpr size_t kReloadedAtOnce = 128;
-
-uint64_t misses_of(const cache::Cache& cache) { return cache.counters().misses + cache.counters().offers; }
 
 }  // namespace
 
@@ -22,12 +20,11 @@ HotKeys::HotKeys(io::Env& env, const Options& options)
       directory_(options.directory),
       bytes_max_(std::min({options.memory_bytes / 64, options.self.disk_bytes / 1024, kBytesMax})),
       next_reload_(env.loop.alarm([this] { reload_some(); })),
-      next_listing_(env.loop.alarm([this] { list_if_changed(); })),
+      next_listing_(env.loop.alarm([this] { list_periodically(); })),
       worker_(env.loop.worker("hot-keys", io::Urgency::kPrompt)) {}
 
 void HotKeys::attach(cache::Cache& cache) {
   cache_ = &cache;
-  listed_misses_ = 0;
   reload_.emplace();
   auto names = std::make_shared<Bytes>();
   worker_->run([this, names] { *names = io::read_sealed(disk_, directory_, kFileName).value_or(Bytes()); },
@@ -51,6 +48,10 @@ void HotKeys::detach() {
 
 // It ends once the cache is full, since what clients have asked for meanwhile is worth more.
 void HotKeys::reload_some() {
+  // Unused records would be missing from the next list.
+  for (View fetched = reload_->fetched; !fetched.empty();)
+    fetched = cache::Footprint::read(
+        fetched, [&](const store::Key& key) { cache_->count_as_hot(key); }, [](const auto& /*range*/) {});
   const View rest = reload_->rest;
   if (rest.empty() || cache_->memory_bytes() > cache_->budget_bytes() / 8 * 7) {
     reload_.reset();
@@ -61,14 +62,15 @@ void HotKeys::reload_some() {
     later = cache::Footprint::read(later, [](const auto& /*record*/) {}, [](const auto& /*range*/) {});
   const View part = rest.substr(0, rest.size() - later.size());
   cache::Hold& hold = reload_->hold.emplace(*cache_, [this] { next_reload_->next_turn(); });
-  reload_->rest.remove_prefix(part.size() - hold.fetch(part).size());
+  reload_->fetched = part.substr(0, part.size() - hold.fetch(part).size());
+  reload_->rest.remove_prefix(reload_->fetched.size());
   if (!hold.waiting()) next_reload_->next_turn();
 }
 
 // So that there is a list after a crash too.
-void HotKeys::list_if_changed() {
-  if (!listing_ && misses_of(*cache_) >= listed_misses_ + kMissesPerListingMin) listing_.emplace();
-  if (listing_) list_some();
+void HotKeys::list_periodically() {
+  if (!listing_) listing_.emplace();
+  list_some();
   listing_ ? next_listing_->next_turn() : next_listing_->after(kListingPeriod);
 }
 
@@ -79,11 +81,13 @@ void HotKeys::list_some() {
   if (more && listing_->names.size() < bytes_max_) return;
   Bytes names = std::move(listing_->names);
   listing_.reset();
-  listed_misses_ = misses_of(*cache_);
   if (names.size() < kBytesMin) return;
   names.resize(std::min(names.size(), bytes_max_));  // a name that is cut short ends the list
   worker_->run(
-      [this, names = std::move(names)] { io::write_sealed(disk_, directory_, kFileName, names).IgnoreError(); },
+      [this, names = std::move(names)] {
+        const uint64_t hash = hash64(names);
+        if (hash != saved_hash_ && io::write_sealed(disk_, directory_, kFileName, names).ok()) saved_hash_ = hash;
+      },
       nullptr);
 }
 

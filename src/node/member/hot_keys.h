@@ -20,7 +20,8 @@ class HotKeys {
  private:
   struct Reload {
     Bytes names;
-    View rest;  // of those
+    View fetched;  // of those, by the hold
+    View rest;
     std::optional<cache::Hold> hold;
   };
   struct Listing {
@@ -29,7 +30,7 @@ class HotKeys {
   };
 
   void reload_some();
-  void list_if_changed();
+  void list_periodically();
   void list_some();
 
   io::Disk& disk_;
@@ -37,7 +38,7 @@ class HotKeys {
   const size_t bytes_max_;
   cache::Cache* cache_ = nullptr;
   uint64_t attachments_ = 0;
-  uint64_t listed_misses_ = 0;  // the cache's count at the last listing
+  uint64_t saved_hash_ = 0;  // of the last list. It is the worker's
   std::optional<Reload> reload_;
   std::optional<Listing> listing_;
   std::unique_ptr<io::Alarm> next_reload_;

@@ -64,5 +64,27 @@ TEST_F(AReturningNode, IsWarmAfterACrash) {
   node().crash(true);
 }
 
+TEST_F(AReturningNode, IsWarmAfterACrashThoughNoReadHadMissed) {
+  ask_each("DEL", "hot");
+  world.run_for(65s);
+  ask_each("MSET", "hot", "value");
+  for (int uses = 0; uses < 3; ++uses) ask_each("MGET", "hot");
+  world.run_for(65s);
+  node().crash(true);
+}
+
+TEST_F(AReturningNode, IsWarmAfterTwoStopsWithFewReadsBetween) {
+  for (const bool is_first : {true, false}) {
+    node().stop();
+    ASSERT_TRUE(world.run_until([&] { return !node().machine.running(); }, 15s));
+    if (!is_first) break;
+    node().start();
+    ASSERT_TRUE(world.run_until([&] { return cluster.healthy(); }, 15s));
+    world.run_for(5s);
+    ask_each("MSET", "new", "value");
+    for (int uses = 0; uses < 3; ++uses) ask_each("MGET", "new");
+  }
+}
+
 }  // namespace
 }  // namespace lockstep::node

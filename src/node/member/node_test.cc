@@ -581,6 +581,20 @@ TEST_F(ThreeNodes, OneWithTablesThatCannotBeOpenedRepairsItself) {
   EXPECT_EQ(get(0, "gold"), "value");
 }
 
+TEST_F(ThreeNodes, SoDoesOneWithAnyOtherFileThatCannotBeOpened) {
+  ask(1, {"SET", "gold", "value"});
+  write_past_the_logs_start();
+  sim::Member& member = cluster.node(0);
+  for (const Bytes& path : member.machine.disk().paths()) {
+    if (path.ends_with(".table") || path.ends_with(".new")) continue;
+    member.crash(false);
+    member.machine.disk().spoil_inode(path);
+    member.start();
+    ASSERT_TRUE(heals()) << path << ": " << member.last_words;
+    EXPECT_EQ(get(0, "gold"), "value");
+  }
+}
+
 TEST_F(ThreeNodes, AllServeAgainAfterTheirDisksFailedEveryReadForAWhile) {
   ask(1, {"SET", "gold", "value"});
   write_past_the_logs_start();

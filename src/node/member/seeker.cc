@@ -81,7 +81,11 @@ void Seeker::fetch_ranges(View zone) {
                    [=, this, &fetch](const Status& /*status*/) { fetch.fill(*options, std::move(*found), old_); });
     return Status();
   };
-  const auto done = [this](const Status& status) {
+  const auto done = [this, asks_all = zone.empty()](const Status& status) {
+    if (asks_all && absl::IsFailedPrecondition(status) && std::exchange(asks_for_difference_, false)) {
+      way_ = Way::kOwnZone;
+      return retry_->this_turn();
+    }
     const bool has_garbage = static_cast<catchup::RangeFetch&>(*fetch_).has_garbage();
     if (!absl::IsResourceExhausted(status) || !has_garbage || progress().keeps_old_checkpoint) return fetched(status);
     log_info("the changes do not fit beside what this node holds, so it fetches all the data afresh");
@@ -89,8 +93,10 @@ void Seeker::fetch_ranges(View zone) {
     donors_.clear();
     retry_->this_turn();
   };
-  fetch_ = std::make_shared<catchup::RangeFetch>(gate_->env(), std::move(links), catchup::Ask{at_least_, Bytes(zone)},
-                                                 find_files, done);
+  const auto fetch = std::make_shared<catchup::RangeFetch>(gate_->env(), std::move(links),
+                                                           catchup::Ask{at_least_, Bytes(zone)}, find_files, done);
+  if (asks_for_difference_) fetch->take_only_differences();
+  fetch_ = fetch;
 }
 
 // Only donors that are being upgraded from release 0.4.0 answer this, and those answer nothing else.

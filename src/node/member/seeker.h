@@ -61,6 +61,8 @@ class Seeker {
   std::deque<Bytes> donors_;
   std::deque<Bytes> asked_;
   Way way_ = Way::kOwnZone;  // of the next try with these donors
+  // A difference from any zone is better than a whole copy from this one. So the first round takes no whole copy.
+  bool asks_for_difference_ = !self_.zone.empty();
   store::Intake::OldCheckpoint old_;
   int64_t patience_factor_ = 1;
   uint64_t bytes_received_ = 0;

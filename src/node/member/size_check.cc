@@ -26,13 +26,12 @@ bool index_fits(cache::SpaceSize total, uint64_t memory_bytes) {
   return memory_bytes < keyspace::kMemoryBytesMin || own.share(keyspace::Share::kCeiling).holds(total);
 }
 
-// Before behaviour 3 a disk counts as soon as its node joins. Where none counts yet, there are no writes to stop.
+// Before behaviour 3 a disk counts as soon as its node joins.
 bool would_overfill(const keyspace::Catalog& catalog, cache::SpaceSize total, uint64_t disk_bytes) {
   keyspace::Capacity own;
   own.fit_disk(disk_bytes);
   const uint64_t in_force = catalog.capacity.stored_bytes;
-  return catalog.behaviour >= 3 && in_force != UINT64_MAX && own.stored_bytes < in_force &&
-         !own.share(keyspace::Share::kCeiling).holds(total);
+  return catalog.behaviour >= 3 && own.stored_bytes < in_force && !own.share(keyspace::Share::kCeiling).holds(total);
 }
 
 // The members' limits bound what they have stored, so only a node that is smaller than all can be too small.

@@ -123,6 +123,7 @@ class Cache final : private store::Store::Reader {
     size_t passed = 0;
   };
   bool visit_hot(HotWalk& walk, size_t count, Visitor<void(const store::Key&)> visit) const;
+  void count_as_hot(const store::Key& key);  // if it is here
   // Visits the records that are supposed to equal the store's, in the first part of a range of hashes. Returns the last
   // hash of that part.
   uint64_t visit_unchanged(Space space, uint64_t from, uint64_t last, Visitor<void(const Item&)> visit) const;

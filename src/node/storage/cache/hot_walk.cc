@@ -18,4 +18,8 @@ bool Cache::visit_hot(HotWalk& walk, size_t count, Visitor<void(const store::Key
   return false;
 }
 
+void Cache::count_as_hot(const store::Key& key) {
+  if (Item* item = find(key)) item->note_use();
+}
+
 }  // namespace lockstep::cache

@@ -10,8 +10,8 @@ constexpr uint64_t kSharesMax = 32;  // several for each donor, so that a busy o
 constexpr uint64_t kSharesOfSmallCopy = 6;
 constexpr uint64_t kMemoryBytesPerLane = 16 * kMiB;
 constexpr uint64_t kWindowBytesMax = 64 * kMiB;
-// A donor that has yet to offer may be able to give a difference. It is awaited for a part of a whole copy's time.
-constexpr uint64_t kBytesPerAwaitedMs = 4 * kMiB;
+// A donor that has yet to offer may be able to give a difference. It is awaited for about a whole copy's time.
+constexpr uint64_t kBytesPerAwaitedMs = 256 * kKiB;
 
 // Hashes are evenly spread within each space.
 std::vector<store::Range> share_out(const store::Stock& stock, uint64_t count) {
@@ -152,6 +152,11 @@ void RangeFetch::conclude() {
   if (assign(*lane, std::array{store::Range()}, mark.position)) return;
   if (offers_may_come && env_.loop.now() < offers_awaited_until_)
     return next_->after(offers_awaited_until_ - env_.loop.now());
+  if (!may_start_over_) {
+    hang_up();
+    return intake_->suspend(
+        [this] { done_(absl::FailedPreconditionError("these donors can give only a whole copy")); });
+  }
   intake_->start_over();
   next_->this_turn();
 }

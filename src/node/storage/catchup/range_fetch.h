@@ -21,6 +21,7 @@ class RangeFetch final : public Fetch, private Lane::Owner, private store::Intak
              Callback<Status(RangeFetch&)> on_offer, Callback<void(const Status&)> done);
 
   void fill(const store::Options& options, Result<store::Intake::Found> found, store::Intake::OldCheckpoint old);
+  void take_only_differences() { may_start_over_ = false; }                   // or else end with FailedPrecondition
   bool has_garbage() const { return intake_ && !intake_->has_no_garbage(); }  // so a whole copy would take less room
 
   void abandon() override;
@@ -55,6 +56,7 @@ class RangeFetch final : public Fetch, private Lane::Owner, private store::Intak
   uint64_t chunks_received_ = 0;
   size_t chunk_bytes_max_ = SIZE_MAX;
   Status last_failure_ = failure("no donor has come far enough");
+  bool may_start_over_ = true;
   bool ended_ = false;
 
   std::optional<store::Intake> intake_;

@@ -108,8 +108,7 @@ Result<Manifest> load_manifest(io::Disk& disk, View directory) {
       return absl::DataLossError(fmt::format("{}/{} is missing", directory, kFileName));
     }
   }
-  // One that opens and cannot be read has a bad sector.
-  if (!bytes.ok() && disk.open(fmt::format("{}/{}", directory, kFileName), io::Access::kBuffered).ok()) {
+  if (!bytes.ok() && io::is_to_blame(disk, fmt::format("{}/{}", directory, kFileName))) {
     return absl::DataLossError(bytes.status().message());
   }
   RETURN_IF_ERROR(bytes.status());

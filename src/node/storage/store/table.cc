@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <charconv>
 #include <utility>
+#include "common/io/files.h"
 
 namespace lockstep::store {
 namespace {
@@ -34,8 +35,7 @@ std::optional<uint64_t> table_number(View file_name) {
 Result<std::unique_ptr<io::File>> open_table_file(io::Disk& disk, View path) {
   Result<std::unique_ptr<io::File>> file = disk.open(path, io::Access::kDirect);
   if (absl::IsNotFound(file.status())) return absl::DataLossError(fmt::format("{} is missing", path));
-  // EIO and EUCLEAN have no code of their own, unlike a lack of descriptors or rights.
-  if (absl::IsUnknown(file.status())) return absl::DataLossError(file.status().message());
+  if (io::is_spoilt(file.status())) return absl::DataLossError(file.status().message());
   return file;
 }
 
