@@ -13,6 +13,7 @@ from exporting import await_output, exporter, feed, finish, without_bookmark
 from harness import Error, RedisServer, free_port, wait_until
 from harness.certificates import make_certificate
 from importing import addresses, held
+from test_skipping import incident_on, skip
 
 PASS, LOSE_REQUEST, LOSE_REPLY = range(3)
 
@@ -439,3 +440,24 @@ def test_a_large_key_arrives_at_a_target_that_answers_only_small_transactions(ma
         await_output(export, "following")
         finish(export)
     assert without_bookmark(redis_server.client()) == held(cluster)
+
+
+@pytest.mark.parametrize("end", ["stopped after", "killed after", "stopped before"])
+def test_an_export_goes_on_only_if_it_had_not_run_the_operation(make_cluster, redis_server, tmp_path, end):
+    incident, target = incident_on(None, make_cluster, tmp_path), redis_server.client()
+    cluster = incident.cluster
+    with exporter(cluster, redis_server.address, tmp_path) as export:
+        await_output(export, "following")
+        if end == "stopped before":
+            finish(export)
+        spot = incident.crash(*cluster.nodes)
+        wait_until(lambda: end == "stopped before" or not target("EXISTS", "board"))
+        export.stop() if end == "stopped after" else export.kill()
+    skip(spot, *cluster.nodes)
+    cluster.wait_until_serving()
+    flags = [] if end == "stopped after" else ["--skip", spot]
+    for name in "second", "third":
+        with exporter(cluster, redis_server.address, tmp_path, name, *flags) as export:
+            wait_until(lambda: "following" in export.output() or not export.running)
+            assert (export.stop() if export.running else export.wait()) == (0 if end == "stopped before" else 1)
+            assert target("EXISTS", "board") or "skipped" in export.output()

@@ -28,7 +28,7 @@ class Import final : public Verb {
     // destroy live data. Turn on --flush to start over, and --replace to add to other keys (journal/migration.md).
     flags.toggle("--flush", options_.flush, "First delete all the cluster's keys and functions.");
     flags.toggle("--replace", options_.replace,
-                 "Overwrite the keys that the cluster has already, and keep its others.");
+                 "Overwrite the keys and libraries that the cluster has already, and keep its others.");
     // Gains the rest of a source that holds something unsupported, which has no figure. Off, as data is left behind.
     // Turn it on once nothing that --check names is needed (journal/migration.md).
     flags.toggle("--skip-unsupported", options_.skip_unsupported, "Leave out what a cluster cannot take.");

@@ -54,6 +54,8 @@ Follower::Follower(transfer::Origin& origin, Options options, std::optional<Posi
   if (!loaded && given_ == head_.commit) origin.fetch(copies_.store_directory(), head_.commit);
   open_machine();
   opened_ = fed_ = machine_->state().position;
+  for (const auto& made : machine_->state().catalog.since3.skips.made) skipped_.insert({made.position, made.index});
+  skipped_.insert(options_.skipped.lower_bound({opened_ + 1}), options_.skipped.end());
   if (!loaded) quiet_since_ = opened_;
   if (!loaded && after && opened_ != *after) {
     fail(
@@ -76,6 +78,7 @@ std::optional<Position> Follower::load_saved_copy(bool at_any_cost) {
     if (!copies_.load(copy.position)) continue;
     quiet_since_ = copy.quiet_since;
     bytes_past_lasting_ = copy.bytes_past_lasting;
+    for (const auto& made : copy.skips) skipped_.insert({made.position, made.index});
     return copy.position;
   }
   if (head_.first <= 1 && (at_any_cost || head_.log_bytes <= kQuickLogBytes)) return 0;
@@ -135,13 +138,21 @@ void Follower::feed() {
 
 Status Follower::check_skips(const feed::Entry& entry) const {
   for (const machine::OperationId& id : machine::SkipAgreement::confirmed_in(entry)) {
-    if (options_.skipped.contains(id) || id.position <= opened_) continue;
+    if (skipped_.contains(id)) continue;
     return failure(
         "the nodes skipped operation {}.{}, which ran here, so later effects may be wrong. Remove {}, and start from "
         "the present",
         id.position, id.index, options_.directory);
   }
   return {};
+}
+
+std::vector<keyspace::Skips::Made> Follower::skips_up_to(Position position) const {
+  std::vector<keyspace::Skips::Made> skips;
+  for (const machine::OperationId& id : skipped_) {
+    if (id.position <= position) skips.push_back({id.position, id.index});
+  }
+  return skips;
 }
 
 bool Follower::takes_entry() {
@@ -225,7 +236,7 @@ void Follower::save() {
   machine_.reset();
   if (!std::exchange(has_lasting_copy_, true) || is_lasting_copy_due()) bytes_past_lasting_ = 0;
   bytes_past_save_ = 0;
-  copies_.save({fed_, quiet_since_, bytes_past_lasting_}, log_first());
+  copies_.save({fed_, quiet_since_, bytes_past_lasting_, skips_up_to(fed_)}, log_first());
   open_machine();
   saving_ = false;
 }

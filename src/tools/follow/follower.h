@@ -40,6 +40,7 @@ class Follower final : private transfer::LogTail::Owner, private machine::Machin
 
   const transfer::Origin::Head& head() const { return head_; }  // as it was at the start
   Position opened() const { return opened_; }
+  std::vector<keyspace::Skips::Made> skips_up_to(Position position) const;
   const Bytes& directory() const { return copies_.directory(); }
 
   std::optional<Applied> next(Position at_most = UINT64_MAX);
@@ -83,7 +84,8 @@ class Follower final : private transfer::LogTail::Owner, private machine::Machin
   Effects effects_;
   std::deque<Applied> applied_;
   size_t applied_bytes_ = 0;
-  Position opened_ = 0;  // of the copy that it began with
+  Position opened_ = 0;                     // of the copy that it began with
+  std::set<machine::OperationId> skipped_;  // by that copy, or to be by this run
   Position fed_ = 0;
   Position given_ = 0;
   std::deque<std::pair<Position, uint64_t>> queued_log_bytes_;  // of stretches of `queue_`, by their last entries

@@ -37,11 +37,12 @@ struct Progress {
   size_t commands_of_next = 0;    // that were sent, if the next write goes in parts
   int staged_in = -1;             // the database that has the staging key, if any has
   Vitals vitals;                  // the target's, from before any write past `exact` was sent
+  size_t skips = SIZE_MAX;        // how many operations up to `entry` were left out, if that is known
 
   Bytes note() const {
-    return fmt::format("{} {} {} {} {} {} {} {} {} {} {} {}", exact, entry.position, entry.term.epoch, entry.term.round,
-                       version, commands_of_next, staged_in, vitals.evicted_keys, vitals.run, int{vitals.may_evict},
-                       vitals.transactions, vitals.failed_writes);
+    return fmt::format("{} {} {} {} {} {} {} {} {} {} {} {} {}", exact, entry.position, entry.term.epoch,
+                       entry.term.round, version, commands_of_next, staged_in, vitals.evicted_keys, vitals.run,
+                       int{vitals.may_evict}, vitals.transactions, vitals.failed_writes, skips);
   }
   static std::optional<Progress> parse(const Bytes& note) {
     Progress read;
@@ -52,6 +53,7 @@ struct Progress {
     if (!is_of_first_format) in >> read.staged_in >> read.vitals.evicted_keys;
     if (!in.eof())
       in >> read.vitals.run >> read.vitals.may_evict >> read.vitals.transactions >> read.vitals.failed_writes;
+    if (!in.eof()) in >> read.skips;
     if (is_of_first_format && read.commands_of_next > 0)  // it counted a write's commands another way
       fail("an export of release 0.5.0 stopped in the middle of a write. Let that release send the rest of it first");
     return in ? std::optional(read) : std::nullopt;
@@ -132,6 +134,8 @@ class LiveExport {
     sent_ = take_over();
     if (!sent_ || sent_->exact < start) fail("{} has just lost writes. Run this again", target_.address());
     follower_.expect(sent_->entry);
+    if (follower_.skips_up_to(sent_->entry.position).size() > sent_->skips)
+      fail("{} has the effect of an operation that is now skipped. Empty it, and run this again", target_.address());
     vitals_ = sent_->vitals;
     earlier_failures_ = read_vitals();
     if (sent_->staged_in < 0 || sent_->commands_of_next > 0) return;
@@ -327,6 +331,7 @@ class LiveExport {
       after->commands_of_next = last.goes_on ? after->commands_of_next + batch.size() : 0;
       if (!last.goes_on) after->version = last.version;
     }
+    if (after) after->skips = follower_.skips_up_to(after->entry.position).size();
     const Result<Target::Outcome> outcome = target_.run(batch, staging, after ? after->note() : Bytes(kCopying), retry);
     if (!outcome.ok() && !absl::IsAborted(outcome.status())) read_vitals();  // it may have evicted first
     RETURN_IF_ERROR(outcome.status());

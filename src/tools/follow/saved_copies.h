@@ -5,6 +5,7 @@
 #pragma once
 
 #include "common/base/serial.h"
+#include "node/data/keyspace/catalog.h"
 #include "tools/transfer/errand.h"
 
 namespace lockstep::follow {
@@ -15,7 +16,8 @@ struct SavedCopy {
   // How much log has been applied since the last *lasting* copy, or 0 if this is one. Those are kept for as long as the
   // log continues them, and others only until the next save.
   uint64_t bytes_past_lasting = 0;
-  FIELDS(position, quiet_since, bytes_past_lasting)
+  std::vector<keyspace::Skips::Made> skips;  // which its catalog lacks, if a follower has made them
+  FIELDS(position, quiet_since, bytes_past_lasting, skips)
 };
 
 class SavedCopies {

@@ -242,8 +242,10 @@ Status run_restore(Errand& errand, const RestoreOptions& options, Guard* guard) 
   must(io::write_sealed(disk, options.directory, node::Identity::kRestoredFileName, serialize(restored)));
   fmt::print("restored position {} ({}) into {}\n", restored.position, format_time(restored.time), options.directory);
   if (rdb_path.empty()) {
-    fmt::print("Next, start empty log replicas, run `lockstep init --from {0}`, and start a node with --dir {0}.\n",
-               options.directory);
+    fmt::print(
+        "Next, start empty log replicas, run `lockstep init --from {0}`, start any other nodes, and then a node with "
+        "--dir {0}.\n",
+        options.directory);
   } else {
     write_rdb(errand, store.directory, rdb_path);
   }
