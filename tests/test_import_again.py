@@ -205,6 +205,27 @@ def test_an_import_that_cannot_take_its_name_says_why(redis_server, make_cluster
     assert node.client()("DBSIZE") == 0
 
 
+def test_a_shard_goes_on_if_another_ends_the_same_earlier_import(cluster, tmp_path):
+    flags = ["--cluster-enabled", "yes", "--cluster-port", free_port(), "--cluster-require-full-coverage", "no"]
+    relay, sibling, earlier, steps = Relay(cluster.nodes[0], None), cluster.client(), set(), []
+
+    def lets_through(requests):
+        if step := re.search(rb"ONCE\r\n\S+\r\n(\S+)\r\n\S+\r\n(\d+)", requests):
+            steps.append(step[1])
+            if step[1] in earlier and steps.count(step[1]) == 2:
+                sibling.pipeline([("MULTI",), ("ONCE", step[1], int(step[2]) + 10**9, "EXEC")])
+        return True
+
+    relay.lets_through = lets_through
+    with RedisServer(tmp_path / "shard", flags) as shard:
+        shard.client()("CLUSTER", "ADDSLOTS", shard.client()("CLUSTER", "KEYSLOT", "game:jobs"))
+        wait_until(lambda: b"cluster_state:ok" in shard.client()("CLUSTER", "INFO"))
+        for source in saved_list(shard), shard.address:
+            lockstep("import", "--from", source, "--to", relay.address, "--flush", check=True)
+            earlier.update(steps)
+            steps.clear()
+
+
 def test_followers_of_different_names_run_side_by_side(redis_server, shared_cluster, client, tmp_path):
     with RedisServer(tmp_path / "other") as other, ExitStack() as stack:
         followers = {}

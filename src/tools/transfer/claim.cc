@@ -19,7 +19,7 @@ Claim::Claim(Errand& errand, const Destination& destination, View name, View sou
       fail("nothing was imported: {}", Uploader::kOvertaken);
     list_.add_default_name(name_ = default_name(slots));
   }
-  holder_.take_over(claim_on(name_));
+  holder_.take_over(claim_on(name_), Uploader::Purpose::kToWrite);
 }
 
 // An import that claims the name after the last check here also takes the ids after this one, and so ends it.
@@ -28,7 +28,7 @@ void Claim::take_over(const Slots& written, bool flushes, Visitor<void(View name
       has_default_name_ || flushes ? list_.default_names(written, name_) : std::vector<ImportList::Name>();
   for (const auto& [other, is_later] : others) {
     holder_.expect_not_overtaken();
-    if (!is_later) Uploader(errand_, destination_).take_over(claim_on(other));
+    if (!is_later) Uploader(errand_, destination_).take_over(claim_on(other), Uploader::Purpose::kToEnd);
     take_ids(other);
   }
   for (const Bytes& other : flushes ? list_.given_names(written) : std::vector<Bytes>()) {

@@ -64,8 +64,9 @@ class Loader final : public rdb::FileSink {
     }
   }
 
-  void take_over(View name) {
-    for (size_t lane = 0; lane < kLanes; ++lane) lanes_[lane].uploader.take_over(fmt::format("{} {}", name, lane));
+  void take_over(View name, Uploader::Purpose purpose) {
+    for (size_t lane = 0; lane < kLanes; ++lane)
+      lanes_[lane].uploader.take_over(fmt::format("{} {}", name, lane), purpose);
   }
   void finish() {
     for (Lane& lane : lanes_) lane.uploader.finish();
@@ -302,13 +303,14 @@ std::optional<Handover> copy(Errand& errand, io::File& file, View name, View mar
   });
   Pass load(errand, file, name);
   Loader loader(errand, options, load, inspector, options.replace || share);
-  const auto take_ids = [&](View of) {
-    uploader->take_over(of);
-    loader.take_over(of);
+  const auto take_ids = [&](View of, Uploader::Purpose purpose) {
+    uploader->take_over(of, purpose);
+    loader.take_over(of, purpose);
   };
   claim->take_over(options.flush ? slots_of(share) : filled, options.flush, [&](View import) {
-    if (options.name.empty() && import == claim->name()) take_ids(fmt::format("{} {}", name, mark));
-    take_ids(fmt::format("{} named", import));
+    using enum Uploader::Purpose;
+    if (options.name.empty() && import == claim->name()) take_ids(fmt::format("{} {}", name, mark), kToEnd);
+    take_ids(fmt::format("{} named", import), import == claim->name() ? kToWrite : kToEnd);
   });
   if (!options.flush && !options.replace) expect_no_keys(*uploader, live);  // a late write may have come meanwhile
   if (options.flush) flush(*uploader, claim->list(), share);

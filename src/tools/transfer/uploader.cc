@@ -77,7 +77,7 @@ Client& Uploader::client() {
 // Uploaders of one name share an id, and ONCE refuses any number that is far below the highest. The cluster's clock
 // gives a first guess at a number that is high enough. A search from there can double the lead that the numbers have
 // over the clock, so a first guess that was right must leave no lead for the next uploader to double.
-void Uploader::take_over(View name) {
+void Uploader::take_over(View name, Purpose purpose) {
   constexpr uint64_t kJumpMin = kNumbersPerMs / 2;
   id_ = fmt::format("import-{:016x}", hash64(name));
   last_number_ = static_cast<uint64_t>(cluster_time()) * kNumbersPerMs;
@@ -85,8 +85,10 @@ void Uploader::take_over(View name) {
   for (uint64_t step = kNumbersPerMs; is_used(reply) && last_number_ + step < INT64_MAX / 2; step *= 2)
     reply = run_nothing(last_number_ += step);
   // That number may be only just above the last uploader's, or the same as that of one which starts at this moment.
-  if (!reply.starts_with('-'))
+  if (!reply.starts_with('-')) {
     reply = run_nothing(last_number_ += kJumpMin + errand_.env().loop.entropy() % kNumbersPerMs);
+    if (is_used(reply) && purpose == Purpose::kToEnd) return;
+  }
   if (is_used(reply)) fail("nothing was imported: {}", kOvertaken);
   if (reply.starts_with("-NOPERM")) {
     fail(

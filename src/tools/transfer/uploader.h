@@ -31,7 +31,9 @@ class Uploader {
   void report_to(Report report) { report_ = std::move(report); }  // until then a failure throws
 
   // Before any write. Once it returns, nothing that an earlier uploader of that name has sent can still take effect.
-  void take_over(View name);
+  // If another takes the name at the same moment, that holds too, so it fails only if it is to write under that name.
+  enum class Purpose : bool { kToEnd, kToWrite };
+  void take_over(View name, Purpose purpose);
   void expect_not_overtaken();  // fails if a later one has taken over
   // Adds an entry to the cluster's list of imports, and returns the others, the latest first. A cluster with nodes of
   // 0.4.0 keeps none.
