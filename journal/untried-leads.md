@@ -20,12 +20,10 @@ A lead comes from reading the code unless it says *seen*. Those marked *0.5.0* w
 ## Copies, disks and large jobs
 
 - *Seen* with the index 98% full (96 MB, 18 million keys) under overwrites: `LOCKSTEP DIGEST` got `TRYAGAIN` in two runs of three, where 0.5.0 answered. Audits may starve likewise. Once a backup gave writers `TRYAGAIN`, and once an emptied node did not serve in 60 s.
-- *Seen* beside large jobs: questions for a master or the slots got `TRYAGAIN` after 4.5 s. They may wait in the log behind the heavy write (`server/routing/liveness.cc`).
 - While all donors decline (`kNoDonor`), an outgrown node exits as too small, and a doubted one erases its store to replay an untrimmed log.
 - A `Brake` with no room at its start holds all writes while the copy moves. A full index gives it none.
 - A restored node that is killed between a salvage and its first save may be refused by `Directory::examine`.
 - In a tie beside older nodes, those want `node` deleted and new ones want `chosen`. An older node never removes `chosen`, so that counts as a fresh choice at its upgrade.
-- An abandoned `before_commit` leaves `commit_wait_` set, so the next long write does not wait.
 - No test pins behaviour 4's erasure of abandoned parts at another request's first part.
 
 **Not tried** on the fixes: failed syncs on a real disk, memory cgroups, network cuts, choosing after a real tie, kills in the size check, copies across `recover`, scans on snapshots, and faults of the overflow file.

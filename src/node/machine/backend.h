@@ -144,6 +144,12 @@ class Backend {
   // The same for a plain one, without decoding it. It may decline by returning false, and `submit` has to take it.
   virtual bool submit_plain(const EncodedRequest& /*request*/, uint64_t /*ticket*/, Instant /*now*/) { return false; }
 
+  // While one operation holds up all nodes, no note gets through, but they vouch for each other (vouchers.h). This is
+  // the last position that the node is known to have received while it served. At other times it is 0.
+  virtual Position vouched_by(feed::Incarnation /*node*/) const { return 0; }
+  // For how long the loop may stand still when the write that is running commits, beyond what deadlines allow for.
+  virtual Duration coming_pause() const { return {}; }
+
   // Once `on_barrier` reaches this number, reads reflect every write acknowledged before this call.
   virtual uint64_t request_barrier() = 0;
 

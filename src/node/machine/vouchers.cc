@@ -4,16 +4,26 @@
 
 namespace lockstep::machine {
 
+std::optional<uint64_t> Voucher::number_after(View word, View detail) {
+  return detail.starts_with(word) ? deserialize<uint64_t>(detail.substr(word.size())) : std::nullopt;
+}
+
+void Vouchers::note_own(View operation) {
+  if (kind_of(operation) != Kind::kStrain) return;
+  if (const auto applied = Voucher::number_after(Voucher::kRelease, operation.substr(1))) own_release_ = applied;
+}
+
 void Vouchers::note(feed::Incarnation origin, View operation) {
   Other& other = others_[origin];  // it may have joined and left meanwhile
   if (kind_of(operation) != Kind::kStrain) return void(other.needed = true);
   const std::optional<Voucher> voucher = deserialize<Voucher>(operation.substr(1));
-  if (operation.substr(1).starts_with(Voucher::kFinished)) {
-    if (const auto units = deserialize<uint64_t>(operation.substr(1 + Voucher::kFinished.size()))) {
-      other.has_finished = true;
-      units_of_write_ = *units;
-    }
+  if (const auto units = Voucher::number_after(Voucher::kFinished, operation.substr(1))) {
+    other.has_finished = true;
+    units_of_write_ = *units;
   }
+  if (const auto applied = Voucher::number_after(Voucher::kPledge, operation.substr(1)))
+    other.is_pledged = *applied <= own_.applied;
+  if (Voucher::number_after(Voucher::kRelease, operation.substr(1))) other.is_pledged = false;
   is_passed_ |= voucher ? voucher->applied > own_.applied : operation.substr(1) == Voucher::kAhead;
   if (!voucher) return void(other.needed |= operation.substr(1) == Voucher::kAhead);
   if (voucher->applied > own_.applied) {
@@ -26,9 +36,14 @@ void Vouchers::note(feed::Incarnation origin, View operation) {
 Position Vouchers::vouched_by_any() const {
   Position least = own_.received;
   for (const auto& [member, other] : others_) {
-    if (other.needed) least = std::min(least, other.vouched);
+    if (other.needed && !other.is_pledged) least = std::min(least, other.vouched);
   }
   return least;
+}
+
+Position Vouchers::vouched_by(feed::Incarnation member) const {
+  const auto other = others_.find(member);
+  return other != others_.end() ? other->second.vouched : 0;
 }
 
 Position Vouchers::sign_of_unfinished() const {

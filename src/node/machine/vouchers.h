@@ -5,8 +5,9 @@
 // before its turn to be applied.
 //
 // Only the node that logged a write acknowledges it, so those with nothing in the queue need not speak, and may be
-// dead. But a node whose disk hangs should not vouch for itself while the others show its write. So a majority must
-// speak, unless the node has asked whether any is ahead (member/inquiry.h).
+// dead. Nor need those that have pledged to acknowledge nothing (member/pledge.h). But a node whose disk hangs should
+// not vouch for itself while the others show its write. So a majority must speak, unless the node has asked whether any
+// is ahead (member/inquiry.h).
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -23,6 +24,10 @@ struct Voucher {
   // Likewise, from behaviour 5: see member/commit_wait.h. The write's units follow, so it is longer than any voucher
   // that begins so.
   static constexpr View kFinished = "fn";
+  // Likewise: see member/pledge.h. What the node had applied when it gave the pledge follows both.
+  static constexpr View kPledge = "pl";
+  static constexpr View kRelease = "rl";
+  static std::optional<uint64_t> number_after(View word, View detail);  // if the detail is that word
 
   keyspace::Version applied = 0;
   Position received = 0;
@@ -35,9 +40,12 @@ class Vouchers {
 
   void count(feed::Incarnation member) { others_.try_emplace(member); }  // each other one
   void note(feed::Incarnation origin, View operation);  // each of the others' that is received and not applied
+  void note_own(View operation);
   // While the log was committed no further than this, no member had acknowledged anything that this copy lacks.
   Position vouched_by_any() const;
   Position vouched() const;  // and a majority had shown nothing
+  Position vouched_by(feed::Incarnation member) const;
+  std::optional<keyspace::Version> own_release() const { return own_release_; }  // the last that has been received
   // Grows while some other member says that it is still running the same operation. 0 if none does, or one has passed
   // it.
   Position sign_of_unfinished() const;
@@ -48,9 +56,11 @@ class Vouchers {
     Position vouched = 0;
     bool needed = false;
     bool has_finished = false;
+    bool is_pledged = false;
   };
 
   Voucher own_;
+  std::optional<keyspace::Version> own_release_;
   bool is_passed_ = false;
   uint64_t units_of_write_ = 0;
   absl::flat_hash_map<feed::Incarnation, Other> others_;

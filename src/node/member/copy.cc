@@ -14,6 +14,7 @@ namespace {
 constexpr Duration kSlowStart = 300ms;
 constexpr uint64_t kStallsOfSlowStart = 32;
 constexpr Duration kLagToVouch = 500ms;
+constexpr Duration kRunWithShortCommit = 2s;
 constexpr uint64_t kMemoryBytesOfNoAccount = 1024 * kGiB;
 constexpr size_t kBackloggedBytes = kMiB;
 constexpr size_t kBulkBytes = 128 * kKiB;  // of its own writes in flight
@@ -90,6 +91,13 @@ std::shared_ptr<Gate> Copy::close() {
   donor_->close();
   digests_->close();
   machine_->admission().abandon();
+  // The next copy knows nothing of the pledge, so it must find no earlier write to acknowledge.
+  if (machine::Outbox* outbox = pledge_.binds() ? owner_.outbox_if_joined() : nullptr) {
+    pledge_.release(loop_.now(), *outbox);
+    std::vector<uint64_t> tickets;
+    outbox->visit_unanswered([&](machine::Submission& own) { tickets.push_back(*std::exchange(own, {}).ticket); });
+    for (const uint64_t ticket : tickets) owner_.lose(ticket);
+  }
   machine_->leave_long_reads();
   return gate_;
 }
@@ -138,9 +146,11 @@ void Copy::on_strain(feed::Incarnation origin, View detail) {
     if (serves) answers_.due_in(0ms, members());
   } else if (detail == machine::Voucher::kAhead) {
     answers_.done(own);
+  } else if (const auto applied = machine::Voucher::number_after(machine::Voucher::kRelease, detail)) {
+    if (own) pledge_.on_release_committed(applied);
   } else if (detail == Throttle::kTooSlow) {
     throttle_.on_too_slow(now, origin);
-  } else {
+  } else if (!machine::Voucher::number_after(machine::Voucher::kPledge, detail)) {
     throttle_.on_strain(now, origin, own, members());
   }
 }
@@ -177,12 +187,17 @@ bool Copy::is_needed() {
 void Copy::pace() {
   const machine::Applier& applier = machine_->applier();
   const Duration lag = this->lag();
-  const machine::Outbox* outbox = owner_.outbox();
+  machine::Outbox* outbox = owner_.outbox();
   const bool pressing = machine_->cache().congested() || applier.backlog_bytes() > kBackloggedBytes ||
                         (outbox != nullptr && outbox->bytes() > kBulkBytes) ||
                         machine_->admission().paces_links(loop_.now());
   if (throttle_.sample({loop_.now(), lag, applier.counters().busy, pressing}))
     propose(machine::Kind::kStrain, serialize(applier.voucher()));
+  if (const std::optional<Instant> began_at = applier.heavy_write_began_at();
+      began_at && outbox != nullptr && loop_.now() - *began_at >= Pledge::kRunMin) {
+    pledge_.give(applier.voucher().applied, *outbox);
+  }
+  vouchers_.reset();
   lag > kLagToVouch ? seek_vouchers() : inquiry_.end();
   slowdown_.advance(loop_.now(), members());
   if (lag > 0ms || slowdown_.is_asked(loop_.now()) || holds_writes(loop_.now())) pace_->after(Throttle::kPeriod);
@@ -191,11 +206,25 @@ void Copy::pace() {
 
 void Copy::seek_vouchers() {
   const Instant now = loop_.now();
-  const machine::Vouchers vouchers = machine_->applier().vouchers(owner_.incarnation());
-  owner_.on_vouched(inquiry_.has_had_time(now) ? vouchers.vouched_by_any() : vouchers.vouched());
+  const machine::Vouchers& vouchers = vouchers_.emplace(machine_->applier().vouchers(owner_.incarnation()));
+  if (const uint64_t units = machine_->applier().units_so_far(); std::exchange(units_seen_, units) < units)
+    worked_at_ = now;
+  owner_.on_vouched(inquiry_.has_had_time(now) ? vouchers.vouched_by_any() : vouchers.vouched(), worked_at_);
   commit_wait_ ? commit_wait_->hear(vouchers, now) : waive_wait_if_in_vain(vouchers.units_of_write());
   if (inquiry_.is_due(owner_.lease_left()) && propose(machine::Kind::kStrain, Inquiry::kQuestion))
     inquiry_.on_asked(now);
+}
+
+Position Copy::vouched_by(feed::Incarnation node) const {
+  if (!vouchers_) return 0;
+  return node == owner_.incarnation() ? machine_->applier().voucher().received : vouchers_->vouched_by(node);
+}
+
+// Changes are installed in one turn, which takes up to a tenth as long as it took to make them.
+Duration Copy::coming_pause() const {
+  const Instant now = loop_.now();
+  const Duration run = now - machine_->applier().heavy_write_began_at().value_or(now);
+  return std::max<Duration>(run - kRunWithShortCommit, 0us) / 4;
 }
 
 bool Copy::say_finished(uint64_t units_of_write) {
@@ -209,18 +238,30 @@ void Copy::waive_wait_if_in_vain(uint64_t units_of_write) {
   if (waived_wait_at_ != applied && say_finished(units_of_write)) waived_wait_at_ = applied;
 }
 
-bool Copy::may_commit(Instant began_at) {
+bool Copy::have_others_finished(Instant began_at) {
   const Instant now = loop_.now();
   if (!commit_wait_) {
     if (now - began_at < CommitWait::kRunMin || !say_finished(machine_->applier().units_so_far())) return true;
+    commit_waits_at_ = machine_->applier().voucher().applied;
     commit_wait_.emplace(began_at, now).hear(machine_->applier().vouchers(owner_.incarnation()), now);
   }
-  if (commit_wait_->is_over(now, owner_.lease_left())) commit_wait_.reset();
-  return !commit_wait_;
+  return commit_wait_->is_over(now, owner_.lease_left());
+}
+
+bool Copy::may_commit(Instant began_at) {
+  if (!pledge_.is_being_released() && !have_others_finished(began_at)) return false;
+  if (!pledge_.binds()) return true;
+  pledge_.release(loop_.now(), *owner_.outbox_if_joined());
+  pledge_.on_release_committed(machine_->applier().vouchers(owner_.incarnation()).own_release());
+  return !pledge_.awaits_release(loop_.now());
 }
 
 void Copy::on_rest() {
   const machine::Applier& applier = machine_->applier();
+  // However the write has ended.
+  if (commit_wait_ && commit_waits_at_ != applier.voucher().applied) commit_wait_.reset();
+  if (pledge_.binds() && !pledge_.is_for(applier.voucher().applied))
+    pledge_.release(loop_.now(), *owner_.outbox_if_joined());
   if (!pace_->pending() && (applier.counters().operations != paced_operations_ || applier.next_time())) {
     paced_operations_ = applier.counters().operations;
     pace_->after(Throttle::kPeriod);

@@ -9,6 +9,7 @@
 #include "node/member/inquiry.h"
 #include "node/member/lease.h"
 #include "node/member/options.h"
+#include "node/member/pledge.h"
 #include "node/member/preloader.h"
 #include "node/member/shared_duty.h"
 #include "node/member/size_check.h"
@@ -29,8 +30,8 @@ class Copy final : private machine::Machine::Listener {
     virtual void lose(uint64_t ticket) = 0;
     virtual void on_entry_applied() = 0;
     virtual void on_rest() = 0;
-    virtual void on_room() = 0;                      // writes that were held back may be taken again
-    virtual void on_vouched(Position position) = 0;  // see machine::Vouchers
+    virtual void on_room() = 0;                                         // writes that were held back may be taken again
+    virtual void on_vouched(Position position, Instant worked_at) = 0;  // see Lease
     virtual Duration lease_left() = 0;
     virtual void on_damage(const Status& cause) = 0;
     virtual void on_drift(Identity::Health health, const Status& cause) = 0;
@@ -47,6 +48,7 @@ class Copy final : private machine::Machine::Listener {
     virtual machine::Outbox* outbox() = 0;
     virtual machine::Submitter* submitter() = 0;       // may be null
     virtual machine::Outbox* outbox_if_current() = 0;  // also while it does not serve for a cause other than its age
+    virtual machine::Outbox* outbox_if_joined() = 0;
     virtual feed::Incarnation incarnation() const = 0;
     virtual UnixMs log_time() = 0;
     virtual bool awaits_entries() const = 0;  // it knows of committed ones that it has not applied
@@ -83,7 +85,9 @@ class Copy final : private machine::Machine::Listener {
   bool gives_way(Instant now, size_t write_bytes) const { return slowdown_.holds(now, write_bytes); }
   void on_submitted(size_t bytes) { slowdown_.on_write(bytes); }
   void receive(feed::Entry entry, machine::Outbox& outbox);
-  Duration lag() const;             // behind the log
+  Duration lag() const;                               // behind the log
+  Position vouched_by(feed::Incarnation node) const;  // these two as in machine::Backend
+  Duration coming_pause() const;
   void note_unseating(Instant at);  // all members may have lost their seats then, as by a rebuild
   bool is_needed();                 // in service, however slow it is: see Probation
 
@@ -92,7 +96,7 @@ class Copy final : private machine::Machine::Listener {
 
   machine::Observer* observer() override { return owner_.observer(); }
   void on_own(uint64_t ticket, View reply, const machine::Outcome& outcome) override {
-    owner_.on_own(ticket, reply, outcome);
+    pledge_.binds() && !outcome.bounced ? owner_.lose(ticket) : owner_.on_own(ticket, reply, outcome);
   }
   void on_signal(machine::Kind kind, feed::Incarnation origin, View detail) override;
   void on_entry_applied() override;
@@ -120,6 +124,7 @@ class Copy final : private machine::Machine::Listener {
   void pace();
   bool say_finished(uint64_t units_of_write);
   void waive_wait_if_in_vain(uint64_t units_of_write);
+  bool have_others_finished(Instant began_at);
   void seek_vouchers();
   void on_strain(feed::Incarnation origin, View detail);
   void introduce();
@@ -151,9 +156,14 @@ class Copy final : private machine::Machine::Listener {
   std::unique_ptr<io::Worker> dump_worker_ = loop_.worker("dump", io::Urgency::kBackground);
   SharedDuty audits_;
   Inquiry inquiry_;
+  std::optional<machine::Vouchers> vouchers_;  // as last sought, while it lags
+  uint64_t units_seen_ = 0;                    // of the operation that holds it up
+  Instant worked_at_;                          // when those last changed
+  Pledge pledge_;
   std::optional<CommitWait> commit_wait_;
-  keyspace::Version waived_wait_at_ = 0;  // what it had applied when it last told the others not to wait for it
-  SharedDuty answers_;                    // to others' inquiries
+  keyspace::Version commit_waits_at_ = 0;  // what it had applied when that began
+  keyspace::Version waived_wait_at_ = 0;   // what it had applied when it last told the others not to wait for it
+  SharedDuty answers_;                     // to others' inquiries
   Throttle throttle_;
   Instant others_serve_until_;  // as far as their writes show
   WriteSlowdown slowdown_;

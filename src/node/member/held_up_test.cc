@@ -71,6 +71,31 @@ TEST_F(HeldUp, EverywhereItStopsNoReadAndLaterWritesAreRefused) {
   for (const sim::Member& member : cluster.nodes()) EXPECT_EQ(member.figure("leases_lost"), 0);
 }
 
+TEST_F(HeldUp, TheMapGoesOnNamingALiveNodeButNoDeadOne) {
+  const auto named_by = [&](size_t node) {
+    Bytes host;
+    sim::Connection& connection = connections.emplace_back(cluster, verdict, node, server::Port::kCluster);
+    connection.send({"CLUSTER", "SLOTS"}, [&](const sim::Answer& answer) {
+      if (!answer.value.items.empty()) host = answer.value.items[0].items[2].items[0].text;
+    });
+    EXPECT_TRUE(world.run_until([&] { return connection.idle(); }, 5s));
+    return host;
+  };
+  const Bytes master = named_by(0);
+  ASSERT_NE(master, "");
+  slow_down_all(25s);
+  send(0, {{"APPEND", "cold0", "!"}});
+  world.run_for(100ms);
+  size_t dead = 0;
+  for (size_t node = 0; node < 3; ++node) {
+    EXPECT_EQ(named_by(node), master);
+    if (cluster.node(node).machine.name() == master) dead = node;
+  }
+  cluster.node(dead).crash(false);
+  world.run_for(300ms);
+  EXPECT_NE(named_by((dead + 1) % 3), master);
+}
+
 TEST_F(HeldUp, NoKeyIsSeenLongAfterItsDeadline) {
   ask(0, {"EVAL", "redis.call('SELECT', 1) redis.call('SET', 'brief', 1, 'PX', 500)", "0"});
   slow_down_all();

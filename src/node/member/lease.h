@@ -81,10 +81,11 @@ class Lease {
   }
 
   // No node had applied anything that the copy lacks while the log ended at or before this position.
-  void on_vouched(Position position) {
+  // `worked_at`: when the operation that holds it up last got on.
+  void on_vouched(Position position, Instant worked_at) {
     for (const feed::Barrier& barrier : unapplied_) {
       if (barrier.commit > position) continue;
-      vouched_until_ = std::min(barrier.asked + kLength, until_ + kVouchedMax);
+      vouched_until_ = std::min(barrier.asked + kLength, std::max(until_, worked_at) + kVouchedMax);
       rest_on(barrier);
     }
   }

@@ -60,6 +60,10 @@ class Node final : public machine::Backend,
   size_t log_room() override;
   bool submit_plain(const machine::EncodedRequest& request, uint64_t ticket, Instant now) override;
   void submit(const machine::Request& request, uint64_t ticket) override;
+  Position vouched_by(feed::Incarnation node) const override {
+    return copy_ && lease_.is_vouched() ? copy_->vouched_by(node) : 0;
+  }
+  Duration coming_pause() const override { return copy_ ? copy_->coming_pause() : 0us; }
   uint64_t request_barrier() override;
   Position applied() const override { return copy_ ? copy_->machine().state().position : 0; }
   Position shown() const override { return copy_ ? copy_->machine().applier().shown() : 0; }
@@ -107,7 +111,7 @@ class Node final : public machine::Backend,
   void on_entry_applied() override;
   void on_rest() override;
   void on_room() override;
-  void on_vouched(Position position) override { lease_.on_vouched(position); }
+  void on_vouched(Position position, Instant worked_at) override { lease_.on_vouched(position, worked_at); }
   Duration lease_left() override { return lease_.left(env_.loop.now()); }
   void on_too_large() override { refuse_as_too_small("--memory", options_.memory_bytes); }
   void on_too_much() override { refuse_as_too_small("--disk", options_.self.disk_bytes); }
@@ -124,6 +128,7 @@ class Node final : public machine::Backend,
   machine::Outbox* outbox() override;
   machine::Submitter* submitter() override { return submitter_; }
   machine::Outbox* outbox_if_current() override;
+  machine::Outbox* outbox_if_joined() override { return outbox_ ? &*outbox_ : nullptr; }
   UnixMs log_time() override { return lease_.log_time(env_.loop.now()); }
   bool awaits_entries() const override { return lease_.awaits_entries(); }
 

@@ -138,6 +138,43 @@ TEST_F(SlowCores, ANodeThatTakesTwiceAsLongOverALongWriteKeepsServing) {
   EXPECT_EQ(answers[Kind::kReply], 1);
 }
 
+TEST_F(SlowCores, ALongWriteWhoseNodeDiesStopsNoOtherNodesReads) {
+  slow_down(10);
+  send(0, 1, 1'500'000);
+  world.run_for(1200ms);
+  cluster.node(0).crash(false);
+  world.run_for(8s);
+  for (const size_t node : {1, 2}) {
+    EXPECT_GE(cluster.node(node).figure("sliced_writes"), 2);
+    EXPECT_EQ(cluster.node(node).figure("leases_lost"), 0);
+  }
+}
+
+// The others go on reading what was there before it.
+TEST_F(SlowCores, ANodeThatIsCutOffDuringALongWriteDoesNotAcknowledgeIt) {
+  slow_down(10);
+  send(0, 1, 200'000);
+  const auto& counters = cluster.node(0).node()->machine()->admission().counters();
+  ASSERT_TRUE(world.run_until([&] { return counters.heavy_writes > 0; }, 2s));
+  for (const size_t node : {1, 2}) cluster.node(node).machine.loop().processor().set_costs({.turn = 400us});
+  world.run_for(400ms);
+  for (const sim::Member* member : cluster.members())
+    world.network().cut(cluster.node(0).machine.name(), member->machine.name());
+  cluster.node(0).machine.loop().processor().set_costs({.turn = 1us});
+  await_answers();
+  EXPECT_EQ(answers[Kind::kUnknown], 1);
+}
+
+TEST_F(SlowCores, AWriteOfOverHalfAMinuteStopsNoReads) {
+  slow_down(10);
+  send(0, 1, 1'500'000);
+  world.run_for(1200ms);
+  slow_down(200);
+  world.run_for(35s);
+  ASSERT_TRUE(cluster.node(0).node()->machine()->applier().suspended());
+  for (sim::Member& member : cluster.nodes()) EXPECT_EQ(member.figure("leases_lost"), 0);
+}
+
 TEST_F(SlowCores, NobodyWaitsForANodeThatIsTooSlowToFinishALongWriteInTime) {
   slow_down(10);
   const auto outage_ms = [&](Duration turn_of_last_node) {

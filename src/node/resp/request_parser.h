@@ -41,8 +41,9 @@ class RequestParser {
   // Makes later calls skip the incomplete request. False if it is inline, or too little of it has come.
   bool abandon();
   bool skipping() const { return skipping_; }
-  size_t awaited_bytes() const { return awaited_; }  // the incomplete request is at least this long
-  Bytes error() const;                               // as Redis words it
+  size_t bytes_to_skip() const { return unskipped_; }  // at least
+  size_t awaited_bytes() const { return awaited_; }    // the incomplete request is at least this long
+  Bytes error() const;                                 // as Redis words it
 
  private:
   enum class Fault : uint8_t { kNone, kCount, kLength, kNotBulk, kLineEnd, kLongInline, kQuotes };

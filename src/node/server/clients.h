@@ -12,6 +12,7 @@
 #include "node/server/connection/connection.h"
 #include "node/server/connection/in_flight.h"
 #include "node/server/farewells.h"
+#include "node/server/lateness.h"
 #include "node/server/named_clients.h"
 #include "node/server/options.h"
 #include "node/server/pause.h"
@@ -148,6 +149,7 @@ class Clients final : public Home, private machine::Submitter, private machine::
   Queue awaiting_unpause_;
 
   Tickets tickets_;
+  Lateness lateness_;
   Relaxed<Instant> coarse_now_;
   bool sweeping_often_ = false;
   Relaxed<uint64_t> sweeps_;

@@ -42,6 +42,8 @@ class Home {
   virtual void submit(Connection& connection, const machine::Request& request, uint64_t request_number) = 0;
   virtual uint64_t note_write() = 0;  // returns the count of sweeps, and keeps them frequent for kPipelineSweeps more
 
+  Duration haste{0};  // by which deadlines come sooner, since the loop would else notice them too late
+
   // A client thread adds its counts to the loop's from time to time.
   Counters counters;
   Diagnostics::Batch applied_batch;

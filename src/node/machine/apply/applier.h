@@ -36,6 +36,7 @@ class Applier {
   Position shown() const { return in_entry_ ? state_.position + 1 : state_.position; }
   bool between_entries() const { return !in_entry_; }
   bool suspended() const { return executor_.suspended(); }
+  std::optional<Instant> heavy_write_began_at() const { return executor_.heavy_write_began_at(); }
   uint64_t units_so_far() const { return executor_.units_so_far(); }  // of the suspended operation
   bool waits_in_sweep_of_another() const;                             // node, for the disk
   std::optional<UnixMs> next_time() const {

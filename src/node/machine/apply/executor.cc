@@ -230,6 +230,7 @@ Runner::End Executor::run_with(Runner& runner, QueuedOperation& first, const Ope
       }
     };
     how.before_commit = &await_others;
+    current_.asks_to_commit = true;
   }
 
   ran_in_ = &runner.txn();

@@ -46,6 +46,10 @@ class Executor {
   void begin_entry();
   bool has_begun() const { return current_.has_begun; }
   bool suspended() const { return lane_.running(); }  // between two slices of a long operation
+  // Of the heavy write that is under way, if it will ask Listener::may_commit.
+  std::optional<Instant> heavy_write_began_at() const {
+    return current_.asks_to_commit ? current_.held_up_since : std::nullopt;
+  }
   uint64_t units_so_far() const { return suspended() && ran_in_ != nullptr ? ran_in_->units() : 0; }
   bool full() const { return !state_.catalog.capacity.holds(cache_.total()); }
   // Whether the latest entry has changed as much as the disk can hold twice.
@@ -62,8 +66,9 @@ class Executor {
     bool is_long = false;
     bool is_delivered = false;
     uint8_t sweep_pass = 0;
-    Observer* observer = nullptr;          // who is to hear of it, which depends on the version before it
-    Duration heavy_time{0};                // that it has taken so far, if it is heavy
+    Observer* observer = nullptr;  // who is to hear of it, which depends on the version before it
+    Duration heavy_time{0};        // that it has taken so far, if it is heavy
+    bool asks_to_commit = false;
     std::optional<Instant> held_up_since;  // once it has proved not to be quick
   };
 

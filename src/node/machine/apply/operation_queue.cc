@@ -78,7 +78,7 @@ Vouchers OperationQueue::vouchers(feed::Incarnation self) const {
     }
   }
   for (const QueuedOperation& queued : operations_) {
-    if (queued.origin != self) vouchers.note(queued.origin, queued.bytes);
+    queued.origin == self ? vouchers.note_own(queued.bytes) : vouchers.note(queued.origin, queued.bytes);
   }
   return vouchers;
 }

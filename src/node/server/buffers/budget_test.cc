@@ -100,6 +100,24 @@ TEST_F(Memory, UploadsThatStopHalfwayAreRefusedAndTheirConnectionsLive) {
   EXPECT_EQ((*idlers[2])("STRLEN big"), std::to_string(kLargeBytes));
 }
 
+TEST_F(Memory, PipelinedUploadsThatGetNoMemoryAreRefusedTogether) {
+  Bytes request;
+  resp::encode_request({"SET", "big", large_}, request);
+  front_.node().overloaded = true;
+  front_.world.network().timing().delay = {700us, 700us};
+  const auto keep_memory_short_for = [&](Duration length) {
+    for (; length > 0us; length -= 100ms) {
+      front_.connect().send_raw(request);
+      run_for(100ms);
+    }
+  };
+  keep_memory_short_for(500ms);
+  Client& writer = front_.connect();
+  for (int write = 0; write < 6; ++write) writer.send_raw(request);
+  keep_memory_short_for(2s);
+  EXPECT_EQ(writer.replies.size(), 6);
+}
+
 TEST_F(Memory, AClientMaySendAWholePipelineBeforeItReads) {
   front_.data({"SET", "k", large_.substr(0, 100)});
   Client& client = front_.connect();

@@ -50,7 +50,7 @@ void Pipeline::end_overdue(Instant now) {
   while (!unanswered_.empty()) {
     const bool is_read = has_due_read();
     const Started& first = is_read ? unanswered_.first() : *unanswered_.in_log().front();
-    if (now < start_of(first) + first.patience) return;
+    if (now + std::min(home_->haste, kHasteInFlightMax) < start_of(first) + first.patience) return;
     is_read ? give_up_first_read() : give_up_logged_before(unanswered_.in_log().front()->number + 1);
     go_on_after_replies();
   }

@@ -14,6 +14,8 @@ constexpr size_t kBacklogBytes = 32 * kKiB;  // read ahead of a request that wai
 // Behind a read that has stood for so long, the node reads on this far, to see whether a write is waiting too.
 constexpr Duration kLookAheadAfter = 250ms;
 constexpr size_t kLookAheadBytes = 4 * kMiB;
+// For memory. It leaves the time to read, and refuse, some megabytes that are pipelined behind that request.
+constexpr Duration kUploadWaitMax = 1200ms;
 constexpr size_t kArgumentsKept = 4096;
 
 constexpr Duration kSocketCost = 8us;  // of a receive and a send, roughly
@@ -53,6 +55,9 @@ void Connection::on_closed(const Status& cause) {
 
 size_t Connection::appetite() const {
   if (clients().memory.favoured(*this)) return Inbox::kChunkBytes;
+  // What is thrown away needs no memory. The head of the next request comes with it, and may be refused at once.
+  if (inbox().rest().empty() && bytes_to_skip() > 0 && session().logged_in)
+    return std::min(bytes_to_skip() + Budget::kLeastBytes, Inbox::kChunkBytes);
   const size_t allowance = session().logged_in ? clients().memory.budget().allowance() : Budget::kLeastBytes;
   return std::clamp(allowance - std::min(allowance, account_.bytes()), Budget::kLeastBytes / 4, Inbox::kChunkBytes);
 }
@@ -70,7 +75,13 @@ void Connection::advance() {
   if (home().is_loop() && finished()) return clients().remove(*this);
   account();
   if (home().is_loop() && finished()) return clients().remove(*this);  // that has sent its last reply
+  if (home().is_loop()) abandon_overdue_upload();
   clients().threads.place(*this);
+}
+
+void Connection::abandon_overdue_upload() {
+  if (waits_for() == Wait::kInput && paused_ && !inbox().rest().empty() && !is_skipping() && has_waited(kUploadWaitMax))
+    abandon_upload();
 }
 
 bool Connection::needs_loop() const {
@@ -131,7 +142,8 @@ bool Connection::can_spool() const { return home().is_loop(); }
 
 void Connection::run_requests() {
   if (inbox().rest().empty() && !has_due_read()) return;
-  if (home().turn_is_over()) return void(wait(was_quick_ ? Wait::kQuickSlice : Wait::kSlice));
+  // Throwing a refused request away costs less than keeping it for another turn.
+  if (home().turn_is_over() && !is_skipping()) return void(wait(was_quick_ ? Wait::kQuickSlice : Wait::kSlice));
   const Instant started = now();
   const bool may_start = run_due_reads(cornered_);
   for (unsigned count = 1; may_start && !inbox().rest().empty(); ++count) {
@@ -332,7 +344,7 @@ void Connection::sweep(Instant now, Duration period, bool serving) {
                         replies_.is_unread() && owes_write();
   if (!cornered) replies_.end_packing();
   if (std::exchange(cornered_, cornered) != cornered) return wake();
-  if (waits_for() == Wait::kInput && paused_ && !inbox().rest().empty() && has_waited(kWriteWaitMax)) abandon_upload();
+  abandon_overdue_upload();
   if ((waits_for() == Wait::kSlice || waits_for() == Wait::kQuickSlice) && is_pressed()) return home().hurry(*this);
   const bool timed = waits_for() >= Wait::kDisk && waits_for() <= Wait::kProgress;
   if ((timed && has_waited(kWriteWaitMax)) || (waits_for() >= Wait::kDisk && !serving)) return wake();

@@ -82,6 +82,7 @@ class Connection final : public WaitHook,
 
   void run_requests();
   bool may_produce();
+  void abandon_overdue_upload();
   bool may_read();
   bool finished() const;
   void evict();

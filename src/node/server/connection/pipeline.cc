@@ -90,8 +90,7 @@ std::optional<Flow> Pipeline::hold_back(const Intent& intent) {
   if (cause && *cause != Refusal::kTryAgain) return refuse(*cause);
   if (intent.writes && refusals_.bars_writes()) return refuse_barred();
   // What is in flight is no younger. So it is answered in time, and that may yet be headway.
-  if (now() - clock_start() >= kWriteWaitMax)
-    return unanswered_.empty() ? refuse(Refusal::kTryAgain) : wait(Wait::kReplies);
+  if (has_waited(kWriteWaitMax)) return unanswered_.empty() ? refuse(Refusal::kTryAgain) : wait(Wait::kReplies);
   if (cause || (intent.writes && home_->gives_way(write_bytes()))) return wait(Wait::kRoom);
   if (must_make_way()) {
     set_shut_out(unanswered_.empty());
@@ -200,12 +199,14 @@ void Pipeline::submit_tracked(machine::Request request, InFlight& submitted) {
 
 Duration Pipeline::waited() { return home_->loop.now() - clock_start(); }
 
+bool Pipeline::has_waited(Duration length) { return now() - clock_start() + home_->haste >= length; }
+
 Flow Pipeline::wait_in_time(Wait reason, View refusal_text) {
   return !first_.first_try && is_late() ? refuse(Refusal::kTryAgain, refusal_text) : wait(reason);
 }
 
 bool Pipeline::is_late() {
-  const Duration age = waited();
+  const Duration age = waited() + home_->haste;
   if (age < kWriteWaitMax) return false;
   return age >= kReplyMax || preview_.write_may_follow() || has_unread_input();
 }

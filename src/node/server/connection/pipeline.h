@@ -158,6 +158,8 @@ class Pipeline {
     preview_.shrink();
   }
   void on_reading_resumed(bool input_was_left);
+  bool is_skipping() const { return parser_.skipping(); }
+  size_t bytes_to_skip() const { return parser_.bytes_to_skip(); }
   void abandon_upload();  // refuses the request that is still arriving
 
   void end_wait(bool can_read_on);
@@ -175,8 +177,8 @@ class Pipeline {
   void drop_first() { first_.clear(); }
 
   void excuse(Duration length) { clock_.excuse(length, now()); }
-  void end_overdue(Instant now);  // of those in flight
-  bool has_waited(Duration length) { return now() - clock_start() >= length; }
+  void end_overdue(Instant now);     // of those in flight
+  bool has_waited(Duration length);  // or would have, before the loop looks again
   bool is_pressed();
 
   size_t request_held_bytes() const;

@@ -10,6 +10,7 @@ constexpr Duration kGrain = 25ms;
 // A client has nothing old on the way once its socket has stayed empty for a round trip, or nearly so for longer.
 constexpr Duration kRoundTrip = 1ms;
 constexpr Duration kTrickleMax = 50ms;
+constexpr Duration kRefusedBacklogMax = 800ms;  // or a stream that has no breaks would be refused for ever
 
 }  // namespace
 
@@ -29,7 +30,7 @@ void ReplyClock::excuse(Duration length, Instant now) {
 }
 
 void ReplyClock::on_input(uint64_t offset, bool is_awaited, bool filled_buffer, Instant now) {
-  if (is_old_input(filled_buffer, now)) return;
+  if (is_old_input(filled_buffer, now) || now < refused_backlog_until_) return;
   if (is_awaited) return restart(now);
   if (now - marks_.back().at < kGrain) return;
   // Past every deadline, one time is as good as another.
@@ -44,6 +45,10 @@ bool ReplyClock::is_old_input(bool filled_buffer, Instant now) {
   *backlog_ = filled_buffer ? Backlog{now} : Backlog{backlog_->flowed_at, now};
   if (has_ended) backlog_.reset();
   return !has_ended;
+}
+
+void ReplyClock::on_backlog_refused(Instant now) {
+  if (refused_backlog_until_ <= now) refused_backlog_until_ = now + kRefusedBacklogMax;
 }
 
 void ReplyClock::on_reading_resumed(bool input_was_left, Instant now) {

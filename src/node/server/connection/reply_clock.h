@@ -30,6 +30,9 @@ class ReplyClock {
   void on_input(uint64_t offset, bool is_awaited, bool filled_buffer, Instant now);
   // Input that was left in the socket, and what the client's kernel holds behind it, may be as old as any.
   void on_reading_resumed(bool input_was_left, Instant now);
+  // The node has given up on a request for which it had stopped reading. All that follows without a break is as old.
+  void on_backlog_refused(Instant now);
+  void on_break() { refused_backlog_until_ = {}; }
 
  private:
   struct Mark {
@@ -47,6 +50,7 @@ class ReplyClock {
   absl::InlinedVector<Mark, 1> marks_{Mark()};  // never empty, and both fields rise
   Instant headway_at_ = Instant::min();
   std::optional<Backlog> backlog_;
+  Instant refused_backlog_until_;
 };
 
 }  // namespace lockstep::server

@@ -25,6 +25,7 @@ void Pipeline::receive(View bytes, bool filled_buffer) {
   home_->counters.input_bytes += bytes.size();
   session_.last_active = clients_.coarse_now();
   const bool is_mid_request = wait_ == Wait::kInput && !inbox_.rest().empty();
+  if (inbox_.rest().empty() && !parser_.skipping() && !refusals_.in_pipeline()) clock_.on_break();
   refusals_.on_input({.from = inbox_.received(),
                       .bytes = bytes.size(),
                       .finds_idle = unanswered_.empty() && inbox_.rest().empty(),
@@ -208,6 +209,7 @@ void Pipeline::abandon_upload() {
     refuse(machine::Refusal::kTryAgain, kNoMemory);
     return close();
   }
+  clock_.on_backlog_refused(now());
   refuse_skipped(machine::Refusal::kTryAgain, kNoMemory);
   wake();
 }

@@ -21,7 +21,15 @@ bool Locator::Inquiry::is_waiting() const {
   return locator_.liveness_.is_asking(awaited_) && !locator_.liveness_.has_answered(awaited_, *began_at_);
 }
 
+// All nodes are then at one position, so they have heard the same.
+bool Locator::Inquiry::are_all_held_up() {
+  const Position received = locator_.backend_.vouched_by(locator_.backend_.incarnation());
+  if (held_up_at_ == 0) held_up_at_ = received;
+  return received != 0 && !locator_.liveness_.is_joining() && !locator_.ask_unknown();
+}
+
 bool Locator::Inquiry::is_informed() {
+  if (are_all_held_up()) return true;
   if (locator_.barrier_passed_ < barrier_ || locator_.liveness_.is_joining()) return false;
   if (!began_at_) began_at_ = locator_.backend_.shown();
   if (is_waiting()) return false;
@@ -34,7 +42,10 @@ std::optional<Locator::Locations> Locator::Inquiry::locate(const Query& query, D
   Locations found = locator_.locate(query);
   if (found.empty()) return found;
   const feed::Incarnation first = found.front().node;
-  if (first == locator_.backend_.incarnation() || locator_.liveness_.has_answered(first, *began_at_)) return found;
+  if (first == locator_.backend_.incarnation()) return found;
+  if (are_all_held_up())
+    return locator_.backend_.vouched_by(first) >= held_up_at_ ? std::optional(found) : std::nullopt;
+  if (locator_.liveness_.has_answered(first, *began_at_)) return found;
   if (locator_.liveness_.was_heard_within(first, silence_max)) return found;
   locator_.liveness_.ask(first, *began_at_);
   if (silence_max == 0us) awaited_ = first;  // else the inquiry may yet do without its answer

@@ -39,10 +39,12 @@ class Locator {
 
    private:
     bool is_waiting() const;
+    bool are_all_held_up();
 
     Locator& locator_;
     const uint64_t barrier_;
     std::optional<Position> began_at_;  // what lies past this in the log was committed after it began
+    Position held_up_at_ = 0;           // what this node had received when the inquiry first found all held up
     feed::Incarnation awaited_ = 0;
   };
 

@@ -274,6 +274,23 @@ TEST(Cache, EvictionGivesUpAfterOnePassThroughManyPinnedItems) {
   EXPECT_GE(+item->credit, 3);
 }
 
+TEST(Cache, NorDoesItGoRoundThemToWearDownAFewThatAreInUse) {
+  Rig rig(1, 4 * kMiB);
+  for (int number = 0; number < 1010; ++number) rig.put(std::to_string(number), "v");
+  rig.put("cold", "v");
+  rig.go_cold();
+  for (int use = 0; use < 20; ++use) {
+    for (int number = 0; number < 1010; ++number) rig.get(std::to_string(number));
+  }
+  Hold hold(rig.cache, [] {});
+  rig.txn.begin({}, &hold);
+  for (int number = 0; number < 1000; ++number) rig.txn.find(kSpace, std::to_string(number));
+  rig.txn.find(kSpace, "cold");
+  rig.txn.abort_and_wait(hold);
+  rig.cache.evict_all();
+  EXPECT_GE(+rig.cache.peek(store::Key::of(kSpace, "500"))->credit, 3);
+}
+
 TEST(Cache, ColdRecordsInPassingLeaveNearlyAllOfItToThoseInUse) {
   constexpr int kInUse = 6400;  // 80% of the budget
   Rig rig(1, 4 * kMiB);

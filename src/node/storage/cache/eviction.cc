@@ -201,6 +201,7 @@ void Cache::prepare_step(const Queue& from) {
   if (from.size() <= kStepsPrepared) return;
   const Item* item = from.items()[kStepsPrepared];
   changed_.staying.fetch_place_of(item);
+  if (pins_.size() > kFewPins) pins_.prefetch(item->hash);
   if (item->queue != kMain) prefetch_places({item->space, item->hash});
 }
 
@@ -209,7 +210,10 @@ void Cache::step(Queue& from) {
   Item* item = from.pop();
   const bool on_probation = item->queue == kProbation;
   const bool used = earns_a_pass(*item);
-  if (is_open(*item) || pins_.contains(item->hash) || (used && has_space(item->space))) {
+  // Among so many pinned items, each further pass for one that is in use would take long.
+  const bool is_crowded_out =
+      pins_.size() > kFewPins && pins_.size() > (queues_[kMain].size() + queues_[kProbation].size()) / 8 * 7;
+  if (is_open(*item) || pins_.contains(item->hash) || (used && !is_crowded_out && has_space(item->space))) {
     queues_[kMain].push(item);
     return;
   }

@@ -1,0 +1,14 @@
+# Pipelined large writes were refused one at a time
+
+Found by: a tester of long and heavy loads (a model), on 0.5.0.
+
+**How it showed.** Beside 300 connections with values of 450 KB, a pipeline of six such `SET`s got a `TRYAGAIN` about every 2 s, the last after 8 to 11 s.
+
+**Cause.** A request that gets no memory for 1.5 s is refused and skipped. Reading on then started the clock afresh, although the next request had lain unread for just as long. And the rest of a refused request was read in pieces as small as the connection's share of the memory, down to 256 bytes.
+
+**Fix.** What follows such a refusal without a break keeps the old start, for up to 0.8 s, so it is refused at once. Bytes that are thrown away are read 64 KB at a time.
+That alone still took 3 to 7.8 s, since each piece waited for a time slice among 300 connections. Without that wait it took up to 2.2 s, so a request now waits only 1.2 s for memory.
+
+**Cost.** A large write is refused 0.3 s sooner. Tens of megabytes behind it still take too long to read. On a multiplexed connection, a write that was sent just behind a refused one can be refused without having waited.
+
+**Tests.** `Memory.PipelinedUploadsThatGetNoMemoryAreRefusedTogether`, which replaces a test of real processes, and the case `stressed/large-writes-are-refused-one-by-one`.
