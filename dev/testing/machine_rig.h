@@ -51,8 +51,12 @@ class AdmittingListener : public machine::Machine::Listener {
   machine::Outbox* outbox() override { return admits_to; }
   feed::Incarnation incarnation() const override { return admits_to != nullptr ? 1 : 0; }
   Instant renewed_expiry(uint64_t /*ticket*/) override { return renewed_until; }
+  std::optional<uint64_t> promise_room(uint64_t /*ticket*/, uint64_t needed) override {
+    return usual_room > 0 ? std::max(usual_room, needed) : 0;
+  }
 
   machine::Outbox* admits_to = nullptr;
+  uint64_t usual_room = 0;                 // for the reply of a request from a queue. 0: any
   Instant renewed_until = Instant::min();  // for all requests
 };
 
@@ -65,6 +69,7 @@ class MachineRig final : private AdmittingListener, private feed::LogClient {
   };
 
   using AdmittingListener::renewed_until;
+  using AdmittingListener::usual_room;
 
   MachineRig(sim::World& world, Options options);
   ~MachineRig() override;

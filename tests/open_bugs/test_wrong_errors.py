@@ -7,40 +7,7 @@ from harness import lockstep, wait_until
 from harness.releases import OLDEST_PEER, PEERS, form_with_old_node_first, release, set_program
 
 from . import expect, open_bug
-from .clients import ask, errors_in, figure, insist, prefix, repeating, within
-
-
-@open_bug("With no fault, a small read gets INDOUBT if its pipeline goes on to delete large values")
-def test_a_hot_read_is_answered_ahead_of_large_deletions(make_cluster):
-    (node,) = make_cluster(nodes=1, log_flags=["--retain", "512mb"]).nodes
-    client, images, value = node.client(), range(8), random.randbytes(9_000_000)
-    for _ in range(80):
-        for image in images:
-            insist(node, "SET", image, value)
-        time.sleep(0.3)
-        reply = client.pipeline([("INCR", "counter"), ("GET", "counter"), *(("DEL", image) for image in images)])[1]
-        expect(prefix(reply) != "INDOUBT", reply)
-        assert not prefix(reply)
-
-
-@open_bug("With no fault, a pipelined DBSIZE gets INDOUBT when thousands of keys expire together")
-def test_dbsize_is_answered_while_keys_expire(make_cluster):
-    (node,) = make_cluster(nodes=1).nodes
-    client, seller = node.client(), node.client()
-
-    def make_offers():
-        deadline = int(time.time() * 1000) + 700
-        seller.pipeline(("SET", f"offer:{offer}", 1, "PXAT", deadline) for offer in range(5000))
-        time.sleep(1)
-
-    batch, end = [("INCR", "counter"), ("DBSIZE",)] * 10, time.monotonic() + 40
-    with repeating(make_offers):
-        for command in batch * 4:  # so that the pipeline never runs dry
-            client.send(*command)
-        errors = {}
-        while "INDOUBT" not in errors and time.monotonic() < end:
-            errors = errors_in(client.pipeline(batch)[1::2])
-    expect("INDOUBT" not in errors, errors)
+from .clients import ask, figure, insist, prefix, within
 
 
 @open_bug("A transaction that watches an absent key is discarded when many other keys are deleted", steady=True)

@@ -12,6 +12,7 @@ namespace lockstep::commands {
 namespace {
 
 constexpr uint64_t kGlobStepsPerUnit = 128;
+constexpr uint64_t kGlobStepsBetweenPauses = 512 * kGlobStepsPerUnit;
 constexpr int64_t kScanCountMax = 10'000;
 constexpr int64_t kTimeoutMsMax = int64_t{100} * 365 * 24 * 3600 * 1000;  // keeps sums of Instants from overflowing
 
@@ -83,14 +84,23 @@ void check_value_size(uint64_t bytes) {
 }
 
 bool matches_pattern(cache::Txn& txn, View pattern, View text) {
-  const bool is_capped = txn.streams() || txn.prices().large_jobs;  // since a match cannot pause
+  const bool is_capped = txn.streams() || txn.prices().large_jobs;  // or one match might go on for hours
   const uint64_t units = std::min(txn.limit().units, is_capped ? cache::WorkLimit().units : UINT64_MAX);
   const uint64_t allowed = std::min(units, UINT64_MAX / kGlobStepsPerUnit) * kGlobStepsPerUnit;
-  uint64_t steps_left = allowed;
-  const std::optional<bool> matched = glob_match_within(pattern, text, steps_left);
-  if (!matched) throw cache::OverWorkLimit{};
-  txn.charge((allowed - steps_left) / kGlobStepsPerUnit);
-  return *matched;
+  GlobMatch match;
+  for (uint64_t steps = 0;; txn.pause_owing(steps / kGlobStepsPerUnit)) {
+    const uint64_t until = std::min(allowed, steps + kGlobStepsBetweenPauses + pattern.size());
+    uint64_t steps_left = until - steps;
+    const std::optional<bool> matched = match.run(pattern, text, steps_left);
+    steps = until - steps_left;
+    if (matched) {
+      txn.charge(steps / kGlobStepsPerUnit);
+      return *matched;
+    }
+    if (until < allowed) continue;
+    if (txn.prices().searches) txn.charge(units + 1);  // so it bounces if only its allowance has run out
+    throw cache::OverWorkLimit{};
+  }
 }
 
 uint64_t to_cursor(View argument) {

@@ -7,6 +7,8 @@ namespace {
 
 using keyspace::Database;
 
+constexpr int kDatabasesPerUnit = 4;  // that are found empty
+
 void dbsize(Call& call) { call.reply.integer(static_cast<int64_t>(call.db.size())); }
 
 void check_flush_mode(Args args) {
@@ -23,6 +25,8 @@ void flushdb(Call& call) {
 
 void flushall(Call& call) {
   check_flush_mode(call.args);
+  if (call.context().catalog.behaviour >= 5)
+    call.txn().charge(call.context().catalog.database_count() / kDatabasesPerUnit);
   for (int index = 0; index < call.context().catalog.database_count(); ++index) Database(call.context(), index).flush();
   call.reply.ok();
 }

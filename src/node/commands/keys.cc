@@ -180,8 +180,11 @@ void randomkey(Call& call) {
       count *= 2;
       // Nearly all keys have expired, and looking through them would be too much work.
       if (candidates.empty() && cursor != 0 && count > kExpiredKeysPassedMax && call.context().stretch != nullptr) {
-        call.context().needs_sweep = !call.txn().cold();
-        return;
+        call.context().needs_sweep = call.context().can_await_sweep && !call.txn().cold();
+        if (call.context().needs_sweep || call.txn().cold()) return;
+        call.txn().stream();  // and so it goes on as KEYS does
+        call.txn().let_go_of_all();
+        count = Database::kKeysPerStep;
       }
     } while (candidates.empty() && cursor != 0);
   };

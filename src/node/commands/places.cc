@@ -13,7 +13,9 @@ namespace {
 using geo::Point;
 using types::SortedSet;
 
-constexpr size_t kCornersPerUnit = 32;  // of a polygon, for each place that is tested
+constexpr size_t kCornersPerUnit = 32;   // of a polygon, for each place that is tested
+constexpr uint64_t kUnitsPerPlace = 1;   // that is tested: mostly for its sines
+constexpr uint64_t kUnitsPerSearch = 8;  // for finding its cells
 
 Point to_point(View longitude, View latitude) {
   const Point point{to_double(longitude), to_double(latitude)};
@@ -136,7 +138,7 @@ class Search {
     std::deque<Match> matches = find();
     if (order_ == 0 && limit_ != SIZE_MAX && !any_) order_ = 1;
     if (order_ != 0) {
-      std::ranges::sort(matches, {},
+      std::ranges::sort(matches, call_.txn().pausing(std::less()),
                         [&](const Match& match) { return std::pair(order_ * match.distance, match.number); });
     }
     matches.resize(std::min(matches.size(), limit_));
@@ -269,8 +271,11 @@ class Search {
 
   std::deque<Match> find() const {
     std::deque<Match> matches;
+    const bool pays = call_.context().catalog.behaviour >= 5;
+    if (pays) call_.txn().charge(kUnitsPerSearch);
     const auto consider = [&](View member, double score) {
       if (area_.corners.size() >= kCornersPerUnit) call_.txn().charge(area_.corners.size() / kCornersPerUnit);
+      if (pays) call_.txn().charge(kUnitsPerPlace);
       const std::optional<double> distance_m = area_.distance_if_inside_m(geo::point_of(score));
       if (!distance_m || (any_ && matches.size() == limit_)) return;
       matches.push_back({keep(call_.txn(), member), score, *distance_m / unit_m_, matches.size()});

@@ -171,6 +171,7 @@ void Admission::on_bounced(Submission& own, View operation, uint64_t granted_uni
     own.too_long_to_log = true;
   } else if (outcome.outgrew_room) {
     own.needed_room = outcome.reply_weight;
+    if (operation_.request.terms->heavy()) room_needs_.note(operation_.request, own.needed_room, loop_.now());
   } else if (!outcome.strayed && outcome.contested_by.empty()) {
     if (granted_units < uint64_t{1} << own.scale && own.times_late < UINT8_MAX) ++own.times_late;
     const bool heavy = granted_units >= Allowances::kOrdinaryUnits;
@@ -288,7 +289,10 @@ void Admission::plan_first(Queue& queue) {
   const DryRun::Findings& found = *first.preflight->findings;
   queue.cost = found.units + found.disk_units;
   const uint64_t units = std::max(found.units, found.disk_units);
-  const bool heavy = found.records > Allowances::kOrdinaryRecords || units > Allowances::kOrdinaryUnits ||
+  // Only in a turn are records read ahead as the write runs. Else the log would wait for each that could not be kept.
+  const bool is_bulky = found.records > Links::kPendingMax &&
+                        found.bytes > std::min(kPrepareLimit.bytes, preflighter_.ground().cache.work_bytes());
+  const bool heavy = is_bulky || found.records > Allowances::kOrdinaryRecords || units > Allowances::kOrdinaryUnits ||
                      found.footprint.size() > kLoggedFootprintBytesMax;
   first.submission.scale = std::max(first.submission.scale, heavy ? Terms::kUnlimitedScale : scale_above(units + 1));
   CHECK(operation_.decode(first.operation));
@@ -301,7 +305,11 @@ void Admission::find_room(Queue& queue) {
   if (queue.waiting.empty() || queue.fence || queue.bounced) return;
   Waiting& first = queue.waiting.front();
   if (first.reply_room || (first.preflight && !first.planned)) return;
-  first.reply_room = listener_.promise_room(*first.submission.ticket, first.submission.needed_room);
+  uint64_t needed = first.submission.needed_room;
+  if (first.submission.scale > Terms::kOrdinaryScale && room_needs_.any(loop_.now()) &&
+      operation_.decode(first.operation))
+    needed = std::max(needed, room_needs_.of(operation_.request));
+  first.reply_room = listener_.promise_room(*first.submission.ticket, needed);
 }
 
 void Admission::fence_bounces(Outbox& outbox) {
@@ -434,7 +442,7 @@ std::optional<Bytes> Admission::choose_heavy() {
   const Queue* queue = longest_waiting(true);
   if (queue == nullptr) return std::nullopt;
   const Preflighter::PreflightPtr& preflight = queue->waiting.front().preflight;
-  chosen_ = preflight;
+  chosen_ = Preflighter::source_of(preflight);
   return preflight ? preflight->findings->footprint : Bytes();
 }
 
@@ -474,12 +482,13 @@ bool Admission::can_take_turn() {
 Admission::Queue* Admission::taker_of_turn() {
   const Preflighter::PreflightPtr chosen = chosen_.lock();
   Queue* taker = nullptr;
-  const auto rank = [&](const Queue& queue) {
-    return std::pair(queue.waiting.front().preflight != chosen, queue.moved_at);
+  const auto is_chosen = [&](const Queue& queue) {
+    return Preflighter::source_of(queue.waiting.front().preflight) == chosen;
   };
+  const auto rank = [&](const Queue& queue) { return std::pair(!is_chosen(queue), queue.moved_at); };
   for (auto& [connection, queue] : queues_) {
     if (!may_send(queue, true) || queue.waiting.front().submission.needs_quiet_preflight) continue;
-    if (queue.waiting.front().preflight && queue.waiting.front().preflight != chosen) continue;
+    if (queue.waiting.front().preflight && !is_chosen(queue)) continue;
     if (taker == nullptr || rank(queue) < rank(*taker)) taker = &queue;
   }
   return taker;

@@ -13,6 +13,7 @@
 #include "node/machine/outbox.h"
 #include "node/machine/pace.h"
 #include "node/machine/preflighter.h"
+#include "node/machine/room_needs.h"
 #include "node/machine/turns.h"
 
 namespace lockstep::machine {
@@ -145,6 +146,7 @@ class Admission final : private Turns::Owner {
   std::weak_ptr<Preflighter::Preflight> chosen_;  // of the write whose turn is coming
   Depths strays_;                                 // kinds that had better be preflighted at once
   LinkNeeds link_needs_;
+  RoomNeeds room_needs_;
   std::map<uint32_t, Queue> queues_;
   size_t waiting_bytes_ = 0;
   size_t waiting_operations_ = 0;

@@ -101,6 +101,22 @@ TEST_F(Admitted, APipelineThatKeepsBouncingIsNotLoggedWholeEachTime) {
   EXPECT_LT(rig.machine->applier().counters().operations - before, 7000);
 }
 
+TEST_F(Admitted, ALongMatchPausesAndIsGivenALargerAllowance) {
+  world.run_for(100ms);
+  send({{"SADD", "texts", Bytes(30'000, 'a')}});
+  const Words scan{"SSCAN", "texts", "0", "MATCH", "*" + Bytes(1000, 'a') + "b*"};
+  const uint64_t write = send({scan, {"INCR", "scans"}});
+  world.run_for(1s);
+  EXPECT_EQ(replies[write], R"([["0", []], 1])");
+
+  Runner runner(rig.machine->ground().cache, rig.machine->ground().state.catalog);
+  int pauses = 0;
+  runner.txn().pause_with([&] { return ++pauses > 0; });
+  const testing::Parsed parsed({scan});
+  DryRun(rig.machine->ground(), [] {}).run(runner, &parsed.request, {});
+  EXPECT_GT(pauses, 100);
+}
+
 // The lease ends by the clock, and so between any two looks at it.
 TEST_F(Admitted, AQueuedWriteIsSentOrKeptWheneverTheLeaseEnds) {
   struct Expiring : Admission::Listener {
@@ -172,6 +188,81 @@ TEST_F(Admitted, AScriptWhosePathChangesAfterEachPreflightHoldsUpNobody) {
   switch_chains();
   EXPECT_LT(bystanders_wait_for(walk), 1200ms);
   EXPECT_EQ(replies[walk], R"("e800")");
+}
+
+// A job that outlasts its deadline, and that the cache cannot keep from one try to the next.
+class ResentJob : public Admitted {
+ protected:
+  ResentJob() {
+    fill_and_go_cold("for i = 0, 2999 do redis.call('SET', i, i + 1 .. string.rep(' ', 8000)) end");
+    rig.machine->ground().cache.set_work_bytes(kMiB);
+    rig.machine->ground().cache.set_budget(3 * kMiB);
+  }
+
+  // Gives its reply, or nothing if it is refused.
+  Bytes attempt(const Words& command, std::optional<Guard> guard = std::nullopt) {
+    testing::Parsed parsed({command}, guard.has_value());
+    parsed.request.guard = guard;
+    parsed.request.connection = ++tickets;
+    parsed.request.expires = rig.env.loop.now() + 1500ms;
+    rig.submit(parsed.request, tickets);
+    EXPECT_TRUE(world.run_until(
+        [&] { return rig.machine->admission().waiting_operations() + rig.outbox.operations() == 0; }, 2s))
+        << "the log is held up";
+    return replies[tickets];
+  }
+
+  // It follows 100 links from the first key, and then so many from another.
+  static Words walk(int from, int links, int time = 0) {
+    const Bytes script = R"(
+      local function walk(key, links)
+        for i = 1, links do key = tonumber(redis.call('GET', key)) end
+        return key
+      end
+      walk(0, 100)
+      return walk(ARGV[1], ARGV[2]))";
+    return {"EVAL", script, "0", std::to_string(from), std::to_string(links), std::to_string(time)};
+  }
+};
+
+TEST_F(ResentJob, OfFewButLargeRecordsDoesNotReadThemOneByOneInTheLog) {
+  Bytes reply;
+  for (int tries = 0; tries < 5 && reply.empty(); ++tries) reply = attempt(walk(100, 700));
+  EXPECT_EQ(reply, "800");
+}
+
+TEST_F(ResentJob, RunsThoughEachTryIsANewTransaction) {
+  Bytes reply;
+  for (uint64_t tries = 0; tries < 5 && reply.empty(); ++tries) reply = attempt(walk(100, 700), Guard{.number = tries});
+  EXPECT_EQ(reply, "[800]");
+}
+
+TEST_F(ResentJob, RunsThoughEachTryHasAnotherArgument) {
+  Bytes reply;
+  for (int tries = 0; tries < 16 && reply.empty(); ++tries) reply = attempt(walk(100, 2900, tries));  // reads for 15 s
+  EXPECT_EQ(reply, "3000");
+}
+
+TEST_F(ResentJob, RunsThoughItsReplyProvesLargeOnlyAtItsDeadline) {
+  rig.usual_room = 1000;
+  Bytes reply;
+  for (int tries = 0; tries < 2 && reply.empty(); ++tries) {
+    const Admission& admission = rig.machine->admission();
+    const uint64_t heavy_writes = admission.counters().heavy_writes;
+    rig.renewed_until = Instant::max();
+    const uint64_t job = send({{"EVAL", "for i = 1, 3e7 do end return string.rep('x', 5000)", "0"}}, 0, Instant());
+    ASSERT_TRUE(world.run_until([&] { return admission.counters().heavy_writes > heavy_writes; }, 1s));
+    rig.renewed_until = Instant::min();
+    world.run_for(1s);
+    reply = replies[job];
+  }
+  EXPECT_EQ(reply.size(), 5002);
+}
+
+TEST_F(ResentJob, IsHeldToAPlanThatItHasBorrowed) {
+  for (int tries = 0; tries < 16 && rig.machine->admission().counters().heavy_writes == 0; ++tries)
+    EXPECT_EQ(attempt(walk(tries == 0 ? 100 : 2000, 700, tries)), "");
+  EXPECT_EQ(rig.machine->admission().counters().heavy_writes, 1);
 }
 
 TEST_F(Admitted, AScriptCannotWalkOnWhatItsTransactionWasGiven) {

@@ -287,6 +287,51 @@ TEST(Cost, OfCoordinatesCountsTheirPrinting) {
   EXPECT_GT(redis.units(), without + 4000);
 }
 
+TEST(Cost, OfFlushallCountsTheDatabases) {
+  testing::Session redis;
+  redis.catalog.behaviour = kBehaviourVersion;
+  redis.catalog.settings.databases = 256;
+  redis.catalog.add_databases();
+  redis("FLUSHALL");
+  EXPECT_GE(redis.units(), 64);
+}
+
+TEST(Cost, OfASearchCountsThePlacesThatItTests) {
+  testing::Session redis;
+  redis.catalog.behaviour = kBehaviourVersion;
+  redis({"EVAL", "for i = 1, 1000 do redis.call('GEOADD', 'places', 100, 1, i) end", "0"});
+  redis("ZRANGE places 0 -1");
+  const uint64_t of_reading = redis.units();
+  EXPECT_EQ(redis("GEOSEARCH places FROMLONLAT 1 1 BYRADIUS 9000 km"), "[]");
+  EXPECT_GE(redis.units(), of_reading + 900);
+}
+
+TEST(Cost, OfAScanDoesNotGrowWithTheAbsentKeysInTheCache) {
+  testing::Session redis;
+  redis.catalog.behaviour = kBehaviourVersion;
+  redis("SET only 1");
+  redis({"EVAL", "for i = 1, 50000 do redis.call('SET', i, 1) redis.call('DEL', i, -i, i + 0.5) end", "0"});
+  redis("KEYS *");
+  const double start = testing::processor_microseconds();
+  for (int scan = 0; scan < 100; ++scan) EXPECT_EQ(redis("KEYS *"), R"(["only"])");
+  EXPECT_LT(testing::processor_microseconds() - start,
+            100 * 4 * kMicrosecondsPerUnit * static_cast<double>(redis.units()));
+}
+
+TEST(Cost, OfAScanCountsTheKeysThatItsScriptHasErased) {
+  testing::Session redis;
+  redis.catalog.behaviour = kBehaviourVersion;
+  redis("SET only 1");
+  const auto units_with = [&](View scans) {
+    redis({"EVAL",
+           "for i = 1, 8000 do redis.call('SET', i, 1) redis.call('DEL', i) end "
+           "for i = 1, ARGV[1] do redis.call('KEYS', '*') end",
+           "0", scans});
+    return redis.units();
+  };
+  EXPECT_GT(units_with("10"), units_with("0") + 10'000);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, Costs, ::testing::Range(0, testing::from_environment("COST_SEEDS", kShapes.size())));
 
 }  // namespace

@@ -26,6 +26,7 @@ class DryRun {
     uint64_t records = 0;
     uint64_t units = 0;
     uint64_t disk_units = 0;
+    uint64_t bytes = 0;
     uint64_t seed = 0;  // each run draws alike, or it would meet other records each time
     bool has_drawn = false;
     size_t marks = 0;  // these three are for a cache::FootprintLimit
@@ -37,6 +38,7 @@ class DryRun {
       records = UINT32_MAX;
       filter = cache::kFilterOfAll;
     }
+    bool allows_anything() const { return filter == cache::kFilterOfAll; }
   };
 
   // `wake` is called from the loop when the records that a cold run missed have been read.
@@ -64,6 +66,7 @@ class DryRun {
                 .records = runner.txn().records_met(),
                 .units = runner.txn().units(),
                 .disk_units = runner.txn().disk_units(),
+                .bytes = runner.txn().peak_bytes(),
                 .seed = findings.seed,
                 .has_drawn = outcome.drawn_with.has_value(),
                 .marks = footprint.marks().size(),

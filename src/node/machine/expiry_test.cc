@@ -23,7 +23,7 @@ class NearADeadline : public ::testing::Test {
     const testing::Parsed parsed({words});
     out.clear();
     resp::Reply reply(out, resp::Protocol::kResp2);
-    Backend::Waiter waiter{.wake = [](void*) {}};
+    Backend::Waiter waiter{.wake = [](void*) {}, .snapshot = snapshot};
     Outcome outcome;
     for (;;) {
       const Read end = rig.machine->read(parsed.request, rig.machine->state().time + ahead_ms, reply, waiter, outcome);
@@ -47,6 +47,7 @@ class NearADeadline : public ::testing::Test {
   sim::World world{1};
   testing::WrittenLog log;
   testing::MachineRig rig{world, {}};
+  SnapshotPtr snapshot;  // for all reads
   Bytes out;
 };
 
@@ -78,6 +79,20 @@ TEST_F(NearADeadline, DbsizeCountsByItselfOnceTheSweepsAreFarBehind) {
   EXPECT_EQ(rig.read("DBSIZE"), "5001");
   rig.go_cold();
   EXPECT_EQ(rig.read("DBSIZE"), "5001");
+}
+
+TEST_F(NearADeadline, AReadOnASnapshotDoesNotWaitForASweep) {
+  set_keys(0, 30'000);
+  log.now += 200;
+  log.write({split("DEL absent")});
+  rig.play(log);
+  snapshot = rig.machine->snapshot();
+  for (const testing::Words& words : {split("DBSIZE"), {"EVAL_RO", "return redis.call('DBSIZE')", "0"}}) {
+    EXPECT_EQ(read(words, 0), Read::kDone);
+    EXPECT_EQ(out, ":0\r\n");
+  }
+  EXPECT_EQ(read(split("RANDOMKEY"), 0), Read::kDone);
+  EXPECT_EQ(out, "$-1\r\n");
 }
 
 TEST_F(NearADeadline, ReadsThatMeetNoSuchKeyDoNotWait) {

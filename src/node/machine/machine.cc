@@ -108,7 +108,10 @@ Backend::Read Machine::read(const Request& request, UnixMs clock, resp::Reply& r
 
 Runner::Run Machine::how_to_read(const Snapshot* snapshot) const {
   const UnixMs now = snapshot != nullptr ? snapshot->time : state_.time;
-  return {.now = now, .clock = now, .version = snapshot != nullptr ? snapshot->version : state_.version};
+  return {.now = now,
+          .clock = now,
+          .version = snapshot != nullptr ? snapshot->version : state_.version,
+          .can_await_sweep = snapshot == nullptr};
 }
 
 Runner& Machine::runner_for(Snapshot* snapshot) {
@@ -168,7 +171,6 @@ Backend::Read Machine::collect(resp::Reply& reply, Backend::Waiter& waiter, Outc
 }
 
 Backend::Read Machine::await_sweep(Backend::Waiter& waiter) {
-  if (waiter.snapshot) return Backend::Read::kOvertaken;  // which no sweep will change
   ColdRead& read = cold_read(waiter);
   read.parked = true;
   read.unlink();

@@ -2,6 +2,7 @@
 
 #include "common/base/check.h"
 #include "node/machine/depths.h"
+#include "node/machine/once.h"
 
 namespace lockstep::machine {
 namespace {
@@ -15,16 +16,35 @@ constexpr Duration kKeptWhileOthersWait = 500ms;  // for its client to send the 
 constexpr uint64_t kColdRecordsOfNoAccount = 4096;
 constexpr uint64_t kUnitsPerRecordIfFew = 32;
 constexpr cache::WorkLimit kWarmWork{.units = 1'000'000, .bytes = 48 * kMiB};
+constexpr size_t kFirstMarksMax = 256;  // of its keys, and as many again of its records
+
+std::vector<cache::Mark> first_marks_of(const Request& request, View footprint, const keyspace::Catalog& catalog) {
+  std::vector<cache::Mark> marks;
+  const auto add = [&](const store::Key& key) { marks.push_back(cache::mark_of(key)); };
+  for_each_declared_key(request, catalog, [&](store::Space space, View key) {
+    if (marks.size() < kFirstMarksMax) add(store::Key::of(space, key));
+  });
+  while (!footprint.empty() && marks.size() < 2 * kFirstMarksMax)
+    footprint = cache::Footprint::read(footprint, add, [](const cache::Footprint::Range& /*range*/) {});
+  std::ranges::sort(marks);
+  return marks;
+}
 
 }  // namespace
 
+// One of them may have got further than the other, because more was in memory.
+bool Preflighter::Preflight::resembles(const Preflight& other) const {
+  if (kind_ != other.kind_) return false;
+  const size_t shared = std::ranges::count_if(
+      first_marks_, [&](cache::Mark mark) { return std::ranges::binary_search(other.first_marks_, mark); });
+  return 4 * shared >= 3 * std::min(first_marks_.size(), other.first_marks_.size());
+}
+
 Preflighter::PreflightPtr Preflighter::preflight(const Request& request, bool may_be_long,
                                                  std::optional<uint64_t> seed) {
-  Request bare = request;
-  bare.terms.reset();
-  Bytes operation = operation_of(bare);
+  const uint64_t fingerprint = fingerprint_of(request);
   const auto same = std::ranges::find_if(long_, [&](const PreflightPtr& other) {
-    return other->operation_ == operation &&
+    return other->fingerprint_ == fingerprint &&
            (seed ? other.use_count() == 1 && other->seed() == *seed : !other->has_own_seed_);
   });
   alarm_->this_turn();
@@ -35,7 +55,10 @@ Preflighter::PreflightPtr Preflighter::preflight(const Request& request, bool ma
 
   ++begun_;
   auto preflight = std::make_shared<Preflight>();
-  preflight->operation_ = std::move(operation);
+  Request bare = request;
+  bare.terms.reset();
+  preflight->operation_ = operation_of(bare);
+  preflight->fingerprint_ = fingerprint;
   preflight->kind_ = Depths::kind_of(request);
   preflight->may_be_long_ = may_be_long;
   preflight->run_.emplace(ground_, [this, weak = std::weak_ptr(preflight)] {
@@ -49,6 +72,10 @@ Preflighter::PreflightPtr Preflighter::preflight(const Request& request, bool ma
 }
 
 std::optional<uint64_t> Preflighter::leave(const PreflightPtr& preflight) {
+  if (const PreflightPtr forerunner = preflight->findings ? nullptr : preflight->forerunner_.lock()) {
+    if (forerunner->findings && forerunner->loan_ == Preflight::Loan::kNone)
+      forerunner->loan_ = Preflight::Loan::kOffered;
+  }
   const bool has_drawn = preflight->findings ? preflight->findings->has_drawn : preflight->drawn_with.has_value();
   if (!has_drawn || preflight.use_count() > 1 + std::ranges::count(long_, preflight)) return std::nullopt;
   preflight->has_own_seed_ = true;
@@ -76,17 +103,35 @@ void Preflighter::run_short(const PreflightPtr& preflight) {
     preflight->is_long_ = true;
     preflight->too_long = !preflight->may_be_long_;
     if (const DryRun::Findings& found = preflight->run_->findings; found.has_drawn) preflight->drawn_with = found.seed;
-    preflight->too_long ? on_found_() : long_.push_back(preflight);
+    preflight->too_long ? on_found_() : begin_long(preflight, operation_.request);
   } else if (end != Runner::End::kCold) {
     finish(*preflight);
   }
 }
 
+void Preflighter::begin_long(const PreflightPtr& preflight, const Request& request) {
+  DryRun::Findings& found = preflight->run_->findings;
+  preflight->first_marks_ = first_marks_of(request, found.footprint, ground_.state.catalog);
+  const auto forerunner = std::ranges::find_if(long_, [&](const PreflightPtr& other) {
+    return other.use_count() == 1 && other->is_begun() && other->loan_ != Preflight::Loan::kSpent &&
+           !(other->findings && other->findings->allows_anything()) && other->resembles(*preflight);
+  });
+  if (forerunner != long_.end()) preflight->forerunner_ = *forerunner;
+  if (forerunner == long_.end() || (*forerunner)->loan_ != Preflight::Loan::kOffered) return long_.push_back(preflight);
+  preflight->lender_ = *forerunner;
+  const uint64_t seed = found.seed;  // two writes must never draw alike
+  found = *preflight->lender_->findings;
+  found.seed = seed;
+  finish(*preflight);
+}
+
 // A few are begun at a time. When there are more, the newest go first: the others would be too late for their clients.
 Preflighter::Preflight* Preflighter::choose_long(Instant now) {
-  const auto is_begun = [](const PreflightPtr& preflight) { return preflight->sliced_ || preflight->findings; };
+  const auto is_begun = [](const PreflightPtr& preflight) { return preflight->is_begun(); };
   for (const PreflightPtr& preflight : long_) {
-    if (preflight.use_count() > 1) preflight->wanted_at_ = now;
+    if (preflight.use_count() == 1) continue;
+    preflight->wanted_at_ = now;
+    if (const PreflightPtr forerunner = preflight->forerunner_.lock()) forerunner->wanted_at_ = now;
   }
   long_.remove_if(
       [&](const PreflightPtr& preflight) { return now - preflight->wanted_at_ > (is_begun(preflight) ? kKept : 0us); });
@@ -95,7 +140,7 @@ Preflighter::Preflight* Preflighter::choose_long(Instant now) {
     const auto has_room = [&] {
       return std::ranges::count_if(long_, is_begun) < std::ptrdiff_t{kLongBegunMax} && bulky() == nullptr;
     };
-    // A large job that others of its kind wait behind may become their forerunner.
+    // A large job that others of its kind wait behind may let their preflights be cut short.
     const bool may_lead = (*least_wanted)->sliced_ &&
                           (*least_wanted)->sliced_->lane.runner().txn().units() > kWarmWork.units &&
                           std::ranges::all_of(long_, [&](const PreflightPtr& other) {
@@ -152,8 +197,7 @@ void Preflighter::run_a_slice(Preflight& preflight, Instant deadline) {
   if (stop == Lane::Stop::kSliceEnded && is_needless(preflight)) {
     sliced.lane.give_up();
     run.findings.allow_anything_more();
-    if (const Preflight* forerunner = forerunner_of(preflight))
-      run.findings.footprint = forerunner->findings->footprint;
+    if (const Preflight* earlier = large_one_like(preflight)) run.findings.footprint = earlier->findings->footprint;
     return finish(preflight);
   }
   if (stop != Lane::Stop::kOver) return;
@@ -161,7 +205,7 @@ void Preflighter::run_a_slice(Preflight& preflight, Instant deadline) {
   if (sliced.end != Runner::End::kCold && sliced.end != Runner::End::kGaveUp) finish(preflight);
 }
 
-const Preflighter::Preflight* Preflighter::forerunner_of(const Preflight& preflight) const {
+const Preflighter::Preflight* Preflighter::large_one_like(const Preflight& preflight) const {
   const auto found = std::ranges::find_if(long_, [&](const PreflightPtr& other) {
     return other.use_count() == 1 && other->kind_ == preflight.kind_ && other->findings &&
            other->findings->units > kWarmWork.units;
@@ -173,7 +217,7 @@ bool Preflighter::is_needless(Preflight& preflight) const {
   const cache::Txn& txn = preflight.sliced_->lane.runner().txn();
   const bool has_missed = txn.cold() || preflight.sliced_->has_waited || preflight.run_->hold().waits() > 0;
   if (ground_.state.catalog.behaviour < 4 || has_missed) return false;
-  if (txn.units() > Allowances::kOrdinaryUnits && forerunner_of(preflight) != nullptr) return true;
+  if (txn.units() > Allowances::kOrdinaryUnits && large_one_like(preflight) != nullptr) return true;
   if (ground_.cache.cold_records() > kColdRecordsOfNoAccount) return false;  // the log might wait for each of them
   // Another node may have just started, and need the list of a write that meets much.
   const bool meets_little = !ground_.may_meet_cold_records() && txn.records_met() < txn.units() / kUnitsPerRecordIfFew;
@@ -185,6 +229,7 @@ void Preflighter::finish(Preflight& preflight) {
   preflight.findings = std::move(preflight.run_->findings);
   preflight.sliced_.reset();
   preflight.run_.reset();
+  preflight.forerunner_.reset();
   on_found_();
 }
 

@@ -7,6 +7,10 @@
 // Running a large job twice would take it past its deadline. So while nothing is cold, a preflight that goes on and on
 // is cut short, and its write may then meet any records. So is one that follows a like preflight which ended too late,
 // as when a worker tries the same script again with a new time.
+//
+// Such a try cannot take over the first one's preflight, its *forerunner*, but keeps that going. If its own preflight
+// is too late even after that has ended, as in a job larger than the cache, the next try *borrows* the forerunner's
+// findings. It is held to them like any write, so it only bounces if it is another job after all.
 #pragma once
 
 #include <list>
@@ -37,8 +41,16 @@ class Preflighter {
     };
 
     uint64_t seed() const { return findings ? findings->seed : run_->findings.seed; }
+    bool is_begun() const { return sliced_ || findings; }
+    bool resembles(const Preflight& other) const;
 
     Bytes operation_;
+    uint64_t fingerprint_ = 0;  // of its commands, which are all that two tries must have in common
+    std::vector<cache::Mark>
+        first_marks_;  // of a long one, sorted: some of its keys, and the first records that it met
+    std::weak_ptr<Preflight> forerunner_;
+    std::shared_ptr<Preflight> lender_;  // of its findings
+    enum class Loan : uint8_t { kNone, kOffered, kSpent } loan_ = Loan::kNone;
     std::optional<DryRun> run_;
     std::unique_ptr<Sliced> sliced_;
     uint16_t kind_ = 0;  // see Depths
@@ -58,22 +70,28 @@ class Preflighter {
   PreflightPtr preflight(const Request& request, bool may_be_long, std::optional<uint64_t> seed = std::nullopt);
   // The next such write needs a new one. Those that share this one keep its findings, but draw other numbers.
   void use_up(const PreflightPtr& preflight) {
+    if (preflight->lender_) preflight->lender_->loan_ = Preflight::Loan::kSpent;
     long_.remove(preflight);
     preflight->findings->seed = DryRun::new_seed(ground_);
   }
   // Its holder has been refused. If nobody else waits for it and it has drawn, returns its seed, which it is then kept
   // for.
   std::optional<uint64_t> leave(const PreflightPtr& preflight);
+  // The one that has made its findings, by which a turn knows its write. Null gives null.
+  static PreflightPtr source_of(const PreflightPtr& preflight) {
+    return preflight && preflight->lender_ ? preflight->lender_ : preflight;
+  }
   const DryRun::Ground& ground() const { return ground_; }
   uint64_t begun() const { return begun_; }
 
  private:
   void advance();
   void run_short(const PreflightPtr& preflight);
+  void begin_long(const PreflightPtr& preflight, const Request& request);
   Preflight* choose_long(Instant now);
   Preflight* bulky() const;
   void run_a_slice(Preflight& preflight, Instant deadline);
-  const Preflight* forerunner_of(const Preflight& preflight) const;
+  const Preflight* large_one_like(const Preflight& preflight) const;
   bool is_needless(Preflight& preflight) const;
   void finish(Preflight& preflight);
 

@@ -9,9 +9,6 @@
 namespace lockstep::machine {
 namespace {
 
-// A dry run that goes on for longer than this is left for its turn: running it twice would cost more than it saves.
-constexpr cache::WorkLimit kPrepareLimit{.units = 8192, .bytes = 12 * kMiB};
-
 constexpr Duration kUnslicedTime =
     10ms;  // far more than a run's patience takes, unless something is charged too little
 
@@ -112,6 +109,7 @@ keyspace::Context Runner::context_for(const Run& how) {
           .dry = is_dry(how.purpose),
           .full = how.full && how.rerun == nullptr,
           .has_room = how.rerun != nullptr,
+          .can_await_sweep = how.can_await_sweep,
           .events = how.events,
           .effects = how.effects,
           .followers = how.followers};

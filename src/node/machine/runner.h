@@ -5,6 +5,9 @@
 
 namespace lockstep::machine {
 
+// A dry run that goes on for longer than this is left for its turn: running it twice would cost more than it saves.
+constexpr cache::WorkLimit kPrepareLimit{.units = 8192, .bytes = 12 * kMiB};
+
 class Runner {
  public:
   enum class Purpose : uint8_t {
@@ -37,6 +40,7 @@ class Runner {
     cache::WorkLimit allowance{UINT64_MAX, UINT64_MAX};  // if that runs out before the work limit does, it bounces
     uint64_t reply_room = 0;                             // see Terms
     bool allows_links = true;
+    bool can_await_sweep = true;                        // see keyspace::Context
     cache::WorkLimit patience{UINT64_MAX, UINT64_MAX};  // see cache::WorkMeter::give_up_past
     cache::Footprint* footprint = nullptr;              // is told what it meets
     bool lists_named_keys = false;                      // there

@@ -80,6 +80,30 @@ TEST_F(Snapshots, SurviveTheRemovalOfWhatIsCold) {
   EXPECT_TRUE(read(snapshot, "GET large") == fmt::format("${}\r\n{}\r\n", large.size(), large));
 }
 
+TEST_F(Snapshots, ThatAreLentOutlastLargeDeletionsButOnlyForAMoment) {
+  rig_.machine->set_memory(60 * kMiB);
+  write("SET counter 1");
+  for (int image = 0; image < 5; ++image) write(fmt::format("SET {} {}", image, Bytes(9 * kMiB, 'v')));
+  const SnapshotPtr snapshot = rig_.machine->snapshot();
+  for (int image = 0; image < 5; ++image) log_.write({split(fmt::format("DEL {}", image))});
+  rig_.receive(log_);
+  world_.run_for(20ms);
+  EXPECT_EQ(read(snapshot, "GET counter"), "$1\r\n1\r\n");
+  EXPECT_LT(rig_.play(log_), 300ms);
+  EXPECT_EQ(read(snapshot, "GET counter"), "overtaken");
+}
+
+TEST_F(Snapshots, ThatAreLentOutlastAFlushWhileTheCacheIsShortOfRoom) {
+  write("SET cold 1");
+  rig_.go_cold();
+  rig_.machine->set_memory(4 * kMiB);
+  const SnapshotPtr snapshot = rig_.machine->snapshot();
+  log_.write({split("FLUSHALL"), split("SET large " + Bytes(3 * kMiB, 'v'))});
+  rig_.receive(log_);
+  world_.run_for(20ms);
+  EXPECT_EQ(read(snapshot, "GET cold"), "$1\r\n1\r\n");
+}
+
 TEST_F(Snapshots, ArePublishedOnlyWhileSomeThreadReads) {
   write("SET k 1");
   EXPECT_EQ(read_on_thread("GET k"), "");

@@ -5,6 +5,7 @@
 #include "node/machine/operation.h"
 #include "node/server/commands/hot_keys.h"
 #include "node/server/connection/connection.h"
+#include "node/server/connection/rerun_budget.h"
 #include "node/server/counters.h"
 
 namespace lockstep::server {
@@ -58,6 +59,8 @@ class Home {
   Bytes discarded;
   Bytes trial_reply;
   machine::Operation rerun;
+
+  RerunBudget rerun_budget;
 
   // Requests run for only so long in one turn, however many connections have some.
   bool turn_is_over() const;

@@ -62,6 +62,7 @@ struct Context {
   // Set by a local DBSIZE or RANDOMKEY that has too many overdue keys to pass over. It is run again after a later
   // sweep.
   bool needs_sweep = false;
+  bool can_await_sweep = true;  // a read that is bound to a snapshot cannot
   // The last log time at which the same data gives the same reply. 0 if the reply tells of the time itself.
   UnixMs valid_until = kNever;
   Events* events = nullptr;    // null when nobody here listens

@@ -12,7 +12,8 @@ namespace {
 constexpr uint64_t kKeysNotedSinglyMax = 256;
 constexpr uint64_t kBytesNotedSinglyMax = 256 * kKiB;  // so that all databases together fit the smallest node's limit
 constexpr uint64_t kDueKeysCheckedMax = 2048;
-constexpr UnixMs kSweepsAwaitedMs = 2000;  // mostly they catch up long before, which is far cheaper than counting
+constexpr uint64_t kKeysListedPerLookup = 8;  // in about the same time
+constexpr UnixMs kSweepsAwaitedMs = 2000;     // mostly they catch up long before, which is far cheaper than counting
 constexpr UnixMs kCountedAfterDeadlineMs = 1000;  // by a logged DBSIZE, before behaviour 3
 constexpr size_t kExpiredBytesPerStep = 2 * kMiB;
 constexpr size_t kExpiredFieldsPerStep = 1024;
@@ -269,7 +270,8 @@ uint64_t Database::size() {
   if (due > kDueKeysCheckedMax) {
     const bool is_lone_read = context_->stretch != nullptr;
     if (is_lone_read && contents().first_indexed < now - kSweepsAwaitedMs) return count_by_scan();
-    if (!context_->writable) {
+    if (is_lone_read && !context_->can_await_sweep && keys / kKeysListedPerLookup < due) return count_by_scan();
+    if (!context_->writable && context_->can_await_sweep) {
       (index.count_before(now) > kDueKeysCheckedMax ? context_->needs_sweep : context_->needs_time) = true;
       return keys;
     }

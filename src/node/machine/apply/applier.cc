@@ -16,6 +16,7 @@ constexpr Duration kSliceMax = 4ms;
 constexpr Duration kSliceOfLongOperation = 1ms;
 constexpr Duration kMemoryPollPeriod = 2ms;
 constexpr Duration kSpoolPollPeriod = 200us;
+constexpr Duration kSnapshotPollPeriod = 500us;
 constexpr size_t kBehindOperations = 4096;  // then always the longest, or the node would lose its lease
 // Writes pile up behind a slow disk read, and if all were answered at once, reads would queue behind those replies.
 constexpr Duration kLongWait = 500us;
@@ -90,7 +91,12 @@ bool Applier::apply_until(Instant deadline, bool is_behind) {
 }
 
 bool Applier::may_go_on() {
-  if (queue_.entry_count() == 0 || outgrown_ || (cache_.congested() && !suspended())) return false;
+  if (queue_.entry_count() == 0 || outgrown_) return false;
+  if (!suspended() && cache_.awaits_snapshot()) {
+    pump_->after(kSnapshotPollPeriod);
+    return false;
+  }
+  if (!suspended() && cache_.congested()) return false;
   replies_pile_up_ = replies_pile_up_ && reply_backlog() == Observer::Backlog::kSpooling;
   if (replies_pile_up_) pump_->after(kSpoolPollPeriod);
   return !replies_pile_up_ && (in_entry_ || listener_.takes_entry());

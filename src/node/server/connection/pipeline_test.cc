@@ -61,6 +61,24 @@ TEST_F(Pipelines, ReadsBetweenWritesKeepTheirPlacesAndTheirCounts) {
   EXPECT_EQ(node_.figure("requests_in_flight"), 0);
 }
 
+TEST_F(Pipelines, ReadsThatHaveBecomeCostlyAreNotAllRunWhileApplyWaits) {
+  Bytes fill = "SADD next";
+  for (int member = 0; member < 500; ++member) fill += fmt::format(" m{}", member);
+  client_(fill);
+  front_.stall_log();
+  front_.connect().send("RENAME next today");
+  front_.world.run_for(10ms);
+  for (int round = 0; round < 200; ++round) client_.send("INCR views; SINTERCARD 2 today today");
+  client_.send("DEL x");
+  front_.world.run_for(10ms);
+  const uint64_t trials = node_.reads;
+  uint64_t reruns = 0;
+  front_.after_each_request = [&] { reruns = node_.reads - trials; };
+  front_.stall_log(false);
+  for (int round = 1; round <= 200; ++round) ASSERT_EQ(client_.receive(2), fmt::format("{}; 500", round));
+  EXPECT_LT(reruns, 100);
+}
+
 TEST_F(Pipelines, AReadBetweenWritesSharesTheDoubtOfTheWriteBehindIt) {
   client_("SET n 0");
   front_.stall_log();

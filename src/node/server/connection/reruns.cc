@@ -91,6 +91,7 @@ bool Pipeline::settle_at(const Point& point, TriedRead& read, uint64_t& units) {
     return true;
   }
   if (units >= kUnitsAtOneGo || (point.is_past && !point.snapshot)) return false;
+  if (home_->rerun_budget.is_spent(clients_.coarse_now())) return false;
   read.waiter.snapshot = point.snapshot;
   View reply;
   machine::Outcome outcome;
@@ -98,6 +99,8 @@ bool Pipeline::settle_at(const Point& point, TriedRead& read, uint64_t& units) {
   read.waiter.snapshot.reset();
   read.waiter.hold.reset();  // it may be long until it is run again
   units += result == Read::kLong ? kUnitsAtOneGo : outcome.units + 1 + reply.size() / kKiB;
+  if (home_->is_loop())
+    home_->rerun_budget.spend(result == Read::kLong ? kUnitsAtOneGo : outcome.units, read.units, clients_.coarse_now());
   // By this node's clock it might tell a later time than the requests behind it.
   const bool tells_time = result == Read::kDone && outcome.valid_until == 0 && !read.is_timely;
   read.awaits_point = result == Read::kNeedsLog || tells_time;

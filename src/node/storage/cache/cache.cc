@@ -386,7 +386,9 @@ bool Cache::is_held_back(const ChangeBatch& batch) {
   if (!held_back_since_) held_back_since_ = loop_.now();
   if (batch.removals_until <= stored_removals_until_) return false;
   const bool can_wait = !write_is_late() && loop_.now() < *held_back_since_ + kHeldBackMax;
-  return can_wait || rescue_erased((*oldest)->number(), batch.removals_until);
+  const auto is_spared = [&](const auto* each) { return each->number() < batch.removals_until && each->is_spared(); };
+  return can_wait || rescue_erased((*oldest)->number(), batch.removals_until) ||
+         std::ranges::any_of(snapshots, is_spared);
 }
 
 // Loads what the snapshots in this range see and the store is about to forget, while the old versions have room to

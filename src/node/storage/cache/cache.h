@@ -99,6 +99,10 @@ class Cache final : private store::Store::Reader {
   // amount.
   bool congested() const { return is_crowded(8) || overflow_.files_to_drain() > 1; }
   bool nearly_congested() const { return is_crowded(6); }
+  // Change no more until a spared snapshot has ended, and keep asking. Not inside a transaction.
+  bool awaits_snapshot() {
+    return (held_back_since_ && congested()) || (versions_.memory_bytes() > version_bytes_max() && spares_versions());
+  }
   // Whether the write under way keeps so much memory waiting that it had better end soon.
   bool write_is_late() const {
     return is_crowded(5) || batch_bytes_ > budget_bytes_ / 3 || awaits_write() || overflow_.files_to_drain() > 0;
@@ -252,7 +256,8 @@ class Cache final : private store::Store::Reader {
   size_t outdated_bytes() const { return versions_.memory_bytes() + epochs_.retired_bytes(); }
   void shrink();
   void shrink_at_leisure();
-  void reclaim();  // frees what only snapshots and readers have kept
+  void reclaim();          // frees what only snapshots and readers have kept
+  bool spares_versions();  // past their limit
   size_t steps_max() const;
   bool shrink_to(size_t bytes, size_t slack_bytes, size_t steps_at_leisure);
   bool compact(int slabs_at_leisure);

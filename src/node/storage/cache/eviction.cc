@@ -76,6 +76,12 @@ void Cache::reclaim() {
   outdated_bytes_kept_ = std::min(outdated_bytes_kept_, outdated_bytes_left_);
 }
 
+bool Cache::spares_versions() {
+  reclaim();
+  return versions_.memory_bytes() > version_bytes_max() && !versions_.snapshots().empty() &&
+         versions_.snapshots().front()->is_spared();
+}
+
 size_t Cache::used_bytes() const {
   return queues_[kProbation].bytes() + queues_[kMain].bytes() + queues_[kLeaving].bytes() + queues_[kSpare].bytes() +
          batch_bytes_ + table_bytes_ + ghosts_.memory_bytes() + changed_.memory_bytes() + load_bytes_ +

@@ -14,6 +14,10 @@ void Footprint::add(const store::Key& key) {
   if (bytes_.size() + key.name.size() < kBytesMax) Encoder(bytes_).varint(uint64_t{key.space} * 2).string(key.name);
 }
 
+void Footprint::add_glanced(const store::Key& key) {
+  if (glanced_.insert(mark_of(key)).second) add(key);
+}
+
 void Footprint::add(const Range& range, uint64_t next) {
   // A cursor is a rounded hash, so the next step of a scan begins a little before the end of the last.
   const bool goes_on = range_ && range_->space == range.space && range_->from <= range.from && range.from <= next_;

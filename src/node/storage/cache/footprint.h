@@ -2,6 +2,8 @@
 // every node, so another can fetch them side by side (Hold::fetch). docs/formats/operations.md has the bytes.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include "node/storage/cache/footprint_limit.h"
 
 namespace lockstep::cache {
@@ -19,6 +21,7 @@ class Footprint {
   };
 
   void add(const store::Key& key);
+  void add_glanced(const store::Key& key);      // unless it has been before
   void add(const Range& range, uint64_t next);  // `next` is where a scan would go on
   Bytes take();
   void add(Mark mark) { marks_.push_back(mark); }  // of a scan
@@ -32,6 +35,7 @@ class Footprint {
 
   Bytes bytes_;
   std::vector<Mark> marks_;
+  absl::flat_hash_set<Mark> glanced_;
   std::optional<Range> range_;
   uint64_t next_ = 0;
 };

@@ -47,6 +47,21 @@ TEST_F(Glance, ThatIsChargedLeavesTheRunColdEvenIfTheRecordArrivesMeanwhile) {
   txn_.abort();
 }
 
+// Or a preflight would end at the work limit before its write does, with a plan that the write can only leave.
+TEST_F(Glance, IsListedOnceInAFootprintAndStillCostsNothing) {
+  rig_.get("0");
+  begin();
+  Footprint footprint;
+  txn_.note_into(footprint);
+  txn_.glance(kSpace, "0");
+  EXPECT_TRUE(txn_.peek(store::Key::of(kSpace, "0")));
+  EXPECT_EQ(txn_.units() + txn_.bytes() + txn_.records_met(), 0);
+  txn_.abort();
+  Footprint expected;
+  expected.add(store::Key::of(kSpace, "0"));
+  EXPECT_EQ(footprint.take(), expected.take());
+}
+
 TEST_F(Glance, AtAMissThatHasArrivedAndLeftAgainStartsAReadThatEnds) {
   begin();
   txn_.find(kSpace, "0");

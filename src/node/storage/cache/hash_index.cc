@@ -109,6 +109,7 @@ void HashIndex::remove_from(Part& part, uint32_t gap) {
 }
 
 void HashIndex::insert(Item* item) {
+  vacancies_.occupy(item->hash);
   OldVersion* chain = chains_without_latest_ > 0 ? newest_old_version(*item) : nullptr;
   if (chain == nullptr) return add(item->hash, Cell::of(item));
   chain->latest.store(item, std::memory_order_release);
@@ -116,6 +117,7 @@ void HashIndex::insert(Item* item) {
 }
 
 void HashIndex::replace(const Item* old, Item* item) {
+  vacancies_.occupy(item->hash);
   const auto [cell, at] = place_of(*old);
   CHECK(cell.seen_by(kLatest) == old);
   if (cell.has_chain()) return cell.chain()->latest.store(item, std::memory_order_release);
@@ -137,6 +139,7 @@ OldVersion* HashIndex::newest_old_version(const Item& named) const {
 
 void HashIndex::link(OldVersion* version) {
   const Item& named = *version->item.load();
+  vacancies_.occupy(named.hash);
   const auto [cell, at] = place_of(named);
   version->latest.store(cell.seen_by(kLatest), std::memory_order_relaxed);
   if (cell.has_chain()) {
@@ -175,6 +178,25 @@ void HashIndex::visit(uint64_t from, uint64_t last, Visitor<void(const Item&)> v
     const Item* item = cell.seen_by(snapshot);
     if (item != nullptr && item->hash >= from && item->hash <= last) visit(*item);
   }
+}
+
+void HashIndex::visit_for_scan(uint64_t from, uint64_t last, Visitor<void(const Item&)> visit, SnapshotNumber snapshot,
+                               Visitor<bool(const Item&)> is_idle) {
+  if (!is_split()) return this->visit(from, last, visit, snapshot);
+  const Vacancies::Stretches skipped = vacancies_.in_part(from);
+  if (~skipped == 0) return;
+  Vacancies::Stretches vacant = Vacancies::within(from, last);
+  const Cells cells = part_of(from).cells();
+  for (uint32_t at = 0; at < cells.size; ++at) {
+    const Cell cell = cells.get(at);
+    if (cell.word == 0 || cell.tag() < tag_of(from) || cell.tag() > tag_of(last)) continue;
+    const Vacancies::Stretches stretch = Vacancies::stretch_of(cell.tag() << (64 - kPartBits - kTagBits));
+    if ((skipped & stretch) != 0) continue;
+    const Item* item = cell.seen_by(snapshot);
+    if (cell.has_chain() || item->present != 0 || item->loading != 0 || !is_idle(*item)) vacant &= ~stretch;
+    if (item != nullptr && item->hash >= from && item->hash <= last) visit(*item);
+  }
+  vacancies_.add(from, vacant);
 }
 
 }  // namespace lockstep::cache

@@ -9,12 +9,13 @@
 
 #include "node/storage/cache/epochs.h"
 #include "node/storage/cache/old_version.h"
+#include "node/storage/cache/vacancies.h"
 
 namespace lockstep::cache {
 
 class HashIndex {
  public:
-  static constexpr int kPartBits = 10;
+  static constexpr int kPartBits = Vacancies::kPartBits;
   static constexpr size_t kUsualBytes = 192;
 
   HashIndex() = default;  // one that stays empty
@@ -69,6 +70,13 @@ class HashIndex {
   uint64_t part_end(uint64_t hash) const { return hash | (~uint64_t{0} >> (is_split() ? kPartBits : 0)); }
   // In no order. Both ends are included, and lie in one part.
   void visit(uint64_t from, uint64_t last, Visitor<void(const Item&)> visit, SnapshotNumber snapshot = kLatest) const;
+  // The same, but it may leave out an absent record of which `is_idle` has said, in this call or an earlier one, that
+  // no transaction has it open. So whoever opens one has to say so.
+  void visit_for_scan(uint64_t from, uint64_t last, Visitor<void(const Item&)> visit, SnapshotNumber snapshot,
+                      Visitor<bool(const Item&)> is_idle);
+  void note_opened(const Item& item) {
+    if (item.present == 0) vacancies_.occupy(item.hash);
+  }
 
  private:
   static constexpr int kPointerBits = 44;  // user addresses are below 2^47, and these are 8-byte aligned
@@ -164,6 +172,7 @@ class HashIndex {
   Epochs* epochs_ = nullptr;
   size_t* total_bytes_ = nullptr;
   size_t chains_without_latest_ = 0;
+  Vacancies vacancies_;
 };
 
 }  // namespace lockstep::cache

@@ -64,20 +64,22 @@ inline void Read::meet(Item* item) {
 }
 
 std::optional<View> Read::peek(const store::Key& key) {
-  if (footprint_ != nullptr) return std::nullopt;  // a footprint must list it
   const Slot* slot = opened_.find(key);
   const Item* item = slot != nullptr ? slot->item : snapshot_->peek(key);
-  return item != nullptr && item->loading == 0 && !Stub::is(*item) ? std::optional(item->value()) : std::nullopt;
+  if (item == nullptr || item->loading != 0 || Stub::is(*item)) return std::nullopt;
+  if (footprint_ != nullptr && slot == nullptr) footprint_->add_glanced(key);
+  return item->value();
 }
 
-// Only a run whose charges do not count may open the record: a dry one, or one that is cold by it.
+// Only a run whose charges do not count may open the record: one that is cold by it. A preflight's do count, since it
+// must not reach the work limit before its write does.
 View Read::glance(Space space, View name) {
   const store::Key key = store::Key::of(space, name);
   const auto opened_value = [&] { return open_needed(space, name, {}).item->value(); };
   if (Slot* slot = working_set_.is_begun() ? opened_.find(key) : nullptr) working_set_.shedder().restore(*slot);
   do {
     if (const std::optional<View> value = peek(key)) return *value;
-    if (footprint_ != nullptr || !snapshot_->may_load() || !snapshot_->is_cached(space)) return opened_value();
+    if (!snapshot_->may_load() || !snapshot_->is_cached(space)) return opened_value();
   } while (fetcher_.wait_to_glance(key));
   // The charge may pause, and the record arrive meanwhile. This run has still paid what a hot one does not.
   const absl::Cleanup is_cold = [this] { fetcher_.make_cold(); };

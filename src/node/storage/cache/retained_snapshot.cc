@@ -3,12 +3,18 @@
 #include "node/storage/cache/fetcher.h"
 
 namespace lockstep::cache {
+namespace {
+
+constexpr Duration kSpared = 250ms;  // for a client thread to get its core, and for a few reads of a slow disk
+
+}  // namespace
 
 RetainedSnapshot::RetainedSnapshot(Cache& cache, Task on_revoked)
     : Snapshot(cache), total_(cache.total()), on_revoked_(std::move(on_revoked)) {
   for (const auto& [id, state] : cache.spaces_) {
     if (state->size.records > 0) spaces_.push_back({id, state->size, state.get()});
   }
+  std::ranges::sort(spaces_, {}, &SeenSpace::id);
   cache.versions_.add(*this);
 }
 
@@ -18,6 +24,10 @@ void RetainedSnapshot::detach() {
 }
 
 void RetainedSnapshot::rest(std::span<const uint64_t> hashes) { cache().versions_.rest(*this, hashes); }
+
+void RetainedSnapshot::hold_back_removals() { spared_until_ = cache().loop_.now() + kSpared; }
+
+bool RetainedSnapshot::is_spared() const { return spared_until_ && !revoked() && cache().loop_.now() < *spared_until_; }
 
 void RetainedSnapshot::lose_space(Space space) {
   if (const SeenSpace* seen = find_space(space)) std::atomic_ref(seen->state_until_lost).store(nullptr);
@@ -61,6 +71,7 @@ Snapshot::Found RetainedSnapshot::locate(const store::Key& key, Lookup lookup, F
     if (item == nullptr && fetcher.explores() && !known_absent && cache().may_be_stored(key)) return {};
     if (item == nullptr) item = cache().admit(*state, key, known_absent);
     if (item->unread != 0 && !cache().load_erased(*item)) fail(fetcher);
+    state->table.note_opened(*item);
   } while (item->loading != 0 && fetcher.wait_for(key, lookup.expect));
   return {.item = item, .known_absent = known_absent};
 }

@@ -25,9 +25,11 @@ class RetainedSnapshot final : public Snapshot {
   // until a writer opens one of those.
   void rest(std::span<const uint64_t> hashes);
   // What is dropped or erased unread stays readable until the store is told. For this snapshot's sake that is put off,
-  // by a few seconds at most.
-  void hold_back_removals() { holds_back_removals_ = true; }
-  bool holds_back_removals() const { return holds_back_removals_; }
+  // by a few seconds at most. For long enough to make a short read it is also *spared*: if memory is short, writes wait
+  // for it to end.
+  void hold_back_removals();
+  bool holds_back_removals() const { return spared_until_.has_value(); }
+  bool is_spared() const;
   void lose_space(Space space);  // that has been dropped, before the store is told
 
   // It kept too much memory from others, or its reader wanted what the store has removed.
@@ -55,8 +57,8 @@ class RetainedSnapshot final : public Snapshot {
   };
 
   const SeenSpace* find_space(Space space) const {  // null if it was empty
-    const auto* found = std::ranges::find(spaces_, space, &SeenSpace::id);
-    return found != spaces_.end() ? found : nullptr;
+    const auto* found = std::ranges::lower_bound(spaces_, space, {}, &SeenSpace::id);
+    return found != spaces_.end() && found->id == space ? found : nullptr;
   }
   SpaceState* cached_space(Space space, Fetcher& fetcher) override;
   Found locate(const store::Key& key, Lookup lookup, Fetcher& fetcher);
@@ -64,13 +66,13 @@ class RetainedSnapshot final : public Snapshot {
   [[noreturn]] void fail(Fetcher& fetcher) override;
 
   std::atomic<bool> revoked_ = false;
-  absl::InlinedVector<SeenSpace, 8> spaces_;
+  absl::InlinedVector<SeenSpace, 8> spaces_;  // by id
   SpaceSize total_;
   Task on_revoked_;
   OldVersions kept_;  // that no later snapshot sees
   absl::InlinedVector<uint64_t, 2> resting_on_;
   int readers_ = 0;
-  bool holds_back_removals_ = false;
+  std::optional<Instant> spared_until_;
   bool detached_ = false;
 };
 

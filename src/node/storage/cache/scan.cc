@@ -11,6 +11,7 @@ constexpr size_t kListedPerRecordMet = 32;         // about as many as one disk 
 constexpr size_t kBytesPerPart = 256;              // of the table, even an empty one
 constexpr uint64_t kDiskBytesPerScan = 32 * kKiB;  // the store makes only a few at a time
 constexpr uint64_t kListedBytesMax = 4 * kKiB;     // of one record; the rest of a large one is skipped
+constexpr uint64_t kErasedPerUnit = 4;
 constexpr size_t kListedMin = 32;
 constexpr uint64_t kLastHash = ~uint64_t{0};
 
@@ -107,8 +108,10 @@ uint64_t Read::scan(Space space, uint64_t from, size_t count, Visitor<void(View 
     charge(0);  // not before, since it may evict what `found` points to
     if (end == kLastHash) break;
   }
-  charge_pass((((chosen.size() < count ? kLastHash : next - 1) - start) >> (64 - HashIndex::kPartBits)) *
-              kBytesPerPart);
+  const uint64_t parts = ((chosen.size() < count ? kLastHash : next - 1) - start) >> (64 - HashIndex::kPartBits);
+  charge_pass(parts * kBytesPerPart);
+  // It has passed its share of what the transaction has erased.
+  if (prices().searches) charge((parts * erasures() >> HashIndex::kPartBits) / kErasedPerUnit);
   if (footprint_ != nullptr) footprint_->add({space, start, chosen.size()}, next);
   count_records(1 + chosen.size() / kListedPerRecordMet);
   chosen.visit(visit);

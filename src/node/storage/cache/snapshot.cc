@@ -30,15 +30,16 @@ std::optional<Snapshot::Reach> Snapshot::list(const Wanted& wanted, const ReadSe
   static const Window kNothingMore;
   const Space space = wanted.space;
   const uint64_t from = wanted.from;
-  const SpaceState* state = &or_empty(cached_space(space, fetcher));
-  const bool whole = state->is_all_cached() && !fetcher.cold();
+  SpaceState* cached_state = cached_space(space, fetcher);
+  const bool whole = or_empty(cached_state).is_all_cached() && !fetcher.cold();
   if (!whole && !may_load()) fetcher.give_up();
   const Window* window = whole ? &kNothingMore : cache_.windows_.showing(space, from);
   while (window == nullptr) {
     if (!fetcher.wait_for_listing(space, from, wanted.records_from_disk)) return std::nullopt;
-    state = &or_empty(cached_space(space, fetcher));
+    cached_state = cached_space(space, fetcher);
     window = cache_.windows_.showing(space, from);
   }
+  const SpaceState* state = &or_empty(cached_state);
   const uint64_t last = std::min({state->table.part_end(from), window->last, wanted.last});
 
   const auto seen = [&](const store::Key& key, const Item* cached) {
@@ -55,7 +56,8 @@ std::optional<Snapshot::Reach> Snapshot::list(const Wanted& wanted, const ReadSe
     if (item->present != 0) records.push_back({item->hash, item->name(), Window::head_of(*item)});
   };
   records.clear();
-  state->table.visit(from, last, add, number_);
+  const auto is_idle = [&](const Item& item) { return !cache_.is_open(item) && !cache_.pins_.contains(item.hash); };
+  if (cached_state != nullptr) cached_state->table.visit_for_scan(from, last, add, number_, is_idle);
   if (is_lost) fail(fetcher);
   for (auto at = window->heads.lower_bound({from, {}}); at != window->heads.end() && at->first.first <= last; ++at) {
     const auto& [hash, name] = at->first;
@@ -107,6 +109,7 @@ Snapshot::Found LiveSnapshot::open(const store::Key& key, Lookup lookup, Fetcher
   do {
     item = cache().find_or_admit(state, key, lookup);
   } while (item->loading != 0 && fetcher.wait_for(key, lookup.expect));
+  state.table.note_opened(*item);
   cache().versions_.wake_for(key.hash);
   return {.item = item, .known_absent = lookup.expect == Lookup::Expect::kAbsent};
 }

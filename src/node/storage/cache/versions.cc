@@ -109,7 +109,7 @@ void Versions::limit_to(size_t bytes) {
   while (bytes_ > bytes) {
     if (!is_settled()) {
       settle(1);
-    } else if (!snapshots_.front()->revoked()) {
+    } else if (!snapshots_.front()->revoked() && !snapshots_.front()->is_spared()) {
       snapshots_.front()->revoke();
     } else {
       return;  // its reader is about to end

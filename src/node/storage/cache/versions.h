@@ -43,7 +43,7 @@ class Versions {
 
   void settle(size_t count);  // passes on or removes so many versions of snapshots that have ended
   bool is_settled() const { return unsettled_.empty(); }
-  void limit_to(size_t bytes);  // by revoking the oldest snapshots
+  void limit_to(size_t bytes);  // by revoking the oldest snapshots, up to one that is spared
   size_t memory_bytes() const { return bytes_; }
 
  private:

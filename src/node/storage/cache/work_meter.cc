@@ -57,6 +57,11 @@ void WorkMeter::pause() {
   if (pause_ && !gave_up_ && !pause_()) give_up();
 }
 
+void WorkMeter::pause_owing(uint64_t units) {
+  if (units_ + units > patience_.units) give_up();
+  pause();
+}
+
 void WorkMeter::pause_and_carry_on() {
   if (pause_) pause_();
 }

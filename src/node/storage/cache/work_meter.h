@@ -30,7 +30,7 @@ class WorkMeter {
     bool passes = true;         // from behaviour 2; see `charge_pass`
     bool huge_records = false;  // from behaviour 3
     bool large_jobs = false;    // from behaviour 4: commands give back what they no longer hold
-    bool searches = false;      // from behaviour 5; see `charge_search`
+    bool searches = false;      // from behaviour 5: `charge_search`, and what scans and matches do in vain
   };
 
   WorkMeter() = default;
@@ -102,7 +102,8 @@ class WorkMeter {
     records_met_ += records;
     if (records_met_ > limit_.records) throw OverWorkLimit{};
   }
-  [[noreturn]] void exceed_records();  // as if it had met one too many
+  void count_erasure() { ++erasures_; }  // once for each record
+  [[noreturn]] void exceed_records();    // as if it had met one too many
   void count_disk_bytes(uint64_t bytes) {
     disk_bytes_ += bytes;
     if (disk_units() > limit_.disk_units) throw OverWorkLimit{};
@@ -118,6 +119,7 @@ class WorkMeter {
   uint64_t peak_bytes() const { return std::max(peak_bytes_, bytes_ + idle_bytes_); }  // of both together
   // Those that were there before the operation, or are cold. One that a scan only lists counts for a fraction.
   uint64_t records_met() const { return records_met_; }
+  uint64_t erasures() const { return erasures_; }
   // What its writes and scans may cost the disk, if none of it is in memory. Only an allowance limits this.
   uint64_t disk_units() const { return disk_bytes_ / kDiskBytesPerUnit; }
   // How far a scan gets past the limit depends on what is in memory, so that must not be counted.
@@ -131,7 +133,7 @@ class WorkMeter {
   void lift_limit() { set_limit({UINT64_MAX, UINT64_MAX}); }  // for bounded bookkeeping after the work is done
   bool is_lifted() const { return limit_.bytes == UINT64_MAX; }
   void restart_limit(const WorkLimit& limit) {
-    units_ = bytes_ = scratch_bytes_ = records_met_ = disk_bytes_ = 0;
+    units_ = bytes_ = scratch_bytes_ = records_met_ = erasures_ = disk_bytes_ = 0;
     set_limit(limit);
   }
 
@@ -155,9 +157,10 @@ class WorkMeter {
 
   // This is called every few hundred units, and may let others run. It returns false to give up.
   void pause_with(Callback<bool()> pause) { pause_ = std::move(pause); }
-  void pause();               // for long work that was charged beforehand
-  void pause_and_carry_on();  // for work that has to be finished in any case
-  auto pausing(auto less) {   // makes a comparison with which a long sort pauses
+  void pause();                      // for long work that was charged beforehand
+  void pause_and_carry_on();         // for work that has to be finished in any case
+  void pause_owing(uint64_t units);  // for long work that is charged at its end, and has come to so much
+  auto pausing(auto less) {          // makes a comparison with which a long sort pauses
     return [this, less](const auto& left, const auto& right) {
       if (++comparisons_ % kComparisonsBetweenPauses == 0) pause();
       return less(left, right);
@@ -193,6 +196,7 @@ class WorkMeter {
   uint64_t peak_bytes_ = 0;  // before they last fell
   uint64_t bytes_max_ = 0;
   uint64_t records_met_ = 0;
+  uint64_t erasures_ = 0;
   uint64_t disk_bytes_ = 0;
   uint32_t comparisons_ = 0;
   WorkLimit limit_;

@@ -101,6 +101,7 @@ class Write {
     uint32_t first_stretch = 0;  // of the first of those
     bool is_revised = false;     // a rollback may have to undo a later one, and not the first
     bool edited_original = false;
+    bool has_erased = false;
     // Since the last savepoint or rollback, which `stretch` counts.
     bool saved_whole = false;  // one undo holds all of its value, so further writes need none
     uint32_t stretch = 0;

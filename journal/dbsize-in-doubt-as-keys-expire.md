@@ -1,0 +1,9 @@
+# A pipelined DBSIZE got INDOUBT as keys expired
+
+**Found by** a tester of reads among writes (a model), with 5,000 keys that had one deadline.
+
+**Cause.** Past 2,048 overdue keys, `DBSIZE` waits for a sweep. A read on a snapshot cannot, and was given up. So was `RANDOMKEY` among many overdue keys.
+
+**Fix.** On a snapshot both go on. `DBSIZE` opens the overdue keys, or lists all keys if over an eighth are overdue.
+
+**Test.** `NearADeadline.AReadOnASnapshotDoesNotWaitForASweep`. The tester's case had none in doubt among 1.5 million reads.

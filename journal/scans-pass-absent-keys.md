@@ -1,0 +1,19 @@
+# Scans passed absent keys for nothing
+
+**Found by** a tester of large jobs (a model). After a million `DEL`s of absent keys, a script with 300 `KEYS` over three keys held all writes for 6 s.
+
+**Cause.** The cache keeps an item for each key that it knows to be absent. A scan touched them all, and cannot be charged for them, since they differ between nodes.
+
+**Fix.** The first scan marks each 65,536th of the table that holds only such items as vacant, and later ones skip it, until a record there is opened or added. So a lookup costs later scans one stretch, once.
+What an operation has erased itself stays open, and cannot be skipped. But that is the same on all nodes, so from behaviour 5 its scans pay for it.
+
+| also weighed | why not |
+| --- | --- |
+| Evicting absent items past some share | Those of a mass deletion have to stay until the next checkpoint |
+| A bit in each cell | A scan still reads all cells, and a write in place does not touch its cell |
+| Remembering empty ranges in the transaction | A pipeline of scripts with one scan each gains nothing |
+| Charging for all open records | A short run keeps absent ones open and a long one does not, so nodes would differ |
+
+**Cost.** 8 KB for each large table that has been scanned. A record still shares its stretch with absent ones: 15 for each million.
+
+**Tests.** `Cost.OfAScanDoesNotGrowWithTheAbsentKeysInTheCache`, `Cost.OfAScanCountsTheKeysThatItsScriptHasErased` and `Vacancies.*`. In the tester's case bystanders now wait 0.2 s.
