@@ -10,6 +10,6 @@ Found by: an engineer (a model), by reading, as [what was left](one-wrong-clock-
 
 **Cost.** After a pause of the leader, writes can wait for one more round.
 
-**What is left.** A new leader takes its voters' readings at once, so that its first entry has the present time. Two machines' clocks that are wrong in turn within that one election still count together.
+**What was left.** The same within one election, which has [since been mended](clocks-wrong-in-turn-in-an-election.md).
 
 **Test.** `Clocks.NorDoesAWordThatIsStillOnItsWay`.

@@ -9,6 +9,6 @@ Found by: a tester of the log (a model), on the real system.
 **Fix.** Such a failure is damage to the base, so the replica copies the log afresh. A missing file cannot count as damage, since directories of 0.3.0 have none.
 So the leader logs the dropped nodes again before it admits a restarted replica. Moving the lists into `base` would be simpler, but earlier releases could not open that.
 
-**What is left.** If the file is deleted, and that replica then wins a recovery before any leader has admitted it, it does not know of the dropped nodes.
+**What was left.** A deleted file, which has [since been mended](missing-crew-file.md).
 
 **Tests.** `Crew.ADamagedListOfItIsNotTakenForAnEmptyOne` and `NorIsAMissingOne`.

@@ -10,6 +10,6 @@ Found by: a reading of this journal (by a model), and shown on the real system b
 
 **Cost.** In the middle of an upgrade from 0.4.0, the running replicas must be upgraded before an order.
 
-**What is left.** A replica that returns after the order, and still runs 0.4.0 once it has trimmed it, can let such a node in until it is upgraded.
+**What was left.** A replica of 0.4.0 that returns after the order, which has [since been mended](older-replica-returns-after-the-order.md).
 
 **Tests.** `GivenUp.AReplicaThatHasForgottenAnOrderLearnsItFromTheOthers` and `test_recover_refuses_beside_a_replica_that_would_forget_the_order`.

@@ -6,8 +6,10 @@
 **Cause.** A rebuild's entries are the only ones that no leader stamps. They got the latest time that the log or a calling node
 knew. Barriers are not stored, so when every replica had restarted, and the node with the last barrier too, that time was lost.
 
-**Fix.** The entries get the replica's wall clock, but at most half of the command's wait past the time that is known. So much time
-has passed for certain, and one fast clock expires nothing. The wall clock alone would have let it.
+**First fix.** The entries got the replica's wall clock, but at most 4 s past the time that was known. A review (by a model) saw that this fails if
+that clock is far behind, or if an absent node had a much later barrier. After 30 idle seconds, the simulation showed steps of 26 and 30 s.
 
-**What is left.** The step remains if that replica's clock is behind by the whole outage, or if the absent node's last barrier is
-later than all that is known by more than the bound.
+**Fix.** The command has every replica's wall clock, and gives the order the time that a majority has reached. That is the leader's own rule. The order's epoch goes by it too.
+A command or replica of an older release goes by the time that is known, as before.
+
+**Test.** `GivenUp.NorIsTheTimeOfABarrierThatOnlyAnAbsentNodeHad`.

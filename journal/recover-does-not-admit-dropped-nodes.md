@@ -10,5 +10,6 @@ Found by: a tester of the log (a model), on the real system.
 
 **Cost.** This needs more of the operator's word, and the command says so. If zone b's nodes still run, they can later bear witness for b's replica and an emptied c, and that log lacks what a's nodes acknowledged.
 No rule can prevent it: b and c then see just what they see when a is lost and c's disk is replaced, where they must go on.
+So the order now [wants evidence](recover-takes-silence-for-evidence.md) that one of them has ended.
 
 **Test.** `LostZone.OneAlsoAdmitsNodesThatWereDroppedAndReturnAsTheOthersDie`.

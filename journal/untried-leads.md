@@ -6,8 +6,7 @@ A lead comes from reading the code unless it says *seen*. Those marked *0.5.0* w
 ## The log
 
 - Removing a node while another's move is pending may leave a phantom member (`discharge`). This was noted before [directories had labels](moves-leave-phantoms.md).
-- `checkpoints_on_distinct_disks` ignores a waiting node whose origin is another address, so [the small replica's deadlock](small-replica-keeps-nodes-out.md) should remain if rebooted nodes also move.
-- Nodes that were seeded from a copy share a label for good, so [one's old directory may evict another](old-directory-evicts-another-node.md).
+- Nodes that were seeded from a clone of a whole disk share a label for good, so [one's old directory may evict another](old-directory-evicts-another-node.md).
 - `Reckoning::gap_` has no end of life while it is unjudged. Try a second fault after a clock jump that nobody reported on.
 - *Seen once:* a step of the round trip from 150 to 250 ms gave seconds of `CLUSTERDOWN`. At 380 ms a bounce would probably put a watched transaction in doubt.
 - The state's time can be 50 ms past its entry's, and exports and `restore` by time compare the two.

@@ -123,7 +123,10 @@ def test_recover_ends_the_wait_for_a_replica_and_a_node_that_are_lost(make_clust
     wait_until(lambda: cluster.client(0)("STRICT", "EXISTS", "before") == 1)
 
 
-def test_a_node_with_writes_that_recover_gave_up_is_refused_even_once_the_log_is_trimmed(make_cluster):
+@pytest.mark.parametrize("old_replica_returns", [False, True])
+def test_a_node_with_writes_that_recover_gave_up_is_refused_even_once_the_log_is_trimmed(
+    make_cluster, old_replica_returns
+):
     cluster = make_cluster(log_flags=["--retain", "4mb"])
     lost, kept = cluster.nodes[2], [*cluster.logs[:2], *cluster.nodes[:2]]
     for member in reversed(cluster.members):
@@ -144,10 +147,17 @@ def test_a_node_with_writes_that_recover_gave_up_is_refused_even_once_the_log_is
         return states(cluster, "nodes").count("serving") == 2
 
     wait_until(serves_after_an_order)
+    if old_replica_returns:
+        set_program(release("0.4.0"), cluster.logs[2])
+        cluster.logs[2].start()
+        wait_until(lambda: states(cluster, "logs").count("follower") == 2)
     past_the_lost_writes = cluster.status()["commit"] + 100
     value = random.Random(0).randbytes(100_000)
     while cluster.status()["first"] < past_the_lost_writes:
         wait_until(lambda: all(cluster.client().ask("SET", "filler", value) == "OK" for _ in range(20)))
+    wait_until(
+        lambda: all(cluster.client().ask("SET", "filler", value) == "OK" for _ in range(20))
+    )  # followers trim too
     lost.start()
     assert lost.wait() == 3
 

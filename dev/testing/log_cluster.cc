@@ -73,8 +73,8 @@ void LogCluster::boot_node(size_t i) {
                             .behaviour_version = shape_.behaviour_version};
     feed::ClientOptions options{.replicas = addresses_, .self = self, .directory_id = directory_id};
     if (shape_.labelled)
-      options.origin = std::make_shared<feed::Origin>(env.disk, Bytes(ToyNode::kDirectory), env.loop.entropy(),
-                                                      [](Task write) { write(); });
+      options.origin = std::make_shared<feed::Origin>(env.disk, Bytes(ToyNode::kDirectory), /*birth=*/0,
+                                                      env.loop.entropy(), [](Task write) { write(); });
     if (frozen_node_lists_.contains(i)) options.replicas = frozen_node_lists_[i];
     return std::make_unique<ToyNode>(env, ledger_, std::move(options));
   });

@@ -11,4 +11,7 @@ Bytes boot_id();
 // A clone of the whole machine differs only in being another boot, so it shows only in a number that ends with that.
 Result<uint64_t> directory_id(View directory, bool ends_with_boot);
 
+// One that also stays the same when the disk moves to another machine. Only a clone of the whole disk shares it.
+Result<uint64_t> directory_birth(View directory);
+
 }  // namespace lockstep::io

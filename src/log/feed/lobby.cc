@@ -13,6 +13,7 @@ namespace {
 constexpr Duration kGreetSoonest = 50ms;
 constexpr Duration kGreetLatest = 300ms;
 constexpr Duration kRedialAfter = 1200ms;
+constexpr Duration kAliasRedialledEvery = 3s;  // longer than a dial may take
 constexpr Duration kSilentAfter = 1s;
 constexpr Duration kRegisterInterval = 100ms;
 
@@ -43,6 +44,16 @@ bool Lobby::all_heard() const {
 
 bool Lobby::has_heard_enough() const { return all_heard() || self_.loop.now() - opened_at_ > kSilentAfter; }
 
+std::unique_ptr<ServiceCall> Lobby::dial(const Address& replica) {
+  return std::make_unique<ServiceCall>(self_.loop, self_.endpoint, replica, static_cast<ServiceCall::Listener&>(*this));
+}
+
+void Lobby::say_hello(ServiceCall& call) {
+  // A replica that has not answered may yet be refused as too old, and would take a member's origin for the time.
+  const bool understood = !self_.joined() || call.has_answered();
+  call.send(Hello{self_.caller, self_.vitals, understood ? self_.origin : 0});
+}
+
 void Lobby::greet() {
   const auto forgotten = [&](const auto& each) { return std::ranges::count(self_.replicas, each.first) == 0; };
   std::erase_if(lines_, forgotten);
@@ -51,18 +62,30 @@ void Lobby::greet() {
     Line& line = lines_[replica];
     if (!line.call || line.call->silent_for(kRedialAfter)) {
       offers_.erase(replica);
-      line.call = std::make_unique<ServiceCall>(self_.loop, self_.endpoint, replica,
-                                                static_cast<ServiceCall::Listener&>(*this));
+      line.call = dial(replica);
     }
-    // A replica that has not answered may yet be refused as too old, and would take a member's origin for the time.
-    const bool understood = !self_.joined() || line.call->has_answered();
-    line.call->send(Hello{self_.caller, self_.vitals, understood ? self_.origin : 0});
+    say_hello(*line.call);
+    redial_alias(line);
   }
   greet_->after(interval_ + Duration(self_.rng.below(interval_.count() / 4)));
   interval_ = std::min(interval_ * 2, kGreetLatest);
 }
 
+// A replica that answers by another name may have an alias, or the address may have led astray for a while. A new call
+// shows where it leads now. The old one stays until then, since a recovery may need all nodes at once.
+void Lobby::redial_alias(Line& line) {
+  ServiceCall& call = *line.call;
+  const Instant now = self_.loop.now();
+  const bool by_own_name = call.callee_name().empty() || call.callee_name() == call.replica();
+  if (!by_own_name && now < line.redial_at) return;
+  line.redial_at = now + kAliasRedialledEvery;
+  if (by_own_name) return line.next_call.reset();
+  line.next_call = dial(call.replica());
+  say_hello(*line.next_call);
+}
+
 void Lobby::on_hung_up(ServiceCall& call, const Status& cause) {
+  if (Line& line = lines_[call.replica()]; &call == line.next_call.get()) return line.next_call.reset();
   offers_.erase(call.replica());
   lines_[call.replica()] = {.heard = true, .denied = absl::IsPermissionDenied(cause)};
   // One replica that refuses may be the stranger itself.
@@ -176,6 +199,7 @@ void Lobby::testify(ServiceCall& call, const Summon& summon) {
 }
 
 void Lobby::on_reply(ServiceCall& call, FromService reply, Slice /*bulk*/) {
+  if (Line& line = lines_[call.replica()]; &call == line.next_call.get()) line.call = std::move(line.next_call);
   if (const auto* offer = std::get_if<Offer>(&reply); is_misled(call, offer)) {
     if (offer != nullptr) learn_if_leaderless(call, *offer);  // the address may have passed to a successor
     return on_hung_up(call, {});

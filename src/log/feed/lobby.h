@@ -35,6 +35,8 @@ class Lobby final : private ServiceCall::Listener {
     bool denied = false;
     bool forked = false;  // its last word was that its log lacks entries which this node has
     ClusterId cluster = 0;
+    std::unique_ptr<ServiceCall> next_call;  // replaces `call` once it is answered
+    Instant redial_at;
   };
 
   void on_reply(ServiceCall& call, FromService reply, Slice bulk) override;
@@ -47,7 +49,10 @@ class Lobby final : private ServiceCall::Listener {
   bool is_own_cluster(ClusterId cluster, const Offer& offer);
   bool has_heard_enough() const;
   void testify(ServiceCall& call, const Summon& summon);
+  std::unique_ptr<ServiceCall> dial(const Address& replica);
+  void say_hello(ServiceCall& call);
   void greet();
+  void redial_alias(Line& line);
 
   Identity& self_;
   ClusterId cluster_;  // 0 until a node on an empty or restored directory has chosen one

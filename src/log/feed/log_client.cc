@@ -71,7 +71,7 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
         pulse_(env.loop),
         outbox_(env.loop, [this](uint64_t last, std::vector<Slice> run) { bypass_.on_sent(last, std::move(run)); }),
         branches_(env.loop, endpoint, options.self.zone, inbox_.ring(), kStrandedAfter),
-        ring_service_(env.loop, endpoint, inbox_, branches_),
+        ring_service_(self_, inbox_, branches_),
         lobby_(self_, options, *this),
         placer_(
             self_, lobby_, [this] { return describe(); }, [this](auto uplink) { adopt(std::move(uplink)); }),

@@ -201,6 +201,7 @@ struct Donors {
   std::vector<Address> addresses;
   FIELDS(from_leader, addresses)
 };
-using FromService = std::variant<Offer, Registered, Dismissed, Summon, History, Donors>;
+// A `Caller` is a data node's own answer to a `Hello` (ring_service.h).
+using FromService = std::variant<Offer, Registered, Dismissed, Summon, History, Donors, Caller>;
 
 }  // namespace lockstep::feed

@@ -8,8 +8,13 @@ constexpr size_t kHistoryBytesEnough = 256 * kKiB;
 
 }  // namespace
 
-RingService::RingService(io::Loop& loop, wire::Endpoint& endpoint, const Inbox& inbox, const Branches& branches)
-    : loop_(loop), endpoint_(endpoint), inbox_(inbox), branches_(branches), sweep_(loop.alarm([this] { sweep(); })) {
+RingService::RingService(const Identity& self, const Inbox& inbox, const Branches& branches)
+    : loop_(self.loop),
+      endpoint_(self.endpoint),
+      self_(self.caller),
+      inbox_(inbox),
+      branches_(branches),
+      sweep_(loop_.alarm([this] { sweep(); })) {
   endpoint_.serve(wire::Service::kRing, [this](std::unique_ptr<wire::Link> link) {
     guests_.emplace_back(*this, std::move(link));
     if (!sweep_->pending()) sweep_->after(kDropAfter);
@@ -20,9 +25,11 @@ RingService::~RingService() { endpoint_.serve(wire::Service::kRing, nullptr); }
 
 void RingService::Guest::on_message(View head, Slice /*bulk*/) {
   const auto request = deserialize<ToService>(head);
-  const Read* read = request ? std::get_if<Read>(&*request) : nullptr;
   // A guest waits for each reply, which bounds what is queued for it.
-  if (read == nullptr || channel.backlog() > kHistoryBytesEnough) return on_closed(garbled());
+  if (!request || channel.backlog() > kHistoryBytesEnough) return on_closed(garbled());
+  if (std::holds_alternative<Hello>(*request)) return channel.send(FromService(service.self_));
+  const Read* read = std::get_if<Read>(&*request);
+  if (read == nullptr) return on_closed(garbled());
   heard = service.loop_.now();
   const raft::Tail& ring = service.inbox_.ring();
   const raft::Records records =

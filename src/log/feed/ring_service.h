@@ -1,5 +1,5 @@
 // Lets other nodes read this one's newest entries, for their detours. It answers `Read` as a replica's node service
-// does.
+// does. To a `Hello`, which `lockstep recover` sends, it says how far this node has come.
 #pragma once
 
 #include <list>
@@ -12,7 +12,7 @@ namespace lockstep::feed {
 
 class RingService {
  public:
-  RingService(io::Loop& loop, wire::Endpoint& endpoint, const Inbox& inbox,
+  RingService(const Identity& self, const Inbox& inbox,
               const Branches& branches);  // serves Service::kRing while it lives
   ~RingService();
 
@@ -32,6 +32,7 @@ class RingService {
 
   io::Loop& loop_;
   wire::Endpoint& endpoint_;
+  const Caller& self_;
   const Inbox& inbox_;
   const Branches& branches_;
   std::list<Guest> guests_;

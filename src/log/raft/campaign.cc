@@ -23,22 +23,28 @@ constexpr Duration kStalemateAfter = 2s;
 constexpr Duration kCloseVotersAfter = 300ms;
 
 // The members that have not testified. A witness whose entry this log lacks does not count.
-std::vector<Address> missing_witnesses(const Log& log, const Witnesses& witnesses) {
+std::vector<Address> missing_witnesses(const State& state, const Witnesses& witnesses) {
   Position shown = 0;
+  std::set<NodeStart> heard;
   for (const auto& [node, witness] : witnesses) {
-    if (log.holds(witness.seen)) shown = std::max(shown, witness.seen.position);
+    if (!state.log.holds(witness.seen)) continue;
+    shown = std::max(shown, witness.seen.position);
+    heard.insert(node);
+    if (const auto copy = state.copies.find(node); copy != state.copies.end() && witness.seen.position > 0)
+      heard.insert(copy->second.starts.begin(), copy->second.starts.end());
   }
   std::set<Address> missing;
-  for (const NodeStart& node : log.witnesses_needed(shown)) {
-    const auto found = witnesses.find(node);
-    if (found == witnesses.end() || !log.holds(found->second.seen)) missing.insert(node.address);
+  for (const NodeStart& node : state.log.witnesses_needed(shown)) {
+    if (!heard.contains(node)) missing.insert(node.address);
   }
   return {missing.begin(), missing.end()};
 }
 
-bool witnessed(const Log& log, const Witnesses& witnesses) {
-  const auto vouches = [&](const auto& node) { return node.second.seen.position > 0 && log.holds(node.second.seen); };
-  return std::ranges::any_of(witnesses, vouches) && missing_witnesses(log, witnesses).empty();
+bool witnessed(const State& state, const Witnesses& witnesses) {
+  const auto vouches = [&](const auto& node) {
+    return node.second.seen.position > 0 && state.log.holds(node.second.seen);
+  };
+  return std::ranges::any_of(witnesses, vouches) && missing_witnesses(state, witnesses).empty();
 }
 
 // `init` formed this replica, and no leader has been heard of. Any other empty log may have been emptied.
@@ -177,7 +183,7 @@ std::optional<PreVoter::Plan> PreVoter::plan() {
     const bool certain = is_founder(state_) || !nodes_to_hear(state_);
     if (!certain && (may_be_former_set() || waited < kWitnessesAfter)) return std::nullopt;
   } else if (waited < kWitnessesAfter ||
-             !(witnessed(state_.log, state_.in_touch) || disks_are_vouched_for(state_, willing, damaged))) {
+             !(witnessed(state_, state_.in_touch) || disks_are_vouched_for(state_, willing, damaged))) {
     return std::nullopt;
   }
   // The node that was awaited calls all replicas at once, and they would split the vote.
@@ -194,7 +200,7 @@ std::optional<PreVoter::Plan> PreVoter::plan() {
 
 PreVoter::Awaited PreVoter::awaited() const {
   Awaited awaited;
-  if (!doubts_being_alone(state_)) awaited.nodes = missing_witnesses(state_.log, state_.in_touch);
+  if (!doubts_being_alone(state_)) awaited.nodes = missing_witnesses(state_, state_.in_touch);
   for (const Address& replica : consulted(state_)) {
     const Opinion* opinion = opinion_of(replica);
     if (opinion == nullptr && replica != state_.self) {
@@ -218,6 +224,7 @@ Candidate::Candidate(State& state, PreVoter::Plan plan, Duration patience)
       give_up_at_(state.now.steady + patience),
       ask_at_(state.now.steady) {
   state_.enter(plan.term);
+  state_.clock.begin_campaign(state_.replicas());
   state_.hard_state.vote = state_.incarnation;
   state_.save_hard_state();
   voters_[state_.self] = {state_.incarnation, state_.hard_state.lost > state_.log.last(), true};
@@ -262,13 +269,13 @@ void Candidate::flush() {
   if (!state_.hard_state_synced() && voters_.size() >= state_.majority()) give_up_at_ = now + patience_;
   // A late voter is left out only if the nodes can make up for it.
   if (phase_ == Phase::kVotes && recovering() && state_.hard_state_synced() && voters_.size() >= state_.majority() &&
-      (voters_.size() >= voters_expected_ || (now >= close_at_ && witnessed(state_.log, state_.in_touch)))) {
+      (voters_.size() >= voters_expected_ || (now >= close_at_ && witnessed(state_, state_.in_touch)))) {
     const size_t damaged = std::ranges::count_if(voters_, [](const auto& voter) { return voter.second.damaged; });
     const bool suffice = unanimous(state_, voters_.size(), damaged) ||
                          (ordered_ && disks_are_vouched_for(state_, voters_.size(), damaged));
     enter(suffice ? Phase::kConfirmations : Phase::kWitnesses);
   }
-  if (std::exchange(new_testimony_, false) && witnessed(state_.log, testimony_)) enter(Phase::kConfirmations);
+  if (std::exchange(new_testimony_, false) && witnessed(state_, testimony_)) enter(Phase::kConfirmations);
   if (now < ask_at_) return;
   ask_at_ = now + kAskAgainLatest;
   state_.effects.summon |= phase_ == Phase::kWitnesses;

@@ -30,7 +30,8 @@ Leader::Leader(State& state, const std::map<Address, Incarnation>& voters)
   state_.clock.begin_leading(state_.replicas());
   state_.clock.advance(state_.replicas());
   match_peers_to_replicas();
-  for (Peer& peer : peers_) peer.streaming = true;  // most likely their logs match, and then the first entry fits
+  // Most likely their logs match, and then the first entry fits. But an order is not for every release: see `stream`.
+  for (Peer& peer : peers_) peer.streaming = !lead.is_ordered() || voters.contains(peer.address);
   first_ = append(lead);
   if (!voters.empty()) state_.trust(state_.log.last());
   for (const auto& [address, incarnation] : voters) {
@@ -299,11 +300,15 @@ void Leader::stream(Peer& peer) {
   const Log& log = state_.log;
   // After a restart, the only replica would take a learner that is ahead for a sign that its own disk is old.
   const Position last = state_.replicas().size() == 1 ? state_.synced : log.last().position;
+  // Release 0.4.0 would trim an ordered recovery without a trace, and then let in nodes with what that gave up. It does
+  // keep one that comes in a base, so it waits until it can be given such a base.
+  const Position order = peer.last_ack.forgets_orders ? log.recovery_ordered_at() : 0;
   while (peer.streaming && !peer.loading && peer.next <= last && peer.in_flight_bytes < kInFlightBytesMax &&
          peer.in_flight.size() < kInFlightAppendsMax) {
-    if (peer.next <= log.base().stamp.position) {
-      state_.send(peer.address, Rebase{log.base()});
-      probe(peer, log.base().stamp.position + 1);
+    if (const Position base = std::max(log.base().stamp.position, order); peer.next <= base) {
+      if (order > state_.trimmable) return;
+      state_.send(peer.address, Rebase{order == 0 ? log.base() : log.base_at(order)});
+      probe(peer, base + 1);
     } else if (log.tail().has(peer.next)) {
       send_records(peer, log.tail().range(peer.next, last, kAppendBytes));
     } else {

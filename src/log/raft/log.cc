@@ -17,6 +17,11 @@ bool admits_replica(const Control& control) {
   return lead != nullptr ? !lead->voters.empty() : is_one_of<Rejoin>(control);
 }
 
+bool is_ordered_recovery(const Control& control) {
+  const auto* lead = std::get_if<Lead>(&control);
+  return lead != nullptr && lead->is_ordered();
+}
+
 }  // namespace
 
 Log::Log(Base base)
@@ -92,6 +97,8 @@ Position Log::last_control(bool (*wanted)(const Control&), Position otherwise) c
 
 Position Log::replicas_changed_at() const { return last_control(is_one_of<SetReplicas>, 0); }
 
+Position Log::recovery_ordered_at() const { return last_control(is_ordered_recovery, 0); }
+
 Stamp Log::replica_admitted_at() const { return stamp_at(last_control(admits_replica, base_.stamp.position)); }
 
 Position Log::node_left_at() const { return last_control(is_one_of<Remove, Rebuild>, base_.stamp.position); }
@@ -160,7 +167,7 @@ void Log::recall_rebuilds(std::span<const Stamp> rebuilds, Position through) {
 
 void Log::trim_through(Position position) {
   CHECK(position >= base_.stamp.position && position <= commit_);
-  base_ = {stamp_at(position), latest_time_, membership_at(position)};
+  base_ = base_at(position);
   std::erase_if(runs_, [&](const Stamp& run) { return run.position <= position; });
   runs_.insert(runs_.begin(), base_.stamp);
   controls_.erase(controls_.begin(), controls_.upper_bound(position));

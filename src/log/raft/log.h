@@ -35,8 +35,10 @@ class Log {
   bool controls_settled() const { return controls_.empty() || controls_.rbegin()->first <= commit_; }
   uint64_t controls_committed() const { return controls_committed_; }  // changes whenever `committed` may have
   Membership membership_at(Position position) const;
+  Base base_at(Position position) const { return {stamp_at(position), latest_time_, membership_at(position)}; }
   std::set<Address> replicas_named() const;  // at any time since the base
   Position replicas_changed_at() const;      // or 0, if not since the base
+  Position recovery_ordered_at() const;      // likewise
   // Each is the last such entry, or the base if there was none since.
   Stamp replica_admitted_at() const;
   Position node_left_at() const;

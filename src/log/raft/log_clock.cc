@@ -91,7 +91,7 @@ LogClock::Poll LogClock::poll(const std::vector<Address>& replicas, std::optiona
 }
 
 // Readings are of different moments, so two clocks that were wrong in turn can look like a majority. A leap therefore
-// counts only once it is seen again, in the answers to a later question. A new leader has just asked for its votes.
+// counts only once it is seen again, in the answers to a later question. For a new leader, see `begin_campaign`.
 LogClock::Poll LogClock::poll_to_advance(const std::vector<Address>& replicas) {
   Poll clocks = poll(replicas, std::nullopt);
   const std::optional<UnixMs> reached = ranked(clocks.reached, majority_of(replicas.size()), std::greater{});
@@ -101,6 +101,18 @@ LogClock::Poll LogClock::poll_to_advance(const std::vector<Address>& replicas) {
   }
   if (!leap_seen_) leap_seen_ = now_.steady;
   return poll(replicas, leap_seen_);
+}
+
+// A leader's first entry should have the present time, however long there was none. The pre-vote is the first sight of
+// that leap, and the votes are the second.
+void LogClock::begin_campaign(const std::vector<Address>& replicas) {
+  Times reached{std::max(now_.wall, reckoned())};
+  for (const Address& replica : replicas) {
+    if (const Witness* other = witness(replica)) reached.push_back(other->reached());
+  }
+  const UnixMs seen = ranked(std::move(reached), majority_of(replicas.size()), std::greater{}).value_or(0);
+  first_time_max_ = replicas.size() == 1 ? kNever : std::max(seen, floor_) + (kLeapMin / 1ms);
+  std::erase_if(heard_, [&](const auto& word) { return word.second.reached() > floor_ + (kLeapMin / 1ms); });
 }
 
 void LogClock::begin_leading(const std::vector<Address>& replicas) {
@@ -144,6 +156,7 @@ void LogClock::advance(const std::vector<Address>& replicas) {
   const std::optional<UnixMs> most = ranked(clocks.at_most, majority, std::greater{});
   presumed_ = std::max(certain, std::min(clocks.reached.front(), most.value_or(kNever)));
   UnixMs time = most ? std::min(presumed_, certain + (kTimeLeadMax / 1ms)) : certain;
+  if (!has_been_answered_) time = std::min(time, first_time_max_);
 
   // Reckonings outlast a majority's wall clocks being put right, so those have the last word.
   if (const auto walls = ranked(clocks.walls_most, majority, std::less{})) {

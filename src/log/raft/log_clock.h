@@ -55,7 +55,8 @@ class LogClock {
   // What it knew beside the wall clock last heard. Either may be 0.
   void hear_voter(const Address& replica, UnixMs reckoned, UnixMs floor);
 
-  // The rest is for a leader. `replicas` includes this one.
+  // The rest is for a candidate or a leader. `replicas` includes this one.
+  void begin_campaign(const std::vector<Address>& replicas);
   void begin_leading(const std::vector<Address>& replicas);
   void advance(const std::vector<Address>& replicas);  // raises the floor to the present log time
   // The same, if the leader's clock is believed as far as the answers allow. It moves nothing.
@@ -108,10 +109,11 @@ class LogClock {
   UnixMs presumed_ = 0;
   std::optional<Instant> unweighed_;  // the earliest question that was answered since the last advance
   std::optional<Instant> disputed_since_;
-  std::optional<Instant> leap_seen_;  // since when a majority seems to be far past log time
-  bool has_been_answered_ = false;    // as the leader of this term
-  Duration ahead_{};                  // of a majority's wall clocks, when they were last known
-  Instant advanced_until_;            // while ahead
+  std::optional<Instant> leap_seen_;                            // since when a majority seems to be far past log time
+  UnixMs first_time_max_ = std::numeric_limits<UnixMs>::max();  // until it has been answered
+  bool has_been_answered_ = false;                              // as the leader of this term
+  Duration ahead_{};        // of a majority's wall clocks, when they were last known
+  Instant advanced_until_;  // while ahead
 };
 
 }  // namespace lockstep::raft

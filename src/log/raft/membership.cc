@@ -9,6 +9,10 @@ namespace {
 
 constexpr size_t kRemovedMax = 2048;
 
+// Stands in `removed` for the address of a data node. Its top bits tell it from the other items there.
+constexpr uint64_t kNodeAddressBits = make_nonce(UINT64_MAX, 0);
+uint64_t removal_at(View address) { return kNodeAddressBits | static_cast<uint64_t>(tag_of(address)); }
+
 }  // namespace
 
 AddressTag tag_of(View address) { return static_cast<AddressTag>(hash64(address) >> 1 | 1); }
@@ -20,12 +24,17 @@ CountCopies change_crew(std::vector<Address> entering, const std::vector<Address
 }
 
 void Membership::apply(Stamp stamp, const Control& control) {
+  const auto set_replicas = [&](const std::vector<Address>& next) {
+    for (const Address& former : std::exchange(replicas, next)) {
+      if (!has_replica(former)) removed.push_back(tag_of(former));
+    }
+  };
   std::visit(Cases{
                  [&](const Lead& lead) {
-                   if (std::ranges::count(lead.voters, Lead::kOperator) > 0) rebuilds.push_back(stamp);
+                   if (lead.is_ordered()) rebuilds.push_back(stamp);
                  },
                  [](const Rejoin&) {},
-                 [&](const SetReplicas& change) { replicas = change.replicas; },
+                 [&](const SetReplicas& change) { set_replicas(change.replicas); },
                  [&](const Join& join) {
                    Seat& seat = seats[join.address];
                    seat.usurper |= seat.admitted && !share_directory(seat.nonce, join.nonce);
@@ -33,7 +42,7 @@ void Membership::apply(Stamp stamp, const Control& control) {
                    seat.nonce = join.nonce;
                    seat.description = join.description;
                    last_seats.erase(join.address);
-                   std::erase(removed, static_cast<uint64_t>(tag_of(join.address)));
+                   std::erase(removed, removal_at(join.address));
                  },
                  [&](const Admit& admit) {
                    for (auto& [address, seat] : seats) {
@@ -55,13 +64,15 @@ void Membership::apply(Stamp stamp, const Control& control) {
                    const auto gone = seats.extract(remove.address);
                    if (gone && in_crew(remove.address)) last_seats[remove.address] = gone.mapped();
                    if (!remove.by_operator) return;
+                   if (const auto last = last_seats.find(remove.address); gone || last != last_seats.end())
+                     removed.push_back(gone ? gone.mapped().nonce : last->second.nonce);
+                   removed.push_back(removal_at(remove.address));
                    set_in_crew(remove.address, false);
-                   if (gone) removed.push_back(gone.mapped().nonce);
-                   removed.push_back(tag_of(remove.address));
-                   while (removed.size() > kRemovedMax) removed.erase(removed.begin());
                  },
                  [&](const Rebuild& rebuild) {
-                   replicas = rebuild.replicas;
+                   set_replicas(rebuild.replicas);
+                   // A node may have joined at such an address, by an entry that this log has lost.
+                   std::erase_if(removed, [](uint64_t item) { return item >= kNodeAddressBits; });
                    seats.clear();
                    crew.clear();
                    base_is_shared = false;
@@ -69,14 +80,18 @@ void Membership::apply(Stamp stamp, const Control& control) {
                  },
              },
              control);
+  while (removed.size() > kRemovedMax) removed.erase(removed.begin());
 }
 
 bool Membership::has_replica(View address) const { return std::ranges::find(replicas, address) != replicas.end(); }
 
+bool Membership::had_replica(View address) const {
+  return std::ranges::count(removed, static_cast<uint64_t>(tag_of(address))) > 0;
+}
+
 bool Membership::was_removed(View address) const {
   // Earlier releases keep the tag when a node joins there.
-  return !seats.contains(address) && !in_crew(address) &&
-         std::ranges::count(removed, static_cast<uint64_t>(tag_of(address))) > 0;
+  return !seats.contains(address) && !in_crew(address) && std::ranges::count(removed, removal_at(address)) > 0;
 }
 
 bool Membership::in_crew(View address) const { return std::ranges::binary_search(crew, address, std::less<>()); }

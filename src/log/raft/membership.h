@@ -15,6 +15,8 @@ struct Lead {
 
   std::vector<Incarnation> voters;
   FIELDS(voters)
+
+  bool is_ordered() const { return std::ranges::count(voters, kOperator) > 0; }
 };
 // This incarnation is trusted once it stores this entry and hears that it is committed.
 struct Rejoin {
@@ -83,8 +85,8 @@ struct Membership {
   std::vector<Address> replicas;
   std::map<Address, Seat, std::less<>> seats;
   std::vector<Stamp> rebuilds;  // and ordered recoveries: where entries that nodes had seen may have been given up
-  // Of the last nodes that an operator removed: the nonce, if it had a seat, and the tag of its address, until a node
-  // joins there. They are stored and sent apart.
+  // Of the last members that an operator removed. For a replica, the tag of its address. For a node, its last nonce,
+  // and a mark of its address until a node joins there or the log is rebuilt. They are stored and sent apart.
   std::vector<uint64_t> removed;
   // The nodes that count with or without a seat (crew.h). It is stored and sent apart too.
   std::vector<Address> crew;                        // sorted
@@ -94,6 +96,7 @@ struct Membership {
 
   void apply(Stamp stamp, const Control& control);
   bool has_replica(View address) const;
+  bool had_replica(View address) const;
   const Seat* find_seat(View address) const;
   bool was_removed(View address) const;  // by an operator, and no node has joined there since
   bool in_crew(View address) const;

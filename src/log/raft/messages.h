@@ -63,6 +63,7 @@ struct Ack {
   Position stored = 0;            // on its disk, and known to match the leader's log
   uint64_t rejected_attempt = 0;  // or 0
   Stamp hint;                     // after a rejection: its last entry that could match
+  bool forgets_orders = false;    // it runs release 0.4.0. This is known from its connection
   bool operator==(const Ack&) const = default;
   FIELDS(trusted, round, stored, rejected_attempt, hint)
 };

@@ -17,7 +17,9 @@ std::optional<Stamp> admitted_loss(const State& state) {
 
 std::vector<Address> former_replicas(const State& state) {
   std::set<Address> known = state.log.replicas_named();
-  known.insert(state.listed.begin(), state.listed.end());
+  for (const Address& listed : state.listed) {
+    if (state.log.latest().had_replica(listed)) known.insert(listed);
+  }
   for (const Address& replica : state.replicas()) known.erase(replica);
   return {known.begin(), known.end()};
 }

@@ -13,7 +13,7 @@ constexpr Stamp kPerhapsOld{};
 // `HardState::lost`; or else `kPerhapsOld`, if its command line lists a replica that its log has never named.
 std::optional<Stamp> admitted_loss(const State& state);
 
-// Those that its log has named since the base, or its command line does, and that are no replicas now.
+// Those that were replicas and are none now. From before the base, it can name only those on its command line.
 std::vector<Address> former_replicas(const State& state);
 
 // A data node in touch, joined or not, has an entry that this log lacks.

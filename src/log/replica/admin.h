@@ -26,6 +26,8 @@ class Admin {
  public:
   Admin(io::Loop& loop, wire::Endpoint& endpoint, std::vector<raft::Address> replicas);
 
+  wire::Endpoint& endpoint() { return endpoint_; }
+
   // For one that does not know its cluster yet. A list may name a stranger, so a cluster's answers then count as
   // failures until the list is seen to mean it (feed/belonging.h).
   void beware_of_strangers() { wary_ = true; }

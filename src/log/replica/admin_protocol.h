@@ -23,7 +23,8 @@ struct Restart {
   uint32_t epoch = 0;
   std::optional<raft::Base> base;
   raft::Rebuild order;
-  FIELDS(cluster, epoch, base, order)
+  Added<UnixMs> time;  // that the clocks of a majority of the replicas have reached. From dialect 3
+  FIELDS(cluster, epoch, base, order, time)
 };
 // A running node gets in touch with a replica within this of there being a way: it repeats a lost dial, from far away.
 constexpr Duration kNodesCallWithin = 3s;
@@ -31,8 +32,9 @@ constexpr Duration kNodesCallWithin = 3s;
 // without the absent ones, and as the leader may admit the nodes whose machines have restarted.
 struct Recover {
   ClusterId cluster = 0;
-  raft::Term term;  // as the operator saw it
-  FIELDS(cluster, term)
+  raft::Term term;                              // as the operator saw it
+  Added<std::vector<feed::Incarnation>> ended;  // members at whose addresses nothing listens. From dialect 3
+  FIELDS(cluster, term, ended)
 };
 // The rest are for the leader, and are answered once they are committed.
 struct RemoveNode {

@@ -1,5 +1,6 @@
 // Stories of which nodes' disks count (raft/crew.h).
 #include "log/replica/layout.h"
+#include "testing/known_fault.h"
 #include "testing/log_story.h"
 
 namespace lockstep::log {
@@ -7,6 +8,8 @@ namespace {
 
 using ::testing::HasSubstr;
 using ::testing::IsEmpty;
+
+constexpr uint64_t kTrials = 20;
 
 class Crew : public lockstep::testing::LogStory {
  protected:
@@ -29,6 +32,26 @@ class Crew : public lockstep::testing::LogStory {
     machine.disk().restore(std::move(disk));
     machine.start();
     return machine;
+  }
+  // The last node of a new cluster goes from machine to machine, at new addresses or its former ones. Tells how.
+  Bytes move_about(uint64_t trial, size_t nodes) {
+    cluster_.emplace((1000 * GetParam()) + trial, lockstep::testing::LogCluster::Shape{.nodes = nodes});
+    EXPECT_TRUE(cluster().init().ok() && cluster().settles_within(2s));
+    world().run_for(1s);
+    Rng& rng = world().rng();
+    size_t at = nodes - 1;
+    Bytes story = fmt::format("node{}", at);
+    for (int moves = 0; moves < 6; ++moves) {
+      cluster().node_machine(at).kill();
+      if (rng.chance(0.2)) world().run_for(3s);
+      sim::DiskImage disk = cluster().node_machine(at).disk().copy();
+      at = nodes - 1 + rng.below(cluster().nodes() - nodes + 2);
+      at == cluster().nodes() ? start_on(std::move(disk)) : cluster().replace_node(at, std::move(disk));
+      const Duration lived = world().between(0s, std::array<Duration, 3>{30ms, 500ms, 3s}.at(rng.below(3)));
+      world().run_for(lived);
+      story += fmt::format(", node{} for {} ms", at, lived / 1ms);
+    }
+    return story;
   }
   size_t counted() { return standing().nodes.size() + standing().dropped.value().size(); }
   // Two of five nodes are dropped, of which a follower knows only by its file. It leads when a third node dies.
@@ -108,6 +131,14 @@ TEST_P(Crew, SoDoThoseThatGetEachOthersAddresses) {
   }
 }
 
+TEST_P(Crew, NoSeriesOfQuickMovesLeavesAnAddressInIt) {
+  for (uint64_t trial = 0; trial < kTrials; ++trial) {
+    const Bytes story = move_about(trial, 3);
+    world().run_for(8s);
+    EXPECT_EQ(counted(), 3) << story;
+  }
+}
+
 TEST_P(Crew, AnAddressAtWhichADirectoryNeverArrivedDoesNotStayInIt) {
   begin({.drop_absent_after = 5s});
   kill({2});
@@ -147,7 +178,8 @@ TEST_P(Crew, ADirectoryDoesNotTakeThePlaceOfAnotherThatHasHadItsAddressSince) {
 }
 
 TEST(Membership, AMemberIsNotTakenForRemovedThoughAnEarlierReleaseKeptItsTag) {
-  raft::Membership members{.removed = {static_cast<uint64_t>(raft::tag_of("a"))}};
+  raft::Membership members;
+  members.apply({}, raft::Remove{"a", true});
   EXPECT_TRUE(members.was_removed("a"));
   members.set_in_crew("a", true);
   EXPECT_FALSE(members.was_removed("a"));
@@ -160,6 +192,21 @@ TEST_P(Crew, ACopyOfARunningNodesDirectoryMakesItLarger) {
   world().run_for(5s);
   EXPECT_EQ(standing().nodes.size(), 4);
   EXPECT_EQ(cluster().ledger().expulsions, 0);
+}
+
+TEST_P(Crew, KnownFaultACloneOfAStoppedNodesWholeDiskTakesItsPlace) {
+  begin();
+  kill({2});
+  start_on(cluster().node_machine(2).disk().copy());
+  world().run_for(5s);
+  EXPECT_KNOWN_FAULT(counted() == 3, "it is the same bytes as that disk on another machine");
+}
+
+TEST_P(Crew, KnownFaultANodeOfAnOlderReleaseLeavesItsFormerAddressInIt) {
+  begin({.labelled = false});
+  move(2);
+  world().run_for(5s);
+  EXPECT_KNOWN_FAULT(counted() == 4, "its Join does not say where it comes from");
 }
 
 TEST_P(Crew, NewNodesDoNotTakeThePlacesOfSilentOnes) {
@@ -206,6 +253,7 @@ TEST_P(Crew, NorIsAMissingOne) {
   expect_no_trim_after([](sim::Disk& disk, const Bytes& path) {
     ASSERT_EQ(disk.remove(path), Status());
     ASSERT_EQ(disk.sync_directory("/log"), Status());
+    EXPECT_TRUE(absl::IsDataLoss(read_root(disk, "/log").status()));
   });
 }
 
@@ -247,6 +295,28 @@ TEST_P(Crew, TheNodesInTouchAtARebuildCountThoughALogIsKept) {
   ASSERT_TRUE(cluster().settles_within(5s));
   write_megabytes(30);
   EXPECT_EQ(standing().first, 1);
+}
+
+TEST_P(Crew, ARecoveryNeedsNoWitnessAtAnAddressThatItsDirectoryHasLeft) {
+  begin();
+  world().run_for(1s);
+  const size_t first = leader();
+  replica(first + 1).kill();
+  cluster().move_node(2);
+  cluster().node(2)->set_checkpoint_time(1min);
+  world().run_for(1s);
+  replica(first + 2).restart();
+  EXPECT_TRUE(cluster().settles_within(15s)) << report();
+}
+
+TEST_P(Crew, NoSeriesOfQuickMovesKeepsARecoveryWaiting) {
+  for (uint64_t trial = 0; trial < kTrials; ++trial) {
+    const size_t nodes = 1 + (trial % 3);
+    const Bytes story = move_about(trial, nodes);
+    for (size_t i = 0; i < 3; ++i) replica(i).restart();
+    EXPECT_TRUE(cluster().settles_within(15s)) << story;
+    EXPECT_TRUE(!cluster().leader() || cluster().poll_until([&] { return counted() == nodes; }, 8s, 100ms)) << story;
+  }
 }
 
 TEST_P(Crew, ARecoveryDoesNotAwaitTheAddressesThatANodeHasJustLeft) {

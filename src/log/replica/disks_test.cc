@@ -152,24 +152,27 @@ TEST_P(Disks, ThoseSmallerThanTheRetentionKeepLess) {
 
 // Those nodes are admitted only once it has stored their registrations, and it must trim to do that.
 TEST_P(Disks, ASmallOneThatIsBehindDoesNotKeepRebootedNodesOut) {
-  cluster_.emplace(GetParam(), LogCluster::Shape{.retain_bytes = 64 * kMiB});
-  replica(2).disk().set_capacity(10 * kMiB);
-  ASSERT_EQ(cluster().init(), Status());
-  ASSERT_TRUE(cluster().settles_within(2s));
-  write_megabytes(20);
-  replica(2).power_off();
-  write_megabytes(20);
-  world().run_for(1s);
-  for (size_t i = 0; i < 3; ++i) {
-    cluster().node(i)->checkpoint();
-    cluster().node_machine(i).power_off();
-    replica(i).power_off();
+  for (const bool moved : {true, false}) {
+    cluster_.emplace(GetParam(), LogCluster::Shape{.retain_bytes = 64 * kMiB});
+    replica(2).disk().set_capacity(10 * kMiB);
+    ASSERT_EQ(cluster().init(), Status());
+    ASSERT_TRUE(cluster().settles_within(2s));
+    write_megabytes(20);
+    replica(2).power_off();
+    write_megabytes(20);
+    world().run_for(1s);
+    for (size_t i = 0; i < 3; ++i) {
+      cluster().node(i)->checkpoint();
+      cluster().node_machine(i).power_off();
+      replica(i).power_off();
+    }
+    for (size_t i = 0; i < 3; ++i) {
+      replica(i).start();
+      cluster().replace_node(i, cluster().node_machine(i).disk().copy());
+      if (moved) cluster().move_node(i);
+    }
+    EXPECT_TRUE(cluster().settles_within(15s)) << report();
   }
-  for (size_t i = 0; i < 3; ++i) {
-    replica(i).start();
-    cluster().replace_node(i, cluster().node_machine(i).disk().copy());
-  }
-  EXPECT_TRUE(cluster().settles_within(15s)) << report();
 }
 
 // It depends on where in the first segment a checkpoint falls, and on what is being trimmed when the disk fills.

@@ -114,7 +114,8 @@ void Driver::work() {
   core_.advance();
   follow_role();
   if (sequencer_) set_pace();
-  if (sequencer_ && core_.state().now.steady < nodes_vouched_until_) sequencer_->member_manager().vouch_for_restarts();
+  if (sequencer_ && core_.state().now.steady < nodes_vouched_until_)
+    sequencer_->member_manager().vouch_for_restarts(ended_nodes_);
   if (sequencer_) sequencer_->work();
   yield_to_leader_zone();
   raft::Effects effects = core_.flush();
@@ -289,10 +290,8 @@ Status Driver::restart(const Restart& request, std::vector<raft::Address> crew) 
   }
   wake();
   log_warning("rebuilding the log on an operator's order");
-  // A node that is absent or has restarted may have had a later barrier than anyone here knows of. The operator has
-  // waited twice this step with no leader, so even a fast wall clock cannot take log time past the present.
-  const UnixMs known = std::max(core_.clock().floor(), request.base ? request.base->time : 0);
-  core_.clock().raise_floor(std::min<UnixMs>(core_.state().now.wall, known + (kMementosExpireWithin / 2 / 1ms)));
+  // A node that is absent or has restarted may have had a later barrier than anyone here knows of.
+  core_.clock().raise_floor(request.time.value_or(0));
   core_.rebuild(request.epoch, request.base, request.order, std::move(crew));
   return {};
 }
@@ -302,6 +301,13 @@ Status Driver::recover(const Recover& request) {
   const raft::State& state = core_.state();
   const bool follows = core_.leader() == nullptr && !core_.leader_address().empty();
   if (request.cluster != storage_.cluster() || request.term != state.term() || follows) return log_has_changed();
+  ended_nodes_ = request.ended.value_or(std::vector<feed::Incarnation>());
+  if (core_.leader() != nullptr && sequencer_ && !sequencer_->member_manager().a_witness_has_ended(ended_nodes_)) {
+    return absl::FailedPreconditionError(
+        "nothing was changed: the absent data nodes may only hang or be cut off, and could later vouch for a log that "
+        "lacks new writes. Stop one of them, or start the absent replicas. If those are gone for good, run `lockstep "
+        "replica remove` for each");
+  }
   log_warning("recovering without the absent members, on an operator's order");
   if (core_.leader() == nullptr) core_.recover_no_sooner_than(std::max(state.recover_from, nodes_heard_by_));
   const Instant until = std::max(state.now.steady, state.recover_from) + kRecoveryOrderLasts;

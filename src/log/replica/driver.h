@@ -88,7 +88,8 @@ class Driver final : private NodeService::Host {
   Position unread_through_;
   Instant timer_at_;
   const Instant nodes_heard_by_ = env_.loop.now() + kNodesCallWithin;
-  Instant nodes_vouched_until_;  // by an operator, as being on their own directories
+  Instant nodes_vouched_until_;                 // by an operator, as being on their own directories
+  std::vector<feed::Incarnation> ended_nodes_;  // by the same order
   Instant worked_at_;
   Instant running_since_;  // without a pause
   bool disk_hangs_ = false;

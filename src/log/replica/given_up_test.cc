@@ -111,6 +111,14 @@ TEST_P(GivenUp, NothingIsThatARunningNodeHasThoughItCallsLateOrOnlyOneReplica) {
   }
 }
 
+TEST_P(GivenUp, NorIfItCallsNoReplicaButAnswersTheCommand) {
+  branch_off({0, 1});
+  replica(2).kill();
+  start_from_the_snapshot();
+  world().network().partition({"node2"}, {"log0", "log1"});
+  EXPECT_THAT(cluster().recover().message(), HasSubstr("node2:7000 has entries that the running replicas lack"));
+}
+
 TEST_P(GivenUp, ANodeThatSleptThroughARebuildIsRefusedThoughItHadSavedNoneOfIt) {
   branch_off({0, 1});
   write_entries(200ms);
@@ -233,6 +241,43 @@ TEST_P(GivenUp, NorByARebuildFromANodesCopyIfASurvivorKnowsOfIt) {
   node(2).resume();
   world().run_for(5s);
   EXPECT_THAT(cluster().node(2)->refusal().message(), HasSubstr("an operator has removed"));
+}
+
+TEST_P(GivenUp, ButARebuildRevivesNoRemovalOfANodeThatHasJoinedSince) {
+  begin();
+  world().run_for(1s);
+  ASSERT_EQ(cluster().command(RemoveNode{"node2:7000"}), Status());
+  world().run_for(1s);
+  replica(0).kill();
+  node(2).restart();
+  ASSERT_TRUE(cluster().settles_within(5s));
+  node(2).pause();
+  for (const size_t i : {1, 2}) {
+    replica(i).kill();
+    replica(i).disk().wipe();
+  }
+  for (size_t i = 0; i < 3; ++i) replica(i).start();
+  ASSERT_THAT(cluster().rebuild().value_or(""), HasSubstr("The data of the node"));
+  node(2).resume();
+  EXPECT_TRUE(cluster().settles_within(5s)) << cluster().node(2)->refusal();
+}
+
+// The ledger would see an entry that is earlier than that barrier.
+TEST_P(GivenUp, NorIsTheTimeOfABarrierThatOnlyAnAbsentNodeHad) {
+  begin();
+  world().run_for(30s);
+  for (size_t i = 0; i < 3; ++i) {
+    cluster().node(i)->checkpoint();
+    replica(i).kill();
+    replica(i).disk().wipe();
+    replica(i).start();
+  }
+  replica(GetParam()).loop().step_wall_clock(GetParam() % 2 == 0 ? 1h : -1h);
+  for (const size_t i : {0, 1}) node(i).restart();
+  node(2).kill();
+  ASSERT_EQ(cluster().rebuild().status(), Status());
+  EXPECT_TRUE(cluster().settles_within(5s));
+  EXPECT_LT(cluster().ledger().time_lead_max, 250);
 }
 
 }  // namespace

@@ -100,6 +100,19 @@ TEST_P(Addresses, NorOneThatReachedAReplicaWhichMissedTheCalleesAddition) {
   EXPECT_TRUE(cluster().settles_within(5s)) << report();
 }
 
+TEST_P(Addresses, NorOneThatItCannotTellFromACallToAnAlias) {
+  begin({.nodes = 1});
+  node(0).kill();
+  world().add_machine("other").boot([](io::Env& env) {
+    return std::make_unique<lockstep::testing::ReplicaProgram>(env, Options{"/log", "other:7000", {"other:7000"}});
+  });
+  for (size_t i = 0; i < 3; ++i) network().divert(replica(i).name(), "other");
+  node(0).start();
+  run_for(1s);
+  for (size_t i = 0; i < 3; ++i) network().divert(replica(i).name(), replica(i).name());
+  EXPECT_TRUE(cluster().settles_within(5s));
+}
+
 TEST_P(Addresses, ANodeThatMissedAMoveFindsTheReplicaThatItsOldAddressNowLeadsTo) {
   begin({.replicas = 1, .nodes = 3});
   sim::Machine& former = replica(0);
@@ -267,6 +280,16 @@ TEST_P(Addresses, NorDoTheyBelieveAStrangerThatIsHalfOfIt) {
     admin.survey(std::move(done));
   });
   EXPECT_TRUE(is_of_stranger(survey[0].second));
+}
+
+TEST_P(Addresses, NorIfThatStrangersOwnListHasTheSameMistake) {
+  begin({.nodes = 1});
+  for (int added = 0; added < 3; ++added) cluster().add_replica().kill();
+  cluster().replica_machine(0).restart();
+  ASSERT_TRUE(trusted_within(0, 5s));
+  cluster().add_node();
+  run_for(5s);
+  EXPECT_EQ(cluster().standing(0, true)->nodes.size(), 1);
 }
 
 TEST_P(Addresses, ButHalfIsEnoughIfTheRestAreRemovedReplicas) {

@@ -12,6 +12,9 @@ constexpr View kRootName = "base";
 constexpr View kRemovedName = "removed";  // beside the base, which older releases must still be able to read
 constexpr View kCrewName = "crew";        // likewise
 constexpr View kDroppedName = "dropped";  // likewise
+// A base that needs those three files spells its version in two bytes. Older releases read the same number, and would
+// refuse any further field.
+constexpr std::array<uint8_t, 2> kVersionWithLists{0x80 | kFormatVersion, 0};
 constexpr View kSegmentPrefix = "segment-";
 constexpr uint32_t kFrameMagic = 0x474f4c4c;  // "LLOG"
 
@@ -34,11 +37,12 @@ size_t record_bytes(const raft::Records& records) {
   return bytes;
 }
 
-// A list that has always been empty has no file.
 template <typename List>
-Status read_list(io::Disk& disk, View directory, View name, List& list) {
+Status read_list(io::Disk& disk, View directory, View name, List& list, bool is_required) {
   const Result<Bytes> bytes = io::read_sealed(disk, directory, name);
-  if (!bytes.ok()) return absl::IsNotFound(bytes.status()) ? Status() : bytes.status();
+  if (absl::IsNotFound(bytes.status()))
+    return is_required ? absl::DataLossError(fmt::format("{}/{} is missing", directory, name)) : Status();
+  RETURN_IF_ERROR(bytes.status());
   auto stored = deserialize<List>(*bytes);
   if (!stored) return absl::DataLossError(fmt::format("{}/{} is damaged", directory, name));
   list = std::move(*stored);
@@ -47,8 +51,15 @@ Status read_list(io::Disk& disk, View directory, View name, List& list) {
 
 template <typename List>
 Status write_list(io::Disk& disk, View directory, View name, const List& list) {
-  if (List stored; read_list(disk, directory, name, stored).ok() && serialize(stored) == serialize(list)) return {};
+  if (List stored; read_list(disk, directory, name, stored, true).ok() && serialize(stored) == serialize(list))
+    return {};
   return io::write_sealed(disk, directory, name, serialize(list));
+}
+
+bool has_list_files(io::Disk& disk, View directory) {
+  return std::ranges::any_of(std::array{kRemovedName, kCrewName, kDroppedName}, [&](View name) {
+    return !absl::IsNotFound(io::read_sealed(disk, directory, name).status());
+  });
 }
 
 }  // namespace
@@ -56,10 +67,13 @@ Status write_list(io::Disk& disk, View directory, View name, const List& list) {
 Bytes root_path(View directory) { return fmt::format("{}/{}", directory, kRootName); }
 
 Status write_root(io::Disk& disk, View directory, const Root& root) {
+  Bytes bytes = serialize(root);
+  // Files that are left from an earlier base must not pass for this one's.
+  if (!root.has_lists() && !has_list_files(disk, directory)) return io::write_sealed(disk, directory, kRootName, bytes);
   RETURN_IF_ERROR(write_list(disk, directory, kRemovedName, root.base.membership.removed));
   RETURN_IF_ERROR(write_list(disk, directory, kCrewName, root.base.membership.crew));
   RETURN_IF_ERROR(write_list(disk, directory, kDroppedName, root.base.membership.last_seats));
-  return io::write_sealed(disk, directory, kRootName, serialize(root));
+  return io::write_sealed(disk, directory, kRootName, bytes.replace(0, 1, bytes_of(kVersionWithLists)));
 }
 
 Result<Root> read_root(io::Disk& disk, View directory) {
@@ -71,9 +85,11 @@ Result<Root> read_root(io::Disk& disk, View directory) {
   }
   auto root = deserialize<Root>(*bytes);
   if (!root) return absl::DataLossError(fmt::format("{} is damaged", root_path(directory)));
-  RETURN_IF_ERROR(read_list(disk, directory, kRemovedName, root->base.membership.removed));
-  RETURN_IF_ERROR(read_list(disk, directory, kCrewName, root->base.membership.crew));
-  RETURN_IF_ERROR(read_list(disk, directory, kDroppedName, root->base.membership.last_seats));
+  root->requires_lists = bytes->starts_with(bytes_of(kVersionWithLists));
+  raft::Membership& members = root->base.membership;
+  RETURN_IF_ERROR(read_list(disk, directory, kRemovedName, members.removed, root->requires_lists));
+  RETURN_IF_ERROR(read_list(disk, directory, kCrewName, members.crew, root->requires_lists));
+  RETURN_IF_ERROR(read_list(disk, directory, kDroppedName, members.last_seats, root->requires_lists));
   return std::move(*root);
 }
 

@@ -23,6 +23,9 @@ struct Root {
   raft::Base base;
   Place start;  // of the frame that holds the entry after the base
   FIELDS(version, cluster, base, start)
+
+  bool requires_lists = false;  // as read: the file says that parts of the membership are in files beside it
+  bool has_lists() const { return !base.membership.crew.empty() || !base.membership.removed.empty(); }
 };
 Bytes root_path(View directory);
 Status write_root(io::Disk& disk, View directory, const Root& root);

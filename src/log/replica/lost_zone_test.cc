@@ -1,5 +1,6 @@
 // Three zones that are 30 to 80 ms apart, of which one is lost under load. The seed picks which, and how.
 // LOCKSTEP_SEEDS=FIRST:COUNT runs other seeds.
+#include "testing/known_fault.h"
 #include "testing/log_story.h"
 #include "testing/seeds.h"
 
@@ -105,9 +106,11 @@ TEST_P(LostZone, AnOrderOutlastsACampaignThatCountsOnAHungNode) {
   world().run_for(world().between(1s, 2s));
   const size_t first = leader();
   replica(first + 1).pause();
-  cluster().node_machine(lost).pause();
   replica(first + 2).restart();
-  world().run_for(2s);  // until the campaign is under way
+  ASSERT_TRUE(cluster().poll_until([&] { return cluster().standing(first, true)->waiters.size() == 3; }, 3s));
+  cluster().node_machine(lost).pause();
+  const uint32_t epoch = cluster().standing(first)->term.epoch;
+  ASSERT_TRUE(cluster().poll_until([&] { return cluster().standing(first)->term.epoch > epoch; }, 3s));
   const Status order = recover();
   EXPECT_TRUE(order.ok()) << message_of(order);
 }
@@ -155,6 +158,13 @@ TEST_P(LostZone, StatusNamesTheCommandThatEndsAWait) {
   EXPECT_TRUE(others_serve_within(15s)) << report();
   EXPECT_THAT(Bytes(message_of(recover())), HasSubstr("has a leader"));
   expect_all_to_serve_again();
+}
+
+TEST_P(LostZone, KnownFaultARestartBeforeItsNodesAreDroppedNeedsAnOrder) {
+  spread();
+  lose(lost);
+  replica(lost + 1).restart();
+  EXPECT_KNOWN_FAULT(!others_serve_within(15s), "the replica cannot show that its disk has not gone back");
 }
 
 // One zone sleeps through a recovery, and another forgets it. Only the lost one knows of its epoch.
@@ -229,6 +239,36 @@ TEST_P(LostZone, OneAlsoAdmitsNodesThatWereDroppedAndReturnAsTheOthersDie) {
   ASSERT_FALSE(cluster().settles_within(5s));
   EXPECT_EQ(recover(), Status());
   EXPECT_TRUE(cluster().settles_within(5s)) << report();
+}
+
+// They would bear witness for the log of their own zone, once the third replica has a new disk.
+TEST_P(LostZone, ButNotWhileTheOthersMayOnlyHang) {
+  begin({.nodes = 4});
+  world().run_for(1s);
+  const size_t stays = leader();
+  const std::array returning{&replica(stays + 1), &cluster().node_machine(0), &cluster().node_machine(1)};
+  const std::array hanging{&replica(stays + 2), &cluster().node_machine(2), &cluster().node_machine(3)};
+  for (sim::Machine* machine : returning) machine->kill();
+  world().run_for(7s);
+  for (sim::Machine* machine : hanging) {
+    machine->pause();
+    world().network().reset_all(machine->name());
+  }
+  for (sim::Machine* machine : returning) machine->start();
+  world().run_for(3s);
+  recover().IgnoreError();  // it gives the log a leader
+  EXPECT_THAT(recover().message(), HasSubstr("may only hang"));
+  EXPECT_FALSE(cluster().settles_within(5s));
+
+  for (sim::Machine* machine : returning) machine->kill();
+  replica(stays).kill();
+  replica(stays).disk().wipe();
+  replica(stays).start();
+  for (sim::Machine* machine : hanging) {
+    world().network().reset_all(machine->name());
+    machine->resume();
+  }
+  EXPECT_TRUE(cluster().settles_within(15s)) << report();
 }
 
 TEST_P(LostZone, NoOrderMakesAnEmptyDiskCount) {

@@ -6,7 +6,7 @@
 #include <ranges>
 
 #include "common/base/logging.h"
-#include "log/feed/provenance.h"
+#include "log/replica/moves.h"
 
 namespace lockstep::log {
 namespace {
@@ -22,23 +22,13 @@ constexpr size_t kCopiesMin = 2;
 // Of a disk with that room, what leaves enough for the writes that are on their way when the log closes.
 uint64_t usable(uint64_t room) { return room - std::min<uint64_t>(room / 2, 32 * kMiB); }
 
-// The address by which the crew counts that directory, if it does.
-std::optional<raft::Address> place_in_crew(const feed::Provenance& directory, const raft::Membership& members) {
-  const auto place = std::ranges::find_if(members.crew, [&](View address) { return directory.is_from(address); });
-  if (place == members.crew.end()) return std::nullopt;
-  const auto& seats = members.seats.contains(*place) ? members.seats : members.last_seats;
-  const auto last = seats.find(*place);
-  if (last != seats.end() && !directory.may_share_directory(feed::provenance_in(last->second.description)))
-    return std::nullopt;
-  return *place;
-}
-
 }  // namespace
 
 MemberManager::MemberManager(raft::Core& core, const Storage& storage, const Census& census, const Options& options)
     : core_(core), storage_(storage), census_(census), options_(options), began_(now()) {
   outlook_.shortcut = options_.address;
-  outlook_.checkpoint_wanted = core_.log().base().stamp.position;  // or a restart would need a snapshot
+  // Or a restart would need a snapshot, and a replica of 0.4.0 would wait for a base (raft::Leader::stream).
+  outlook_.checkpoint_wanted = std::max(core_.log().base().stamp.position, core_.log().recovery_ordered_at());
   for (const auto& [address, seat] : core_.log().latest().seats) {
     if (!seat.may_serve()) unadmitted_ = std::min(unadmitted_, seat.incarnation);
   }
@@ -64,25 +54,33 @@ bool MemberManager::has_held_copy(const raft::Seat& seat) const {
 // One directory may have reported from several seats, one after the other. But one process at a time has it, so starts
 // that have all seen each other join are on as many disks.
 //
-// A start that waits to be admitted has seen nothing, and counts if its directory is of its own address. Its admission
+// A start that waits to be admitted has seen nothing, and counts for the member whose directory it has. Its admission
 // may hang on a replica whose disk has no room until the log is trimmed.
 std::map<View, Position> MemberManager::checkpoints_on_distinct_disks(const raft::Crew& crew) const {
-  const raft::Copies& in_touch = core_.state().copies;
+  std::map<raft::AddressTag, std::pair<const raft::Seat*, Position>> waiting;
+  for (const auto& [node, copy] : core_.state().copies) {
+    const raft::Seat* seat = core_.log().latest().find_seat(node.address);
+    if (seat != nullptr && seat->nonce == node.nonce && !seat->may_serve() && core_.log().holds(copy.last))
+      waiting[copy.origin] = {seat, std::min(copy.checkpointed, copy.last.position)};
+  }
+  // In a seat that waits too, the directory may have been replaced by another that has moved.
+  const auto may_be_from = [](const raft::Seat& start, const raft::Seat& seat) {
+    return !seat.may_serve() ||
+           feed::provenance_in(start.description).may_share_directory(feed::provenance_in(seat.description));
+  };
   std::map<View, Position> checkpoints;
   std::map<View, const feed::Vitals*> reports;
   feed::Incarnation latest = 0;
   for (const auto& [address, seat] : crew.members()) {
     if (seat == nullptr) continue;
-    if (const feed::Vitals* vitals = believed(*seat)) {
+    if (const auto start = waiting.find(raft::tag_of(address));
+        start != waiting.end() && may_be_from(*start->second.first, *seat)) {
+      checkpoints[address] = start->second.second;
+      latest = std::max(latest, start->second.first->incarnation);
+    } else if (const feed::Vitals* vitals = believed(*seat)) {
       reports[address] = vitals;
-    } else {
-      const auto waiting = seat->may_serve() ? in_touch.end() : in_touch.find({raft::Address(address), seat->nonce});
-      if (waiting == in_touch.end()) continue;
-      const raft::Copy& copy = waiting->second;
-      if (copy.origin != raft::tag_of(address) || !core_.log().holds(copy.last)) continue;
-      checkpoints[address] = std::min(copy.checkpointed, copy.last.position);
+      latest = std::max(latest, seat->incarnation);
     }
-    latest = std::max(latest, seat->incarnation);
   }
   for (const auto& [address, vitals] : reports) {
     if (vitals->seen.position >= latest) checkpoints[address] = vitals->report.checkpointed;
@@ -94,17 +92,11 @@ void MemberManager::enroll(const feed::Register& registration) {
   const raft::Seat* seat = core_.log().latest().find_seat(registration.join.address);
   if (seat != nullptr && (seat->nonce == registration.join.nonce || seat->incarnation != registration.replaces)) return;
   if (feed::is_of_removed_process(registration.join, core_.log().latest())) return;
-  raft::Join join = registration.join;
-  const bool is_in_crew = core_.log().latest().in_crew(join.address);
-  feed::Provenance provenance = feed::provenance_in(join.description);
-  // A move that has yet to be logged must outlast a restart, though the directory no longer tells of it.
-  if (seat != nullptr && provenance.is_from(join.address) && !is_in_crew) {
-    provenance.origin = feed::provenance_in(seat->description).origin;
-    join.description = feed::describe(deserialize<feed::Member>(join.description).value_or(feed::Member{}), provenance);
-  }
+  const raft::Join join = with_home(registration.join, core_.log().latest());
   const Position position = leader().append(join);
   // It has replaced the member at that address, and counts by its seat until its own move is logged.
-  if (is_in_crew && provenance.has_moved_to(join.address)) leader().append(raft::change_crew({}, {join.address}));
+  if (core_.log().latest().in_crew(join.address) && feed::provenance_in(join.description).has_moved_to(join.address))
+    leader().append(raft::change_crew({}, {join.address}));
   if (!core_.log().latest().find_seat(registration.join.address)->may_serve())
     unadmitted_ = std::min(unadmitted_, position);
 }
@@ -152,8 +144,20 @@ void MemberManager::work() {
   watch_space();
 }
 
-void MemberManager::vouch_for_restarts() {
-  if (unadmitted_ == UINT64_MAX) return;
+bool MemberManager::a_witness_has_ended(std::span<const feed::Incarnation> ended) const {
+  const raft::Membership& members = core_.log().latest();
+  const auto may_serve = [&](View address) { return members.find_seat(address)->may_serve(); };
+  const auto has_ended = [&](const auto& member) {
+    const auto& [address, seat] = member;
+    if (!seat.may_serve()) return seat.usurper || std::ranges::any_of(trail_of(address, members), may_serve);
+    return std::ranges::count(ended, seat.incarnation) > 0 && trail_of(address, members).back() == address;
+  };
+  return std::ranges::any_of(members.seats, has_ended) ||
+         std::ranges::none_of(members.seats | std::views::keys, may_serve);
+}
+
+void MemberManager::vouch_for_restarts(std::span<const feed::Incarnation> ended) {
+  if (unadmitted_ == UINT64_MAX || now() < review_at_ || !a_witness_has_ended(ended)) return;
   for (const auto& [address, seat] : core_.log().committed().seats) {
     const auto copy = core_.state().copies.find({address, seat.nonce});
     const bool has_copy = copy != core_.state().copies.end() && copy->second.last.position > 0;
@@ -305,45 +309,53 @@ void MemberManager::note_silences() {
   unheard_since_ = std::move(unheard);
 }
 
-// Until its first checkpoint at a new address, a directory still says that it is of the former one.
-bool MemberManager::is_on_its_way(View address, const raft::Seat& seat) const {
+// Until its first checkpoint in a seat, a directory may still say that it is of the seat before.
+bool MemberManager::has_arrived(const raft::Seat& seat) const {
   const feed::Vitals* vitals = believed(seat);
-  return feed::provenance_in(seat.description).has_moved_to(address) &&
-         (vitals == nullptr || vitals->report.checkpointed < seat.incarnation);
+  return vitals != nullptr && vitals->report.checkpointed >= seat.incarnation;
+}
+
+// Of two seats on one trail. Nothing while it is too early to tell.
+std::optional<bool> MemberManager::was_left_for(const raft::Seat& seat, const raft::Seat& later) const {
+  // If that node has seen the later one join, the later is on a clone of its disk.
+  if (const feed::Vitals* vitals = believed(seat); vitals != nullptr && vitals->seen.position >= later.incarnation)
+    return false;
+  if (raft::share_directory(seat.nonce, later.nonce) || silence_of(seat) > Census::kUnreachableAfter) return true;
+  return std::nullopt;
 }
 
 // The addresses from which its directory has come. Nothing while it is too early to tell.
 std::optional<std::vector<raft::Address>> MemberManager::addresses_left_by(const raft::Address& newcomer) const {
   const raft::Membership& members = core_.log().latest();
   const raft::Seat& own = *members.find_seat(newcomer);
-  std::vector moves{feed::provenance_in(own.description)};  // that have yet to be logged
   std::vector<raft::Address> left;
-  if (!moves.front().has_moved_to(newcomer)) return left;
-  std::map<feed::Incarnation, View, std::greater<>> earlier;
-  for (const auto& [address, seat] : members.seats) {
-    if (seat.incarnation < own.incarnation) earlier[seat.incarnation] = address;
+  if (!is_pending_move(newcomer, members)) return left;
+  for (const raft::Address& address : trail_of(newcomer, members)) {
+    if (address == newcomer) break;
+    const std::optional<bool> was_left = was_left_for(*members.find_seat(address), own);
+    if (!was_left) return std::nullopt;
+    if (*was_left) left.push_back(address);
   }
-  for (const auto& [joined, address] : earlier) {
-    const raft::Seat& seat = *members.find_seat(address);
-    // If that node has seen this one join, this one is at most on a copy of its directory.
-    if (const feed::Vitals* vitals = believed(seat); vitals != nullptr && vitals->seen.position >= own.incarnation)
-      continue;
-    const feed::Provenance other = feed::provenance_in(seat.description);
-    const bool has_ended = raft::share_directory(seat.nonce, own.nonce);
-    const bool is_unlogged = !members.in_crew(address);
-    const auto passed_there = [&](const feed::Provenance& move) {
-      return move.is_from(address) || (move.origin == other.origin && (has_ended || is_unlogged));
-    };
-    if (!moves.front().may_share_directory(other) || std::ranges::none_of(moves, passed_there)) continue;
-    if (!has_ended && silence_of(seat) <= Census::kUnreachableAfter) return std::nullopt;
-    left.emplace_back(address);
-    if (is_unlogged && other.has_moved_to(address)) moves.push_back(other);
-  }
-  for (const feed::Provenance& move : moves) {
-    const std::optional<raft::Address> place = place_in_crew(move, members);
-    if (place && !members.seats.contains(*place) && std::ranges::count(left, *place) == 0) left.push_back(*place);
-  }
+  if (const auto place = place_in_crew(own, members); place && !members.seats.contains(*place)) left.push_back(*place);
   return left;
+}
+
+// Ends the seat of a pending move if its directory counts elsewhere. Returns whether the directory is there to stay.
+bool MemberManager::review_move(const raft::Address& address) {
+  const raft::Membership& members = core_.log().latest();
+  const raft::Seat& seat = *members.find_seat(address);
+  const raft::Seat& last = *members.find_seat(trail_of(address, members).back());
+  const std::optional<bool> was_left = &last == &seat ? false : was_left_for(seat, last);
+  if (was_left == false) {
+    if (has_arrived(seat)) return true;
+    if (silence_of(seat) <= options_.drop_absent_after) return false;
+    if (!place_in_crew(seat, members)) return true;
+  } else if (!was_left || !has_arrived(last)) {
+    return false;
+  }
+  log_info("dropping the data node {}, whose directory counts at another address", address);
+  leader().append(raft::Remove{address});
+  return false;
 }
 
 // Logs who is of the crew, so that they count even without their seats.
@@ -351,18 +363,12 @@ void MemberManager::muster_crew() {
   const raft::Membership& members = core_.log().latest();
   std::map<feed::Incarnation, raft::Address> newcomers;
   for (const auto& [address, seat] : members.seats) {
-    if (seat.holder && !members.in_crew(address)) newcomers[seat.incarnation] = address;
+    if (!members.in_crew(address)) newcomers[seat.incarnation] = address;
   }
   std::vector<raft::Address> added;
   for (const auto& [joined, address] : newcomers) {
-    if (const raft::Seat& seat = *members.find_seat(address); is_on_its_way(address, seat)) {
-      if (silence_of(seat) <= options_.drop_absent_after) continue;
-      if (place_in_crew(feed::provenance_in(seat.description), members)) {
-        log_info("dropping the data node {}, whose directory counts at its former address", address);
-        leader().append(raft::Remove{address});
-        continue;
-      }
-    }
+    if (is_pending_move(address, members) && !review_move(address)) continue;
+    if (!members.find_seat(address)->holder) continue;
     const std::optional<std::vector<raft::Address>> left = addresses_left_by(address);
     if (!left) continue;
     if (left->empty()) {

@@ -21,10 +21,11 @@ class MemberManager {
   // A node takes the answer to a barrier that carried its checkpoint to mean that it counts for trimming
   // (feed/trim_gate.h). This cuts a confirmation down to the rounds of which that is true.
   raft::Confirmation vouch_for(raft::Confirmation confirmed);
-  // An operator says that the members which have started again are on their own directories. Their earlier starts have
-  // then ended, and can bear witness for no log that lacks the new ones. For nodes that were dropped, the word is
-  // that the absent members have ended too.
-  void vouch_for_restarts();
+  // An operator says that the members which have started again are on their own directories, and has found those in
+  // `ended` to be gone. A log that lacks the waiting nodes needs every member as a witness, so those can be admitted
+  // once one is known to have ended.
+  bool a_witness_has_ended(std::span<const feed::Incarnation> ended) const;
+  void vouch_for_restarts(std::span<const feed::Incarnation> ended);
   void work();
   const feed::Outlook& outlook() const { return outlook_; }
   size_t leader_fanout() const;
@@ -50,7 +51,9 @@ class MemberManager {
   void note_holders();
   Duration silence_of(const raft::Seat& seat) const;
   void note_silences();
-  bool is_on_its_way(View address, const raft::Seat& seat) const;
+  bool has_arrived(const raft::Seat& seat) const;
+  std::optional<bool> was_left_for(const raft::Seat& seat, const raft::Seat& later) const;
+  bool review_move(const raft::Address& address);
   std::optional<std::vector<raft::Address>> addresses_left_by(const raft::Address& newcomer) const;
   void muster_crew();
   bool a_replica_is_lost() const;

@@ -1,9 +1,10 @@
 #include "log/replica/node_service.h"
 
 #include <algorithm>
+#include <ranges>
 
-#include "log/feed/provenance.h"
 #include "log/raft/succession.h"
+#include "log/replica/moves.h"
 
 namespace lockstep::log {
 namespace {
@@ -25,31 +26,26 @@ bool can_give(const feed::Report& report, Position commit) {
          (report.state == feed::NodeState::kCatchingUp && report.applied >= commit);
 }
 
-// See raft::Copy::left. Copies of a directory share its label, so that alone shows nothing of a seat in the crew.
-std::vector<raft::Address> seats_left_by(const feed::Caller& caller, raft::AddressTag origin,
-                                         const raft::Membership& members) {
+void trace_moves(const feed::Caller& caller, const raft::Membership& members, raft::Copy& copy) {
+  if (std::ranges::includes(members.crew, members.seats | std::views::keys)) return;  // none is pending
   const raft::Seat* own = members.find_seat(caller.address);
-  if (own == nullptr || members.in_crew(caller.address) || origin != raft::tag_of(caller.address) ||
-      caller.claim().position < own->incarnation)
-    return {};
-  const uint32_t label = feed::provenance_in(own->description).label;
-  std::vector<raft::Address> left;
-  std::vector<feed::Provenance> moves;
-  for (const auto& [address, seat] : members.seats) {
-    const feed::Provenance provenance = feed::provenance_in(seat.description);
-    if (label == 0 || provenance.label != label || seat.incarnation > own->incarnation) continue;
-    if (&seat != own) left.push_back(address);
-    if (!members.in_crew(address)) moves.push_back(provenance);
+  if (own != nullptr) copy.left = trail_of(caller.address, members);
+  if (own != nullptr && copy.left.back() != caller.address) copy.left.clear();
+  for (const raft::Address& address : copy.left) {
+    const raft::Seat& seat = *members.find_seat(address);
+    if (own->nonce == caller.nonce && caller.seen.position >= own->incarnation && held_one_lock(seat, *own))
+      copy.starts.push_back({address, seat.nonce});
   }
-  std::erase_if(left, [&](const raft::Address& address) {
-    const auto began_there = [&](const feed::Provenance& move) { return move.is_from(address); };
-    return members.in_crew(address) && std::ranges::none_of(moves, began_there);
-  });
-  return left;
+  for (const auto& [address, seat] : members.seats) {
+    if (raft::tag_of(address) == copy.origin && copy.last.position >= seat.incarnation)
+      std::ranges::move(trail_of(address, members), std::back_inserter(copy.left));
+  }
 }
 
-// For a member that has lost its seat. `seat` is the one that its address has now, if any.
-feed::Dismissed dismissal_of(const feed::Caller& caller, const raft::Seat* seat) {
+// For a member that has lost its seat.
+feed::Dismissed dismissal_of(const feed::Caller& caller, const raft::Membership& members) {
+  if (std::ranges::count(members.removed, caller.nonce) > 0) return {feed::Dismissed::Cause::kRemoved};
+  const raft::Seat* seat = members.find_seat(caller.address);
   const bool replaced = seat != nullptr && seat->nonce != caller.nonce && seat->incarnation > caller.incarnation;
   return {replaced ? feed::Dismissed::Cause::kReplaced : feed::Dismissed::Cause::kDropped};
 }
@@ -105,9 +101,9 @@ void NodeService::on_hello(Guest& guest, feed::Hello hello) {
   guest.in_lobby = true;
   guest.checkpointed = hello.vitals.report.checkpointed;
   host_.wake();
-  core_.copies_in_touch()[guest.caller.start()] = {guest.caller.claim(), hello.origin, guest.checkpointed,
-                                                   guest.caller.bookmark.time,
-                                                   seats_left_by(guest.caller, hello.origin, core_.log().latest())};
+  raft::Copy& copy = core_.copies_in_touch()[guest.caller.start()];
+  copy = {guest.caller.claim(), hello.origin, guest.checkpointed, guest.caller.bookmark.time};
+  if (core_.leader_address().empty()) trace_moves(guest.caller, core_.log().latest(), copy);  // for a recovery
   core_.witnesses_in_touch()[guest.caller.start()] = {guest.caller.epoch, hello.vitals.seen};
   if (guest.caller.incarnation != 0) {
     census_.hear(hello.vitals, guest.heard);
@@ -138,7 +134,7 @@ bool NodeService::dismiss_stranger(Guest& guest) {
   const bool may_join_again = log.holds(caller.bookmark.stamp) || guest.lacks_copy;
   if (caller.incarnation != 0 && !has_kept_seat && !rebuilds.empty() && caller.seen.term < rebuilds.back().term &&
       may_join_again) {
-    guest.send(dismissal_of(caller, seat));
+    guest.send(dismissal_of(caller, log.latest()));
     return true;
   }
   // The log holds every entry that was ever shown in a term before that of its last committed entry, and a leader's all
@@ -230,7 +226,7 @@ bool NodeService::settle_membership(Guest& guest) {
   }
   if (!log.holds(caller.claim())) return false;
   if (seat != nullptr && seat->incarnation == caller.incarnation) return true;
-  guest.send(dismissal_of(caller, seat));
+  guest.send(dismissal_of(caller, log.committed()));
   return false;
 }
 

@@ -113,6 +113,9 @@ void Peers::Line::on_message(View head, raft::Slice bulk) {
   }
   peers.wake_();
   if (auto* message = std::get_if<raft::Message>(&*packet)) {
+    if (auto* ack = std::get_if<raft::Ack>(&message->body)) ack->forgets_orders = channel.link().peer_dialect() < 2;
+    // A vote that is refused has no reply, and the candidate would take its call for stuck.
+    if (std::holds_alternative<raft::VoteRequest>(message->body)) channel.send(Packet(Progress{}));
     peers.core_.receive(address, std::move(*message), std::move(*records));
   } else {
     peers.core_.on_heard(address);

@@ -96,13 +96,22 @@ std::vector<raft::Stamp> orders_before(raft::Stamp base, std::vector<raft::Stamp
   return known;
 }
 
+// Log time goes by the same rule, so that one wrong clock changes nothing.
+UnixMs time_of_majority(const Survey& survey) {
+  std::vector<UnixMs> times;
+  for (const auto& [address, standing] : survey) times.push_back(standing->wall_time);
+  std::ranges::sort(times, std::greater{});
+  return times[raft::majority_of(times.size()) - 1];
+}
+
 // Unavailable if it is too early to tell.
 Result<RebuildPlan> plan_from(const Survey& survey, const Evidence& found) {
   const Standing& best = *found.best_log->second;
   const Waiter& furthest = *found.furthest;
   const Position position = furthest.bookmark.stamp.position;
-  const uint32_t epoch = raft::epoch_after_order(found.epoch, best.wall_time);
+  const uint32_t epoch = raft::epoch_after_order(found.epoch, time_of_majority(survey));
   RebuildPlan plan{found.best_log->first, {.cluster = *found.clusters.begin(), .epoch = epoch}};
+  if (best.dialect >= 3) plan.order.time = time_of_majority(survey);
   for (const auto& [address, standing] : survey) plan.order.order.replicas.push_back(standing->address);
 
   const auto its_view = std::ranges::find(best.waiters, furthest.address, &Waiter::address);

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "log/replica/roll_call.h"
+
 namespace lockstep::log {
 namespace {
 
@@ -13,10 +15,20 @@ constexpr Duration kCampaignsEndWithin = 10s;
 
 constexpr View kNodesCondition =
     "Data nodes that have restarted must be on the directories on which they last ran, not on copies whose originals "
-    "may still be running. If all of them had been dropped, the absent data nodes must have ended, and not be merely "
-    "cut off or paused. Otherwise, replacing a replica's disk before all are back could lose later writes.\n";
+    "may still be running.\n";
 
-Result<RecoveryPlan> plan_admission(const Standing& leader) {
+// It calls the members that this replica does not hear, and says what is known of them so far.
+Recover order_for(const Standing& replica, RollCall& roll_call) {
+  for (const NodeStanding& node : replica.nodes) {
+    if (std::ranges::count(replica.waiters, node.member.peer_address, &Waiter::address) == 0)
+      roll_call.call(node.member, replica.cluster);
+  }
+  Recover order{replica.cluster, replica.term};
+  if (replica.dialect >= 3) order.ended = roll_call.ended();
+  return order;
+}
+
+Result<RecoveryPlan> plan_admission(const Standing& leader, RollCall& roll_call) {
   std::vector<raft::Address> waiting;
   for (const NodeStanding& node : leader.nodes) {
     const bool has_copy = std::ranges::any_of(leader.waiters, [&](const Waiter& waiter) {
@@ -25,26 +37,25 @@ Result<RecoveryPlan> plan_admission(const Standing& leader) {
     if (!node.admitted && (node.holder || has_copy)) waiting.push_back(node.member.peer_address);
   }
   if (waiting.empty()) return failure("the log has a leader, so there is nothing to recover");
-  return RecoveryPlan{leader.address,
-                      {leader.cluster, leader.term},
+  return RecoveryPlan{leader.address, order_for(leader, roll_call),
                       fmt::format("These data nodes are admitted without the absent replicas: {}.\n{}",
                                   fmt::join(waiting, ", "), kNodesCondition)};
 }
 
 // One that has entries which `best` lacks. It may be in touch only with another replica.
-const Waiter* node_ahead_of(const Standing& best, const Survey& survey) {
+std::optional<raft::Address> node_ahead_of(const Standing& best, const Survey& survey, const RollCall& roll_call) {
   for (const auto& [address, standing] : survey) {
     if (!standing.ok()) continue;
     for (const Waiter& node : standing->waiters) {
       if (&*standing == &best ? !node.held : node.cluster == best.cluster && node.bookmark.stamp > best.last)
-        return &node;
+        return node.address;
     }
   }
-  return nullptr;
+  return roll_call.node_ahead_of(best.last);
 }
 
-Result<RecoveryPlan> plan_from(const Survey& survey) {
-  if (const Standing* leader = leader_in(survey)) return plan_admission(*leader);
+Result<RecoveryPlan> plan_from(const Survey& survey, RollCall& roll_call) {
+  if (const Standing* leader = leader_in(survey)) return plan_admission(*leader, roll_call);
   const Survey::value_type* chosen = nullptr;
   for (const auto& asked : survey) {
     const Result<Standing>& standing = asked.second;
@@ -62,15 +73,14 @@ Result<RecoveryPlan> plan_from(const Survey& survey) {
     if (standing.ok() && standing->cluster == best.cluster && standing->dialect < 2)
       return failure("{} runs release 0.4.0, which would keep no record of this order. Upgrade it first", address);
   }
-  if (const Waiter* ahead = node_ahead_of(best, survey)) {
+  if (const auto ahead = node_ahead_of(best, survey, roll_call)) {
     return failure(
         "the data node {} has entries that the running replicas lack, so a disk has gone back in time. Start {}, or "
         "see `lockstep rebuild --help`",
-        ahead->address, fmt::join(best.awaited->replicas, ", "));
+        *ahead, fmt::join(best.awaited->replicas, ", "));
   }
   return RecoveryPlan{
-      chosen->first,
-      {best.cluster, best.term},
+      chosen->first, order_for(best, roll_call),
       fmt::format("The log of {} goes on from position {}, without {}.\n"
                   "Nothing is lost if each running replica is on the directory on which it last ran. If one was put "
                   "back from a snapshot or a copy, writes that only absent members have are lost.\n{}",
@@ -89,18 +99,20 @@ bool shows_campaign(const Survey& survey) {
 
 void plan_recovery(io::Loop& loop, Admin& admin, Callback<void(Result<RecoveryPlan>)> done) {
   admin.beware_of_strangers();
-  admin.survey_until(loop.now() + kCampaignsEndWithin,
-                     [&loop, give_up_at = loop.now() + kPatience, settled_at = Instant::max(), done = std::move(done)](
-                         const Survey& survey, bool last) mutable {
-                       Result<RecoveryPlan> plan = plan_from(survey);
-                       // The replicas may only just have come within the nodes' reach.
-                       settled_at = plan.ok() ? std::min(settled_at, loop.now() + kNodesCallWithin) : Instant::max();
-                       if (plan.ok() && leader_in(survey) == nullptr && loop.now() < settled_at) return false;
-                       const bool may_change = loop.now() < give_up_at || shows_campaign(survey);
-                       if (absl::IsUnavailable(plan.status()) && may_change && !last) return false;
-                       done(std::move(plan));
-                       return true;
-                     });
+  auto judge = [&loop, roll_call = std::make_shared<RollCall>(loop, admin.endpoint()),
+                give_up_at = loop.now() + kPatience, settled_at = Instant::max(),
+                done = std::move(done)](const Survey& survey, bool last) mutable {
+    Result<RecoveryPlan> plan = plan_from(survey, *roll_call);
+    // The replicas may only just have come within the nodes' reach.
+    settled_at = plan.ok() ? std::min(settled_at, loop.now() + kNodesCallWithin) : Instant::max();
+    if (plan.ok() && (roll_call->awaits_answers() || (leader_in(survey) == nullptr && loop.now() < settled_at)))
+      return false;
+    const bool may_change = loop.now() < give_up_at || shows_campaign(survey);
+    if (absl::IsUnavailable(plan.status()) && may_change && !last) return false;
+    done(std::move(plan));
+    return true;
+  };
+  admin.survey_until(loop.now() + kCampaignsEndWithin, std::move(judge));
 }
 
 }  // namespace lockstep::log

@@ -92,6 +92,9 @@ Result<std::optional<Storage::Stored>> Storage::open(Reading reading) {
   lost_ = damaged ? std::max(contents->saved.hard_state.lost, {contents->reached}) : std::nullopt;
   if (damaged) log_warning("{}: {}; the other replicas will repair it", directory_, contents->damage);
   if (contents->root.cluster == 0) return std::nullopt;
+  // An older release wrote that base. If this fails, as on a full disk, the next trim does it.
+  if (contents->root.has_lists() && !contents->root.requires_lists)
+    write_root(env_.disk, directory_, contents->root).IgnoreError();
   RETURN_IF_ERROR(adopt(*contents));
   return Stored{contents->saved.hard_state, std::move(contents->log), contents->unread_through};
 }

@@ -86,6 +86,27 @@ TEST_P(Time, WithOneMachineOfThreeDownAnothersJumpIsKnownByTheSoundNode) {
   }
 }
 
+TEST_P(Time, TwoClocksThatAreWrongInTurnWithinAnElectionMakeNoMajority) {
+  begin();
+  const size_t first = leader();
+  const auto term_of = [&](size_t i) { return cluster().standing((first + i) % 3)->term; };
+  for (const size_t i : {1, 2})
+    world().network().set_delay(replica(first + i).name(), replica(first + 3 - i).name(), {60ms, 60ms});
+  const raft::Term term = term_of(0);
+  replica(first).kill();
+  ASSERT_TRUE(cluster().poll_until([&] { return term_of(1) > term || term_of(2) > term; }, 2s));
+  const size_t candidate = term_of(1) > term ? 1 : 2;
+  const size_t voter = 3 - candidate;
+  replica(first + voter).loop().step_wall_clock(1h);
+  world().run_for(90ms);  // its vote is on its way
+  replica(first + voter).loop().step_wall_clock(-1h);
+  replica(first + candidate).loop().step_wall_clock(1h);
+  world().run_for(100ms);
+  replica(first + candidate).loop().step_wall_clock(-1h);
+  EXPECT_TRUE(cluster().settles_within(5s));
+  EXPECT_LT(cluster().ledger().time_lead_max, 250);
+}
+
 TEST_P(Time, ALongStandstillDuringTheOnlyOthersPauseIsNotTakenForAJump) {
   for (const size_t frozen : {0, 1}) {
     begin();

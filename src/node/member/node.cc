@@ -56,7 +56,7 @@ Status Node::start() {
   cluster_ = directory->identity.cluster;
   saved_health_ = directory->is_chosen ? Identity::Health::kSound : directory->identity.health;
   recovery_.on_started(saved_health_);
-  origin_ = std::make_shared<feed::Origin>(env_.disk, options_.directory, env_.loop.entropy(),
+  origin_ = std::make_shared<feed::Origin>(env_.disk, options_.directory, options_.directory_birth, env_.loop.entropy(),
                                            [this](Task write) { file_jobs_.run_at_once(std::move(write), nullptr); });
   if (disputed()) explain_dispute();
   has_unchecked_file_ = owes_size_check_ =

@@ -19,7 +19,8 @@ struct SkipOptions {
 
 struct Options {
   Bytes directory;
-  uint64_t directory_id = 0;  // no copy of the directory has the same
+  uint64_t directory_id = 0;     // no copy of the directory has the same
+  uint64_t directory_birth = 0;  // likewise, but it is the same on any machine
   std::vector<Bytes> replicas;
   feed::Member self;  // with the size of its disk
   uint64_t memory_bytes = 256 * kMiB;

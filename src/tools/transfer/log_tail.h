@@ -12,7 +12,7 @@ namespace lockstep::transfer {
 class LogTail final : private feed::Reader::Listener {
  public:
   static constexpr View kNeedsNode =
-      "It gives out its newest only while a data node runs, which may be one on an empty directory";
+      "It gives out its newest only while a data node serves or every replica runs, if need be on an empty directory";
 
   class Owner {
    public:

@@ -31,4 +31,12 @@ Result<uint64_t> directory_id(View directory, bool ends_with_boot) {
   return hash64(fmt::format("{} {} {} {}", machine, boot, facts.stx_ino, origin));
 }
 
+Result<uint64_t> directory_birth(View directory) {
+  struct statx facts{};
+  if (statx(AT_FDCWD, Bytes(directory).c_str(), 0, STATX_INO | STATX_BTIME, &facts) != 0)
+    return system_error("examine", directory);
+  const statx_timestamp born = (facts.stx_mask & STATX_BTIME) != 0 ? facts.stx_btime : statx_timestamp{};
+  return hash64(fmt::format("{} {}.{}", facts.stx_ino, born.tv_sec, born.tv_nsec));
+}
+
 }  // namespace lockstep::io

@@ -1,0 +1,48 @@
+#include "log/replica/roll_call.h"
+
+#include <algorithm>
+#include <system_error>
+
+namespace lockstep::log {
+namespace {
+
+// The machine at that address runs, and says that no process listens there.
+bool is_refusal(const Status& cause) {
+  return message_of(cause).ends_with(std::make_error_code(std::errc::connection_refused).message());
+}
+
+}  // namespace
+
+void RollCall::call(const feed::Member& member, ClusterId cluster) {
+  const auto [callee, is_new] = callees_.try_emplace(member.peer_address, Callee{cluster, member.incarnation});
+  if (!is_new) return;
+  callee->second.call = std::make_unique<feed::ServiceCall>(loop_, endpoint_, member.peer_address,
+                                                            static_cast<Listener&>(*this), wire::Service::kRing);
+  callee->second.call->send(feed::Hello{});
+}
+
+bool RollCall::awaits_answers() const {
+  return std::ranges::any_of(callees_, [](const auto& callee) {
+    return callee.second.call && callee.second.call->quiet() <= feed::kDialPatienceMax;
+  });
+}
+
+std::optional<raft::Address> RollCall::node_ahead_of(raft::Stamp last) const {
+  const auto ahead = std::ranges::find_if(callees_, [&](const auto& callee) { return callee.second.last > last; });
+  return ahead == callees_.end() ? std::nullopt : std::optional(ahead->first);
+}
+
+void RollCall::on_reply(feed::ServiceCall& call, feed::FromService reply, raft::Slice /*bulk*/) {
+  Callee& callee = callees_.at(call.replica());
+  if (const auto* node = std::get_if<feed::Caller>(&reply); node != nullptr && call.cluster() == callee.cluster)
+    callee.last = node->claim();
+  callee.call.reset();
+}
+
+void RollCall::on_hung_up(feed::ServiceCall& call, const Status& cause) {
+  Callee& callee = callees_.at(call.replica());
+  if (is_refusal(cause)) ended_.push_back(callee.incarnation);
+  callee.call.reset();
+}
+
+}  // namespace lockstep::log
