@@ -114,6 +114,19 @@ def test_a_key_that_has_expired_in_the_file_replaces_nothing(cluster, imported):
     assert cluster.client()("GET", "session") == b"live"
 
 
+def test_a_sources_flush_spares_a_key_that_it_no_longer_has(cluster, redis_server, tmp_path):
+    source = redis_server.client()
+    source.pipeline([("RPUSH", key, 1) for key in ("jobs", "refilled")])
+    with start_following(redis_server, cluster, tmp_path, "--replace") as follower:
+        wait_until(lambda: "following" in follower.output())
+        source.pipeline([("LPOP", "refilled"), ("RPUSH", "refilled", 2), ("LMOVE", "jobs", "done", "LEFT", "LEFT")])
+        wait_until(lambda: source("WAIT", 1, 100))
+        assert cluster.client()("SET", "jobs", "own", "NX")
+        source("FLUSHALL")
+        cut_over(follower)
+    assert cluster.client()("KEYS", "*") == [b"jobs"]
+
+
 def test_numbered_keys_do_not_pass_for_a_shard(cluster, imported):
     cluster.client().pipeline([("SET", f"old:{number}", 1) for number in range(200)])
     assert imported([f"user:{number}:preferences" for number in range(100, 150)], "--flush").returncode == 0

@@ -80,6 +80,10 @@ class Mirror {
 
  private:
   using Name = std::pair<int, Bytes>;  // a database and a key
+  struct Emptying {
+    size_t probes = 0;        // that are unanswered
+    bool is_current = false;  // no write has followed the last
+  };
 
   bool is_here(int database) const { return database >= 0 && database < uploader_.limits().databases; }
 
@@ -230,12 +234,37 @@ class Mirror {
     if (name.starts_with("eval")) admit_script();
     if (effect.deletes) return delete_held(effect);
 
+    for (const auto& [database, key, written] : effect.keys) {
+      const auto probed = written && !emptying_.empty() ? emptying_.find(Name(database, key)) : emptying_.end();
+      if (probed != emptying_.end()) probed->second.is_current = false;
+    }
     if (!effect.blind) prepare(effect);
     if (name == "zremrangebylex") probe_scores(args[1]);
     uploader_.add(database_, args, args.size() / 2, !effect.blind && effect.keys.size() > 1);
     note(effect);
     if (effect.is_unsure) doubt_written(effect);
+    const bool may_empty = !effect.blind && (!command->has(commands::kGrows) || effect.keys.size() > 1);
+    if (keys_.shared() && may_empty) probe_for_emptied(effect);
   }
+
+  // A source sends no DEL for a collection that it has emptied, but others may use the name from then on.
+  void probe_for_emptied(const Effect& effect) {
+    for (const auto& [database, key, written] : effect.keys) {
+      if (!written) continue;
+      Emptying& emptying = emptying_[Name(database, key)];
+      emptying = {.probes = emptying.probes + 1, .is_current = true};
+      uploader_.tie_next();
+      uploader_.add(database, {"TYPE", key}, 1, true);
+    }
+  }
+
+  void judge_emptied(const Name& name, bool is_gone) {
+    if (--emptying_.at(name).probes > 0 || !emptying_.extract(name).mapped().is_current) return;
+    const bool may_differ = is_suspect(name) || (keys_.of(name.first, name.second) & SourceKeys::kTimedFields) != 0;
+    if (is_gone && !may_differ) keys_.set(name.first, name.second, 0);
+  }
+
+  bool is_suspect(const Name& name) const { return doubted_.contains(name) || awaited_.contains(name); }
 
   // A range of members is defined only if all scores are equal. Fetching the set each time would cost far more.
   void probe_scores(View key) {
@@ -323,6 +352,7 @@ class Mirror {
              other, quoted(key));
       });
     }
+    for (auto& [name, emptying] : emptying_) emptying.is_current = false;
     uploader_.add(0, args, 1, true);
     std::swap(left_out_[one], left_out_[other]);
     keys_.swap(one, other);
@@ -353,6 +383,7 @@ class Mirror {
       if (failed || gone) doubt({database, args[1]});
       return;
     }
+    if (command.name == "type") return judge_emptied(Name(database, args[1]), reply.text == "none");
     if (command.name == "zrange") {
       const Bytes score(reply.items.empty() ? View() : reply.items.back().text);
       if (failed || (args[2] == "-1" && score != probed_score_)) doubt({database, args[1]});
@@ -362,10 +393,7 @@ class Mirror {
     if (command.name == "swapdb" && !failed) return swap_doubts(to_database(args[1]), to_database(args[2]));
     const Effect effect(command, database, args);
     if (failed && effect.keys.empty()) return judge_keyless(command, args, reply.text);
-    const auto suspect = [&](const Effect::Key& key) {
-      const Name name{key.database, key.name};
-      return doubted_.contains(name) || awaited_.contains(name);
-    };
+    const auto suspect = [&](const Effect::Key& key) { return is_suspect(Name(key.database, key.name)); };
     if (failed || std::ranges::any_of(effect.keys, suspect)) doubt_written(effect);
   }
 
@@ -433,6 +461,7 @@ class Mirror {
   std::optional<uint64_t> whole_;          // all before it is in the cluster, with no doubt left
   std::optional<uint64_t> round_settles_;  // what that will be when this round is over
 
+  std::map<Name, Emptying> emptying_;
   std::set<Name> doubted_;
   std::set<Name> awaited_;  // fetched, and not yet replaced
   std::deque<Source::Values> fetched_;
