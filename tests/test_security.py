@@ -233,3 +233,16 @@ def test_neither_monitor_nor_the_slow_log_shows_a_password(make_cluster):
     while '"over"' not in shown[-1]:
         shown.append(str(monitor.read()))
     assert [line for line in shown if "hunter2" in line] == []
+
+
+def test_a_chain_of_certificates_that_is_cut_short_is_refused(make_cluster, tmp_path):
+    certificate, key = make_certificate(tmp_path, "first")
+    whole = certificate.read_bytes()
+    certificate.write_bytes(whole + whole[:200])
+    flags = ["--tls-cert-file", certificate, "--tls-key-file", key]
+    (node,) = make_cluster(form=False, logs=1, nodes=1, node_flags=flags).nodes
+    node.start()
+    assert node.wait(20) == 1 and "cut short" in node.output()
+    certificate.write_bytes(whole + whole + key.read_bytes() + b"a comment\n")
+    node.start()
+    wait_until(lambda: "it serves once" in node.output())

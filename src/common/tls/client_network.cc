@@ -46,6 +46,8 @@ class ClientNetwork final : public io::Network {
       return failure("{} holds no usable certificate in PEM form ({})", certificate_file_, last_error());
     }
     while (const auto issuer = next()) SSL_CTX_add1_chain_cert(context.get(), issuer.get());
+    if (ERR_GET_REASON(ERR_peek_last_error()) != PEM_R_NO_START_LINE)  // which is how a whole file ends
+      return failure("{} has a certificate that is cut short or damaged ({})", certificate_file_, last_error());
     ERR_clear_error();
 
     const Owned<EVP_PKEY, EVP_PKEY_free> parsed(
