@@ -151,3 +151,12 @@ def test_an_import_finds_the_cluster_port_that_takes_writes(make_cluster, redis_
         address = f"127.0.0.1:{node.cluster_port}"
         lockstep("import", "--from", redis_server.directory / "dump.rdb", "--to", address, "--flush", check=True)
         assert held(cluster) == contents(redis_server.client())
+
+
+def test_an_import_takes_no_limits_from_a_node_that_does_not_serve(cluster, make_cluster, tmp_path):
+    (waiting,) = make_cluster(form=False, logs=1, nodes=1).nodes
+    waiting.start()
+    waiting.wait_for("catching_up")
+    cluster.client()("CONFIG", "SET", "databases", 32)
+    (tmp_path / "keys.rdb").write_bytes(b"REDIS0011\xfe\x14\0\1a\1x\xff" + bytes(8))  # in database 20
+    lockstep("import", "--from", tmp_path / "keys.rdb", "--to", f"{waiting.address},{addresses(cluster)}", check=True)

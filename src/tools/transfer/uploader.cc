@@ -53,19 +53,25 @@ Uploader::Uploader(Errand& errand, Destination destination)
     : errand_(errand),
       destination_(std::move(destination)),
       id_(fmt::format("import-{:016x}{:016x}", errand.env().loop.entropy(), errand.env().loop.entropy())) {
-  // An address that is wrong from the start is told at once, not retried.
-  for (;; client_.reset()) {
+  // An address that is wrong from the start is told at once, not retried. Only a node that serves knows the limits.
+  bool has_found_node = false;
+  for (const Instant since = errand.now();; client_.reset()) {
     client().send({"INFO", "server", "lockstep"});
     const Result<Bytes> info = client().receive();
     if (info.ok() && info->starts_with('-')) fail("{} answered {}", client().address(), quoted(parse(*info).text));
     if (info.ok() && info_field(*info, "state").empty()) fail("{} is not a Lockstep node", client().address());
-    if (info.ok()) {
+    if (info.ok() && info_field(*info, "state") == "serving") {
       limits_ = Limits::in(*info);
       if (const std::optional<int64_t> time = parse_integer(info_field(*info, "server_time_usec")))
         clock_error_ = errand.env().loop.wall_ms() - *time / 1000;
       return;
     }
-    if (++node_ == destination_.nodes.size()) must(info.status());
+    has_found_node = has_found_node || info.ok();
+    if (has_found_node) {
+      retry_or_fail(info.ok() ? failure("{} does not serve", client().address()) : info.status(), since);
+    } else if (++node_ == destination_.nodes.size()) {
+      must(info.status());
+    }
   }
 }
 
