@@ -376,3 +376,14 @@ def test_many_short_runs_leave_few_copies(make_cluster, tmp_path):
             await_output(changes, f"run:{run}")
             finish(changes)
     assert 1 <= len(list(tmp_path.glob("follower/*/copy-*"))) <= 2
+
+
+def test_changes_refuse_a_position_of_another_cluster(make_cluster, tmp_path):
+    old, new = (make_cluster(logs=1, nodes=1) for _ in range(2))
+    with feed(old, tmp_path, "old") as changes:
+        await_output(changes, "printing")
+        old.client()("SET", "gold", 1)
+        position = wait_until(lambda: lines_of(changes))[0]["position"]
+    wait_until(lambda: new.client()("INCR", "gems") > position)
+    with feed(new, tmp_path, "new", "--from", position) as changes:
+        assert changes.wait(20) == 1 and "another cluster" in changes.output()

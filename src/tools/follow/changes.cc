@@ -69,6 +69,11 @@ void complete(Follower::Applied& applied, const Copy& copy) {
 }
 
 void check_history(const Follower& follower, const Printed& printed, Position from, View directory) {
+  if (printed.is_of_another_cluster(from)) {
+    transfer::fail(
+        "position {} was printed for another cluster, as before a restore. Remove {}, and start from the present", from,
+        directory);
+  }
   if (const auto rebuild = printed.unknown_rebuild(from, follower.opened(), follower.head().rebuilds)) {
     transfer::fail(
         "the log was rebuilt at position {}, so position {} may be of writes that were given up. Give --from {} for "

@@ -23,6 +23,15 @@ std::optional<Position> Printed::unknown_rebuild(Position from, Position copied,
   return std::nullopt;
 }
 
+bool Printed::is_of_another_cluster(Position from) const {
+  const auto reaches = [&](const Mark& mark) { return mark.second >= from; };
+  if (from == 0 || std::ranges::any_of(marks(), reaches)) return false;
+  const Bytes parent = directory_.substr(0, directory_.rfind('/') + 1);
+  return std::ranges::any_of(must(disk_.list(parent)), [&](const Bytes& name) {
+    return disk_.list(parent + name).ok() && std::ranges::any_of(Printed(disk_, parent + name).marks(), reaches);
+  });
+}
+
 void Printed::reach(raft::Stamp stamp) {
   const Mark mark{stamp.term.epoch, stamp.position};
   const std::optional<Mark> before = std::exchange(own_, mark);

@@ -16,6 +16,8 @@ class Printed {
   // The position of the first of the `rebuilds` that a consumer at `from` may not know of. The directory has a copy of
   // the log's present history as of `copied`.
   std::optional<Position> unknown_rebuild(Position from, Position copied, std::span<const raft::Stamp> rebuilds) const;
+  // Whether only another cluster's feed has got so far in this directory. A restored cluster uses positions again too.
+  bool is_of_another_cluster(Position from) const;
   void reach(raft::Stamp stamp);  // before its lines are printed
 
  private:
