@@ -67,6 +67,34 @@ def test_clusters_on_copies_of_one_restored_directory_do_not_mix(cluster, make_c
     assert "has used it since" in refusal("init", *trial.admin_flags, "--from", trial.nodes[0].directory)
 
 
+def test_the_same_restore_again_replaces_a_restored_node_that_nobody_had_copied(cluster, make_cluster, tmp_path):
+    cluster.client()("SET", "gold", 1)
+    lockstep("backup", *cluster.admin_flags, "--dir", tmp_path / "backup", check=True)
+    cluster.client()("INCR", "gold")
+    earlier = cluster.status()["commit"]
+    cluster.client()("INCR", "gold")
+    lockstep("backup", *cluster.admin_flags, "--dir", tmp_path / "backup", check=True)
+    new = make_cluster(form=False, logs=1, nodes=1)
+    (node,) = new.nodes
+    restore = ["restore", "--from", tmp_path / "backup", "--dir", node.directory]
+    lockstep(*restore, check=True)
+    for member in new.members:
+        member.start()
+    lockstep("init", *new.admin_flags, "--from", node.directory, check=True)
+    wait_until(lambda: node.client().ask("ONCE", "id", 1, "INCR", "gold") == 4)
+    node.kill()
+
+    node.wipe()
+    lockstep(*restore, "--position", earlier, check=True)
+    node.start()
+    assert node.wait() != 0
+    node.wipe()
+    lockstep(*restore, check=True)
+    node.start()
+    node.wait_for("serving")
+    assert node.client()("GET", "gold") == b"4"
+
+
 def following(cluster, backup):
     command = [PROGRAM, "backup", *cluster.admin_flags, "--dir", backup, "--follow"]
     return Process(command, backup.with_suffix(".log"))

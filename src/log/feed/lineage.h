@@ -1,5 +1,5 @@
 // Several clusters may be formed on copies of one restored directory. Each has an id of its own, which begins like the
-// id that the restore drew. A directory that no node has used yet can join any of them, and no other.
+// id that the restore gave to that data. A directory that no node has used yet can join any of them, and no other.
 #pragma once
 
 #include "common/base/bytes.h"

@@ -1,5 +1,6 @@
 #include "tools/transfer/restore.h"
 
+#include "common/base/hash.h"
 #include "common/base/logging.h"
 #include "node/machine/machine.h"
 #include "node/machine/skip_agreement.h"
@@ -178,7 +179,8 @@ Restored make_new_cluster(Errand& errand, const store::Options& options) {
   } rewrite;
   const std::unique_ptr<store::Store> store = must(store::open(errand.env(), options));
   auto state = must(machine::Checkpoint::decode(store->snapshot()->checkpoint()));
-  state.cluster = errand.env().loop.entropy() | 1;
+  // The checkpoint names the old cluster, and has a fingerprint of every write. So only the same data gets the same id.
+  state.cluster = hash64(state.encode()) | 1;
   state.roster = {};
   rewrite.checkpoint = state.encode();
   store->start(rewrite);
