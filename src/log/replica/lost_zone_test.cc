@@ -260,6 +260,14 @@ TEST_P(LostZone, ButNotWhileTheOthersMayOnlyHang) {
   EXPECT_THAT(recover().message(), HasSubstr("may only hang"));
   EXPECT_FALSE(cluster().settles_within(5s));
 
+  if (GetParam() % 2 == 0) {
+    // The way out that the refusal names. The command itself also waits for most nodes to checkpoint the change.
+    cluster().command(ChangeReplica{cluster().addresses()[(stays + 2) % 3], false}).IgnoreError();
+    EXPECT_TRUE(cluster().settles_within(5s)) << report();
+    for (const View gone : {"node2:7000", "node3:7000"})
+      EXPECT_EQ(cluster().command(RemoveNode{Bytes(gone)}), Status());
+    return;
+  }
   for (sim::Machine* machine : returning) machine->kill();
   replica(stays).kill();
   replica(stays).disk().wipe();
