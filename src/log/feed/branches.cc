@@ -73,6 +73,19 @@ void Branches::dismiss_up_only() {
   children_.remove_if([](const Child& child) { return child.place && child.place->up_only; });
 }
 
+void Branches::drain() {
+  draining_ = true;
+  for (Child& child : children_ | kFed) {
+    child.asked_to_move = child.channel.link().peer_dialect() >= 3;
+    if (child.asked_to_move) child.channel.send(ToChild(Waiting{.leaves = true}));
+  }
+}
+
+bool Branches::is_drained() const {
+  return std::ranges::none_of(
+      children_, [&](const Child& child) { return child.asked_to_move && loop_.now() - child.heard <= kLivelyFor; });
+}
+
 bool Branches::is_kin(const Child& child, View zone) const {
   if (!child.takes_entries() || child.ousted_at || (!child.paused && loop_.now() - child.heard > kLivelyFor))
     return false;
@@ -117,7 +130,7 @@ void Branches::place(Child& child, Attach attach) {
   };
   const bool returning = std::ranges::any_of(
       children_, [&](const Child& other) { return same(other) && !other.place->insist && !other.ousted_at; });
-  const bool usable = upward_ != nullptr && !stranded_at_ && (!attach.up_only || depth_ <= 1) &&
+  const bool usable = upward_ != nullptr && !stranded_at_ && (attach.up_only ? depth_ <= 1 : !draining_) &&
                       (attach.depth_below == 0 || (depth_ + 1 < attach.depth_below && !is_limping_relay()));
   const size_t insisting =
       std::ranges::count_if(children_, [](const Child& other) { return other.place && other.place->insist; });

@@ -31,6 +31,10 @@ class Branches {
   void dismiss_all() { children_.clear(); }
   void set_fanout(size_t fanout) { fanout_ = fanout; }  // children beyond it are sent away one by one
   void dismiss_up_only();
+  // Asks the children that it feeds to move, and takes no more. It serves them meanwhile.
+  void drain();
+  bool is_draining() const { return draining_; }
+  bool is_drained() const;  // of those that can be expected to move
 
   uint32_t room_for(View zone) const;
   bool is_limping_relay() const { return limping_ && upward_ != nullptr && !upward_->is_root(); }
@@ -57,6 +61,7 @@ class Branches {
     std::optional<Attach> place;  // with its current `next` and `weight`
     Instant heard;
     bool paused = false;
+    bool asked_to_move = false;
     Instant resumed_at;
     bool sluggish = false;
     std::optional<uint32_t> stalls;  // per mille
@@ -101,6 +106,7 @@ class Branches {
   std::optional<Instant> stranded_at_;
   std::optional<uint32_t> stalls_;
   bool limping_ = false;
+  bool draining_ = false;
   Instant warn_at_;
   uint32_t epoch_ = 0;
   Position through_ = 0;

@@ -42,6 +42,11 @@ bool Lobby::all_heard() const {
   return std::ranges::all_of(lines_, [](const auto& line) { return line.second.heard; });
 }
 
+Duration Lobby::dial_time(const Address& replica) const {
+  const auto line = lines_.find(replica);
+  return line != lines_.end() && line->second.call ? line->second.call->dial_time() : 0us;
+}
+
 bool Lobby::has_heard_enough() const { return all_heard() || self_.loop.now() - opened_at_ > kSilentAfter; }
 
 std::unique_ptr<ServiceCall> Lobby::dial(const Address& replica) {

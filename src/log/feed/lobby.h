@@ -27,6 +27,7 @@ class Lobby final : private ServiceCall::Listener {
   // From the replicas that have a way to the leader.
   std::map<Address, Offer>& offers() { return offers_; }
   bool all_heard() const;
+  Duration dial_time(const Address& replica) const;  // 0 if it is not known
 
  private:
   struct Line {

@@ -25,7 +25,8 @@ constexpr Duration kBusyBarrierInterval = 100ms;  // while the node writes, or t
 constexpr Duration kReportIntervalPerMember = 1ms;
 constexpr Duration kReportIntervalMax = 450ms;
 constexpr Duration kWatchInterval = 100ms;
-constexpr Duration kUnreachableAfter = 1200ms;  // longer than a failover
+constexpr Duration kUnreachableAfter = 1200ms;      // longer than a failover
+constexpr Duration kAllowedForDistanceMax = 500ms;  // on top of that, for a failover's round trips
 constexpr Duration kStrandedAfter = 600ms;
 constexpr Duration kResendAfter = 2s;
 // Without a log for this long, a node checkpoints: if the log is gone for good, that is all that will be left.
@@ -316,6 +317,7 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
     asks_.erase(asks_.begin(), answered.base());
     waiting_since_ = asks_.empty() ? std::nullopt : std::optional(asks_.front().at);
     unreachable_ = false;
+    barrier_time_ += (std::min(self_.loop.now() - latest.at, 2 * barrier_time_ + 10ms) - barrier_time_) / 4;
     commit_ = answer.commit;
     self_.caller.time = std::max(self_.caller.time, answer.time);
     listener_.on_barrier({latest.number, latest.at, answer.commit, answer.time, answer.present, latest.wall});
@@ -325,7 +327,8 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
     if (ended_) return finish();
     const Instant now = self_.loop.now();
     if (!uplink_ && !waiting_since_) waiting_since_ = now;
-    unreachable_ = waiting_since_ && now - *waiting_since_ > kUnreachableAfter;
+    unreachable_ = waiting_since_ &&
+                   now - *waiting_since_ > kUnreachableAfter + std::min(3 * barrier_time_, kAllowedForDistanceMax);
     if (waiting_since_ && now - *waiting_since_ > kSaveAfter) want_checkpoint(self_.caller.bookmark.stamp.position);
     const bool lagging = watch_stream(now);
     release_ring();
@@ -339,7 +342,7 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
     uplink_->set_stalls(pulse_.stalls_per_mille());
     branches_.set_stalls(pulse_.stalls_per_mille());
     branches_.set_limping(uplink_->verdict().limps, uplink_->parent());
-    if (failing || lagging) {
+    if (failing || lagging || uplink_->parent_leaves()) {
       placer_.seek(uplink_->parent());
     } else if (placer_.seeking()) {
       placer_.stop();
@@ -427,6 +430,7 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
   std::deque<Ask> asks_;
   uint64_t asked_ = 0;
   std::optional<Instant> waiting_since_;  // for an answer
+  Duration barrier_time_{};               // a moving mean, which one late answer hardly moves
   Instant reported_at_;
   Instant renewed_at_;
   bool unreachable_ = true;

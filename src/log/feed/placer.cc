@@ -76,6 +76,7 @@ void Placer::step() {
     if (Address replica = choose(); !replica.empty()) {
       hops_ = 0;
       chosen_ = replica;
+      dial_patience_ = std::clamp(2 * lobby_.dial_time(replica), dial_patience_, kDialPatienceMax);
       dial(std::move(replica));
     }
   }

@@ -29,14 +29,15 @@ class ServiceCall final : private Channel::Handler {
   View callee_name() { return channel_.link().callee_name(); }
   uint8_t dialect() { return channel_.link().peer_dialect(); }
   bool has_answered() const { return answered_; }
+  Duration dial_time() const { return dial_time_; }  // until its first answer
   Duration quiet() const { return loop_.now() - heard_; }
   bool silent_for(Duration patience) const { return quiet() > (answered_ ? patience : kDialPatienceMax); }
   void send(const ToService& request) { channel_.send(request); }
 
  private:
   void on_message(View head, Slice bulk) override {
+    if (!std::exchange(answered_, true)) dial_time_ = quiet();
     heard_ = loop_.now();
-    answered_ = true;
     auto reply = deserialize<FromService>(head);
     if (!reply) return on_closed(garbled());
     listener_.on_reply(*this, std::move(*reply), std::move(bulk));
@@ -50,6 +51,7 @@ class ServiceCall final : private Channel::Handler {
   Channel channel_;
   Instant heard_;
   bool answered_ = false;
+  Duration dial_time_{};
 };
 
 }  // namespace lockstep::feed

@@ -145,39 +145,41 @@ void Uplink::on_message(View head, Slice bulk) {
   }
   quiet_since_ = loop_.now();
   if (!std::holds_alternative<Entries>(*message)) unheeded_since_ = quiet_since_;
-  std::visit(
-      Cases{
-          [&](const Route& route) {
-            if (route.depth > kDepthMax) return listener_->on_lost(*this, {});
-            attached_ = true;
-            stranded_until_ = {};
-            route_ = route;
-            answered_ = asked_;
-            listener_->on_route(*this);
-          },
-          [&](const Redirect& redirect) {
-            if (!attached_) return listener_->on_lost(*this, redirect.address);
-            limps_until_ = quiet_since_ + 2 * kLimpingRepeatedEvery;
-            grandparent_ = redirect.address;
-          },
-          [&](const Verdict& verdict) { verdict_ = verdict; },
-          [&](Answer answer) {
-            answer.present = std::max(answer.time, std::exchange(present_, answer.ask == 0 ? answer.time : 0));
-            answer.clocks_disagree = std::exchange(clocks_disagree_, answer.ask == 0 && answer.outlook.full);
-            if (answer.ask <= answered_ || answer.ask > asked_) return;
-            answered_ = answer.ask;
-            if (answer.ask == timed_ask_) time_hop(answer);
-            if (ask_urgent_) flush_->this_turn();
-            listener_->on_answer(answer);
-          },
-          [&](const Waiting& waiting) { stranded_until_ = waiting.stranded ? quiet_since_ + kStrandedFor : Instant(); },
-          [&](const Entries& entries) {
-            auto records = raft::parse_records(bulk);
-            if (!records || records->empty()) return on_closed(garbled());
-            listener_->on_entries(entries.epoch, std::move(*records));
-          },
-      },
-      *message);
+  std::visit(Cases{
+                 [&](const Route& route) {
+                   if (route.depth > kDepthMax) return listener_->on_lost(*this, {});
+                   attached_ = true;
+                   stranded_until_ = {};
+                   route_ = route;
+                   answered_ = asked_;
+                   listener_->on_route(*this);
+                 },
+                 [&](const Redirect& redirect) {
+                   if (!attached_) return listener_->on_lost(*this, redirect.address);
+                   limps_until_ = quiet_since_ + 2 * kLimpingRepeatedEvery;
+                   grandparent_ = redirect.address;
+                 },
+                 [&](const Verdict& verdict) { verdict_ = verdict; },
+                 [&](Answer answer) {
+                   answer.present = std::max(answer.time, std::exchange(present_, answer.ask == 0 ? answer.time : 0));
+                   answer.clocks_disagree = std::exchange(clocks_disagree_, answer.ask == 0 && answer.outlook.full);
+                   if (answer.ask <= answered_ || answer.ask > asked_) return;
+                   answered_ = answer.ask;
+                   if (answer.ask == timed_ask_) time_hop(answer);
+                   if (ask_urgent_) flush_->this_turn();
+                   listener_->on_answer(answer);
+                 },
+                 [&](const Waiting& waiting) {
+                   stranded_until_ = waiting.stranded ? quiet_since_ + kStrandedFor : Instant();
+                   parent_leaves_ |= waiting.leaves.value_or(false);
+                 },
+                 [&](const Entries& entries) {
+                   auto records = raft::parse_records(bulk);
+                   if (!records || records->empty()) return on_closed(garbled());
+                   listener_->on_entries(entries.epoch, std::move(*records));
+                 },
+             },
+             *message);
 }
 
 }  // namespace lockstep::feed

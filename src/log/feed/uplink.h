@@ -53,6 +53,7 @@ class Uplink final : public Upward, private Channel::Handler {
   const Address& grandparent() const { return grandparent_; }       // if a parent that limps has named it
   const Verdict& verdict() const { return verdict_; }
   bool stranded() const { return loop_.now() < stranded_until_; }
+  bool parent_leaves() const { return parent_leaves_; }
   bool receiving_long_message() const { return channel_.incoming_bytes() > 0; }
 
   void submit(Slice runs) override;           // others' proposals, which wait a little for company
@@ -96,6 +97,7 @@ class Uplink final : public Upward, private Channel::Handler {
   Verdict verdict_;
   std::optional<uint32_t> stalls_told_;
   Instant stranded_until_;
+  bool parent_leaves_ = false;
 
   std::vector<Slice> runs_;
   size_t run_bytes_ = 0;

@@ -226,7 +226,9 @@ void Core::receive(const Address& from, Message message, Records records) {
                  [&](const Handover&) {
                    if (leader_) leader_->on_complaint(from);
                    const bool from_leader = follower_ && follower_->leader() == from;
-                   if (from_leader && state_.trusted) stand({{state_.term().epoch, state_.term().round + 1}});
+                   // It has measured no round trip, and has no rival to make haste for.
+                   if (from_leader && state_.trusted)
+                     stand({.term = {state_.term().epoch, state_.term().round + 1}, .round_trip = kQuorumLostAfter});
                  },
              },
              message.body);

@@ -123,6 +123,7 @@ void Driver::work() {
   follow_role();
   feed_nodes();  // first, because a client waits for this, and none for word to a follower
   carry_out(std::move(effects));
+  if (forwarder_) peers_.dial_ahead();
   trim();
   census_.prune(core_.log().latest());
 
@@ -316,13 +317,23 @@ Status Driver::recover(const Recover& request) {
   return {};
 }
 
+void Driver::drain() {
+  branches_.drain();
+  node_service_.offer_to_all();
+}
+
+bool Driver::is_drained() {
+  const bool others_serve = sequencer_ ? branches_.hears_any_of(core_.state().replicas()) : upward() != nullptr;
+  return !others_serve || branches_.is_drained();
+}
+
 void Driver::retire() {
   wake();
   led_when_retired_ = core_.leader() != nullptr && core_.state().replicas().size() > 1;
   core_.retire();
   retired_ = true;
   branches_.reroute(nullptr, 0, 0);
-  branches_.dismiss_all();  // they find new parents during the handover, not after it
+  branches_.dismiss_all();  // those that are left find new parents during the handover, not after it
 }
 
 bool Driver::still_needed() const {

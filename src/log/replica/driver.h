@@ -38,6 +38,9 @@ class Driver final : private NodeService::Host {
   std::optional<Status> outcome_of(const Barrier& barrier) const;  // once there is one
 
   Status restart(const Restart& request, std::vector<raft::Address> crew);
+  // A clean stop has two steps: the nodes move to other replicas, and then the lead does.
+  void drain();
+  bool is_drained();
   void retire();
   bool still_needed() const;  // by a handover
   bool disk_hangs() const { return disk_hangs_; }

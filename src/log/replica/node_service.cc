@@ -171,7 +171,7 @@ void NodeService::offer(Guest& guest) {
   // registering.
   const bool believed = term.epoch >= caller.epoch &&
                         (caller.incarnation == 0 || caller.claim().term < term || core_.log().holds(caller.claim()));
-  feed::Offer offer{.routed = believed && host_.upward() != nullptr && !core_.lagging(),
+  feed::Offer offer{.routed = believed && host_.upward() != nullptr && !core_.lagging() && !branches_.is_draining(),
                     .leader = core_.leader() != nullptr,
                     .zone = options_.zone,
                     .room = branches_.is_limping_relay() ? 0 : branches_.room_for(guest.caller.zone),

@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration kRedialAfter = 20ms;
 constexpr Duration kStuckAfter = 1s;
+constexpr Duration kDialAheadEvery = 1s;
 constexpr Duration kComplaintGap = 30s;
 
 }  // namespace
@@ -27,20 +28,31 @@ Peers::Line* Peers::find(View address, bool dialled) {
   return found == lines_.end() ? nullptr : &*found;
 }
 
+Peers::Line& Peers::open_line(const raft::Address& address) {
+  Line& line = lines_.emplace_back(*this, endpoint_.connect(address, wire::Service::kRaft), address, true);
+  line.channel.send(Packet(Greeting{core_.state().self, core_.state().replicas()}));
+  return line;
+}
+
+void Peers::dial_ahead() {
+  if (silent_ || loop_.now() < dial_ahead_at_) return;
+  dial_ahead_at_ = loop_.now() + kDialAheadEvery;
+  for (const raft::Address& address : core_.state().replicas()) {
+    if (address != core_.state().self && find(address, true) == nullptr) open_line(address);
+  }
+}
+
 Peers::Line* Peers::dial(const raft::Address& address) {
   const Instant now = loop_.now();
   Line* line = find(address, true);
-  if (line != nullptr && line->unanswered_since &&
-      now - *line->unanswered_since > (line->heard ? kStuckAfter : feed::kDialPatienceMax)) {
+  if (line != nullptr && line->unanswered_since && now - *line->unanswered_since > kStuckAfter &&
+      (line->heard || now - line->opened_at > feed::kDialPatienceMax)) {
     close(*std::exchange(line, nullptr), {});
   } else if (line == nullptr && now < redial_at_[address]) {
     core_.on_requests_lost(address);
     return nullptr;
   }
-  if (line == nullptr) {
-    line = &lines_.emplace_back(*this, endpoint_.connect(address, wire::Service::kRaft), address, true);
-    line->channel.send(Packet(Greeting{core_.state().self, core_.state().replicas()}));
-  }
+  if (line == nullptr) line = &open_line(address);
   if (!line->unanswered_since) line->unanswered_since = now;
   return line;
 }

@@ -15,7 +15,7 @@ struct Greeting {
   std::vector<raft::Address> replicas;
   FIELDS(address, replicas)
 };
-// Answers each piece of a long message, whose sender would otherwise hear nothing until its end.
+// Shows that the link works, to a sender that might otherwise hear nothing for long.
 struct Progress {};
 using Packet = std::variant<Greeting, raft::Message, Progress>;
 
@@ -31,6 +31,7 @@ class Peers {
   ~Peers();
 
   void send(raft::Envelope envelope);
+  void dial_ahead();  // so that an election need not wait for greetings, which take several round trips
   // The name of the other replica that answered when this address was last dialled, if one did.
   raft::Address take_stranger(const raft::Address& address);
   void set_silent(bool silent);  // to the others, it is then as if this replica were dead
@@ -50,9 +51,11 @@ class Peers {
     feed::Channel channel;
     std::optional<Instant> unanswered_since;
     bool heard = false;
+    Instant opened_at = peers.loop_.now();
   };
 
   Line* find(View address, bool dialled);
+  Line& open_line(const raft::Address& address);
   Line* dial(const raft::Address& address);
   void close(Line& line, const Status& cause);
   void complain(View what);
@@ -65,6 +68,7 @@ class Peers {
   std::map<raft::Address, Instant> redial_at_;
   std::map<raft::Address, raft::Address> strangers_;
   Instant complain_at_;
+  Instant dial_ahead_at_;
   uint64_t bytes_sent_ = 0;
   bool silent_ = false;
 };

@@ -9,6 +9,7 @@ namespace lockstep::log {
 namespace {
 
 constexpr Duration kHandoverPoll = 1ms;
+constexpr Duration kDrainPatience = 2 * feed::kDialPatienceMax;  // a node dials the lobby, and then its new parent
 constexpr Duration kBarrierPoll = 1ms;
 constexpr Duration kRetentionPeriod = 1s;
 constexpr Duration kReopenRetry = 1s;
@@ -57,8 +58,8 @@ class LogReplica final : public Replica {
   }
 
   void stop() override {
-    if (driver_) driver_->retire();
-    stop_at_ = env_.loop.now() + raft::kHandoverPatience;
+    if (driver_) driver_->drain();
+    retire_at_ = std::min(retire_at_, env_.loop.now() + kDrainPatience);
     stop_->next_turn();
   }
 
@@ -239,6 +240,11 @@ class LogReplica final : public Replica {
   }
 
   void stop_when_done() {
+    if (driver_ && !stop_at_) {
+      if (!driver_->is_drained() && env_.loop.now() < retire_at_) return stop_->after(kHandoverPoll);
+      driver_->retire();
+      stop_at_ = env_.loop.now() + raft::kHandoverPatience;
+    }
     if (driver_ && driver_->still_needed() && env_.loop.now() < stop_at_) return stop_->after(kHandoverPoll);
     env_.loop.stop(0);
   }
@@ -258,7 +264,8 @@ class LogReplica final : public Replica {
   ThrottledWarning unopened_;
   std::unique_ptr<io::Alarm> stop_;
   const Instant started_ = env_.loop.now();
-  Instant stop_at_;
+  Instant retire_at_ = Instant::max();
+  std::optional<Instant> stop_at_;
 };
 
 }  // namespace

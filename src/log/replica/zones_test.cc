@@ -81,5 +81,30 @@ TEST_P(Zones, TheLeadReturnsToItsZoneAndLaterEachTime) {
   EXPECT_GT(longest, 19s);
 }
 
+TEST_P(Zones, FarReplicasRestartWithoutCuttingOffANode) {
+  begin({.zones = 3});
+  for (size_t from = 0; from < 3; ++from) {
+    for (const size_t to : {from + 1, from + 2}) {
+      set_distance(from, to, 180ms);
+      world().network().set_delay(replica(from).name(), replica(to).name(), {90ms, 90ms});
+    }
+  }
+  world().run_for(5s);
+  cluster().load(50ms, 100);
+  const auto one_is_cut_off = [&] {
+    return std::ranges::any_of(std::array{0, 1, 2}, [&](size_t i) {
+      return cluster().node(i)->client().intake() == feed::LogClient::Intake::kUnreachable;
+    });
+  };
+  for (size_t turn = 0; turn < 6; ++turn) {
+    replica(turn).program<lockstep::testing::ReplicaProgram>()->replica->stop();
+    EXPECT_FALSE(cluster().poll_until(one_is_cut_off, 7s)) << turn;
+    ASSERT_TRUE(world().run_until([&] { return !replica(turn).running(); }, 5s));
+    replica(turn).start();
+    EXPECT_FALSE(cluster().poll_until(one_is_cut_off, 7s)) << turn;
+    for (size_t i = 0; i < 3; ++i) EXPECT_LT(cluster().node(i)->take_slowest_write() / 1ms, 1800) << turn;
+  }
+}
+
 }  // namespace
 }  // namespace lockstep::log
