@@ -37,9 +37,6 @@ A lead comes from reading the code unless it says *seen*. Those marked *0.5.0* w
 - A stream group's readers may overstay their timeout without limit while their line is served.
 - Waiters that try together can be served out of order, if the first takes several elements and a push lands between the others' tries.
 - *Seen once:* a waiter was passed beside long pipelines. `Waiters::may_pass` goes by a barrier's round trip, which does not show a claim that queues behind them.
-- A former master that is master again for a moment forgets which clients it owes a refusal (`unwarned`).
-- `messages_due` stays set if the waiting command is turned down, so the next may pass newer messages.
-- *0.5.0:* a successful `WATCH` clears `unguarded` after a refused one, so `EXEC` runs without the refused keys. A `WATCH` that got `MOVED` or `NOPERM` never sets it.
 - *0.5.0:* `INFO keyspace`, `FLUSHALL` and scripts that are sent to all masters have no guard against two masters.
 - *0.5.0:* `Census::tick` forgets no dead node while its own refuses commands. Just after an outage of over 3 s, scripts may count no live subscribers.
 - *0.5.0:* a blocking pop's first try does not check whether its client has hung up.

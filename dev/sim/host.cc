@@ -63,6 +63,10 @@ class Host::Socket final : public io::Socket {
   }
   size_t unread() const override { return in_->received.size(); }
   bool peer_has_finished() const override { return has_read_all_ || in_->finished || in_->broken; }
+  void probe_peer(bool on) const override { probes_ = on; }
+  Duration silence() const override {
+    return probes_ && host_.network_.passable(*in_) && host_.network_.passable(*out_) ? 0us : Duration::max();
+  }
   Bytes peer_address() const override { return peer_; }
   Bytes local_address() const override { return fmt::format("{}:{}", host_.name_, port_); }
 
@@ -199,6 +203,7 @@ class Host::Socket final : public io::Socket {
   uint64_t dropped_ = 0;
   size_t sent_ = 0;
   bool open_ = false;
+  mutable bool probes_ = false;
   bool connected_ = true;
   bool paused_ = false;
   bool finished_ = false;  // sending

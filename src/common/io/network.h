@@ -49,6 +49,9 @@ class Socket {
   virtual size_t unread() const = 0;  // has reached this machine, and not yet `on_data`. It costs a system call
   // Whether `on_closed` has come or is sure to, by what has reached this machine. It costs a system call.
   virtual bool peer_has_finished() const = 0;
+  // While this is turned on again and again, the system asks the peer's machine for a sign of life once a second.
+  virtual void probe_peer(bool /*on*/) const {}
+  virtual Duration silence() const { return Duration::max(); }  // of that machine. It costs a system call
   virtual Bytes peer_address() const = 0;
   virtual Bytes local_address() const = 0;
 };

@@ -62,6 +62,8 @@ class SecureSocket final : public io::Socket, public io::ChainLink, io::Socket::
   void pause_reading(bool paused) override;
   size_t unread() const override { return inner_->unread(); }
   bool peer_has_finished() const override { return inner_->peer_has_finished(); }
+  void probe_peer(bool on) const override { inner_->probe_peer(on); }
+  Duration silence() const override { return inner_->silence(); }
   Bytes peer_address() const override { return inner_->peer_address(); }
   Bytes local_address() const override { return inner_->local_address(); }
 

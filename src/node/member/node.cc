@@ -234,6 +234,9 @@ void Node::rejoin() {
 
 void Node::on_entry(feed::Entry entry) {
   lease_.on_entry(entry.time);
+  const Instant now = env_.loop.now();
+  const Duration age = std::chrono::milliseconds(lease_.log_time(now) - entry.time);
+  if (age > 1s && !entry.proposals.empty()) late_write_at_ = now - age;
   share_copy();
   if (recovery_.phase() == Recovery::Phase::kTryingLog && entry.position == 1) {
     recovery_.on_first_entry();

@@ -68,6 +68,7 @@ class Node final : public machine::Backend,
   Position applied() const override { return copy_ ? copy_->machine().state().position : 0; }
   Position shown() const override { return copy_ ? copy_->machine().applier().shown() : 0; }
   bool has_served() const override { return lease_.until() != Instant(); }
+  Instant late_write_at() const override { return late_write_at_; }
   bool has_restarted() const override { return has_restarted_; }
   void digest(std::optional<Position> at, std::weak_ptr<void> asker, Callback<void(Result<Digest>)> done) override;
   Result<std::shared_ptr<machine::Dump>> dump(Task wake) override;
@@ -223,6 +224,7 @@ class Node final : public machine::Backend,
   std::optional<Instant> expelled_at_;
   feed::Incarnation incarnation_ = 0;  // 0 until joined
   bool has_restarted_ = false;
+  Instant late_write_at_ = Instant::min();
   std::unique_ptr<feed::LogClient> log_;
   std::optional<machine::Outbox> outbox_;
   Skipper skipper_{options_};  // before `copy_`, which refers to it

@@ -31,6 +31,8 @@ class PolledSocket final : public Socket, EventLoop::Sender {
   void pause_reading(bool paused) override;
   size_t unread() const override;
   bool peer_has_finished() const override;
+  void probe_peer(bool on) const override { probe_often(*descriptor_, on); }
+  Duration silence() const override { return time_since_acknowledgement(*descriptor_); }
   Bytes peer_address() const override { return peer_; }
   Bytes local_address() const override { return SocketAddress::local_of(*descriptor_).text(); }
 

@@ -124,6 +124,17 @@ Result<Descriptor> connect_to_any(std::span<const SocketAddress> addresses, Visi
   return last_error;
 }
 
+void probe_often(int descriptor, bool on) {
+  set_option(descriptor, IPPROTO_TCP, TCP_KEEPIDLE, on ? 1 : kKeepAliveIdleSeconds);
+}
+
+Duration time_since_acknowledgement(int descriptor) {
+  tcp_info info{};
+  socklen_t length = sizeof info;
+  if (getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &length) != 0) return Duration::max();
+  return std::chrono::milliseconds(std::min(info.tcpi_last_ack_recv, info.tcpi_last_data_recv));
+}
+
 Status connection_error(View peer, int error) {
   return absl::UnavailableError(fmt::format("{}: {}", peer, std::generic_category().message(error)));
 }

@@ -33,6 +33,10 @@ Result<Descriptor> begin_connecting(const SocketAddress& address);
 // blocks until then, or until `wanted` says no; but for a lone address it is `begin_connecting`.
 Result<Descriptor> connect_to_any(std::span<const SocketAddress> addresses, Visitor<bool()> wanted);
 
+// See Socket::probe_peer and Socket::silence.
+void probe_often(int descriptor, bool on);
+Duration time_since_acknowledgement(int descriptor);
+
 // Never PermissionDenied, which higher layers keep for a peer's refusal.
 Status connection_error(View peer, int error);
 

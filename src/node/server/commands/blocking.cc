@@ -134,11 +134,14 @@ class BlockingJob final : public Job {
   // Job workers connect again after a close, as they have to with Redis, but die of an error. No attempt of theirs is
   // in the log now, so none can take an element later.
   Flow end_with_service() {
-    return may_close() ? close() : connection_.refuse(machine::Refusal::kTryAgain, "this node is stopping");
+    if (may_close()) return close();
+    const bool stops = connection_.clients().draining();
+    return connection_.refuse(machine::Refusal::kTryAgain,
+                              stops ? "this node is stopping" : "this node does not serve");
   }
 
-  // After a close, a library would send the writes ahead of it again.
-  bool may_close() const { return blocks() || !connection_.follows_write(); }
+  // After a close, a library would send the writes ahead of it again, or go on to EXEC where nothing is watched.
+  bool may_close() const { return (blocks() || !connection_.follows_write()) && !connection_.session().is_watching(); }
 
   Flow close() {
     connection_.close();

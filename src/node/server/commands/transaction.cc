@@ -65,10 +65,11 @@ void discard(Call& call) {
   unwatch(call);
 }
 
-void check_watch(Call& call) {
+void check_watch(Call& call, resp::Args keys) {
   if (call.session.in_multi()) refuse("ERR WATCH inside MULTI is not allowed");
   Transaction& transaction = transaction_of(call.session);
-  transaction.unguarded = true;
+  if (std::exchange(transaction.checked_command, call.session.commands) != call.session.commands)
+    transaction.on_watch_sent(call.session.database, keys);
   const resp::RequestLimits& limits = call.connection.clients().options.transaction_limits;
   if (outgrows(transaction, call.args, limits)) refuse(too_large(limits));
   const size_t keys_max = call.clients.memory.budget().total() / 2 / Transaction::kWatchBytes;
@@ -80,18 +81,19 @@ void add_watches(Call& call, resp::Args keys, keyspace::Version version, UnixMs 
   Transaction& transaction = *call.session.transaction;
   make_room(call, transaction, keys.size() * Transaction::kWatchBytes);
   for (const View key : keys) transaction.watch({call.session.database, key, version, time});
-  transaction.unguarded = false;
+  transaction.on_watch_taken();
 }
 
 template <bool TellsPoint>
 Flow watch(Call& call) {
   if (is_routed(call.session.port) && !call.connection.require_loop()) return Flow::kLater;
-  check_watch(call);
+  const resp::Args keys = call.args.subspan(TellsPoint ? 2 : 1);
+  check_watch(call, keys);
   if (!TellsPoint && call.connection.bars_watch()) return call.connection.refuse_barred();
   WatchKeeper& keeper = call.clients.watch_keeper;
   if (!TellsPoint && !keeper.has_room(call.connection))
     return call.connection.refuse(machine::Refusal::kTryAgain, "too many connections are watching keys");
-  const View note = TellsPoint ? View() : keeper.note_for(call.connection, call.args.subspan(1));
+  const View note = TellsPoint ? View() : keeper.note_for(call.connection, keys);
   machine::Request request = call.request();
   request.note = note;
   Intent intent = call.intent();
@@ -100,7 +102,7 @@ Flow watch(Call& call) {
   if (!now) return Flow::kLater;
   call.session.transaction->was_turned_down = now->failed();
   if (now->failed()) return call.forward(*now);
-  add_watches(call, call.args.subspan(TellsPoint ? 2 : 1), now->version, now->time);
+  add_watches(call, keys, now->version, now->time);
   if (TellsPoint) {
     call.reply().bulk(fmt::format("{}-{}", now->version, now->time));
   } else {
@@ -114,7 +116,7 @@ Flow watch(Call& call) {
 }
 
 void rewatch(Call& call) {
-  check_watch(call);
+  check_watch(call, call.args.subspan(3));
   const View point = call.args[2];
   const size_t dash = std::min(point.find('-'), point.size());
   constexpr View kError = "ERR that is not a point that LOCKSTEP WATCH gave";
@@ -125,7 +127,7 @@ void rewatch(Call& call) {
 }
 
 // Answers instead, if it cannot run. Its user's rights may have changed since it was queued.
-bool turn_down(Call& call, const Transaction& transaction, std::span<const Step> steps) {
+std::optional<Flow> turn_down(Call& call, const Transaction& transaction, std::span<const Step> steps) {
   if (transaction.rejected) refuse("EXECABORT Transaction discarded because of previous errors.");
   const auto check = [&](const Step& step) {
     if (const auto error = call.session.denial(*step.command, step.args)) refuse(discarded_for(*error));
@@ -133,16 +135,11 @@ bool turn_down(Call& call, const Transaction& transaction, std::span<const Step>
   static constexpr std::array<View, 1> kMulti{"multi"};
   check({commands::lookup(kMulti), kMulti});
   std::ranges::for_each(steps, check);
-  if (transaction.was_shed()) {
-    const auto cause = call.connection.read_refusal();
-    call.connection.refuse(cause.value_or(machine::Refusal::kTryAgain), cause ? View() : kNoMemory);
-  } else if (transaction.unguarded) {
-    const auto cause = call.connection.read_refusal();
-    if (!cause) call.session.transaction->bound = true;  // a resend would be unguarded
-    call.connection.refuse(cause.value_or(machine::Refusal::kTryAgain),
-                           cause ? View() : "the WATCH before this transaction was refused");
-  }
-  return transaction.was_shed() || transaction.unguarded;
+  if (!transaction.was_shed() && !transaction.lacks_watch()) return std::nullopt;
+  if (const auto cause = call.connection.read_refusal()) return call.connection.refuse(*cause);
+  if (transaction.was_shed()) return call.connection.refuse(machine::Refusal::kTryAgain, kNoMemory);
+  call.session.transaction->bound = true;  // a resend would be unguarded
+  return call.connection.refuse(machine::Refusal::kTryAgain, "the WATCH before this transaction was refused");
 }
 
 // The transaction lasts until its reply is made, so that WatchKeeper can tell what came before that, and what after.
@@ -158,9 +155,10 @@ Flow run_transaction(Call& call, const Transaction& transaction) {
   std::vector<View> args;
   const std::vector<Step> steps = transaction.steps(args);
   const bool merges = needs_merging(call, steps);
-  if ((merges || transaction.unguarded || is_routed(call.session.port)) && !call.connection.require_loop())
+  if ((merges || transaction.lacks_watch() || is_routed(call.session.port)) && !call.connection.require_loop())
     return Flow::kLater;
-  if (!call.connection.has_written() && turn_down(call, transaction, steps)) return Flow::kDone;
+  if (const auto flow = call.connection.has_written() ? std::nullopt : turn_down(call, transaction, steps))
+    return *flow;
   const std::vector<keyspace::Watch> watches = transaction.watches();
   machine::Request request = call.request(steps);
   request.transaction = true;

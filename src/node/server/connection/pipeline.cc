@@ -213,15 +213,22 @@ bool Pipeline::is_late() {
 
 Flow Pipeline::refuse(Refusal cause, View text) {
   if (cause != Refusal::kTryAgain && !require_loop()) return Flow::kLater;  // only the loop knows the node's state
+  const bool is_in_outage = cause != Refusal::kTryAgain && !clients_.draining() && clients_.write_refusal();
+  if (is_in_outage && first_.bytes > 0 && unanswered_.empty() && !session_.is_watching() && waited() < kWriteWaitMax &&
+      refusals_.listens(is_routed(session_.port), home_->loop.now())) {
+    home_->note_write();  // which keeps up the sweeps that time its close
+    return wait(Wait::kProgress);
+  }
   // Some libraries ask a sentinel or the map for another node only when they lose their connection. But on a new one,
   // they would go on with a transaction that has lost its WATCH, unless they are just beginning it again.
   // A program that has no watch, and sends other commands seconds after its WATCH was refused, has given it up.
   Transaction* transaction = session_.transaction.get();
   bool can_move = refusals_.bars_writes();
-  if (cause != Refusal::kTryAgain && transaction != nullptr && (transaction->bound || transaction->unguarded)) {
+  if (cause != Refusal::kTryAgain && transaction != nullptr && (transaction->bound || transaction->lacks_watch())) {
     if (!transaction->refused_at) transaction->refused_at = now();
     can_move =
-        (transaction->was_turned_down && session_.last_command->name == "watch") ||
+        (transaction->was_turned_down && session_.last_command->name == "watch" &&
+         !transaction->repeats_further_watch()) ||
         (can_move && !transaction->bound && !transaction->open && now() - *transaction->refused_at >= kGivenUpAfter);
   }
   if (cause != Refusal::kTryAgain && is_routed(session_.port) && can_move && !refusals_.covering(inbox_.offset()) &&

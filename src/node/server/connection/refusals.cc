@@ -27,6 +27,8 @@ constexpr uint64_t kLongRequestBytes = 4 * kKiB;
 // A client that sends one short pipeline after another looks the same, and has to leave a node that does not serve.
 constexpr Duration kShortBurstMax = 100ms;
 constexpr Duration kMoveAfter = 8s;
+constexpr Duration kPauseMax = 10s;     // in a pipeline, after which the node still listens for its rest
+constexpr Duration kListeningMax = 4s;  // a client that shares one connection never waits either, and has to move too
 
 struct Wording {
   View prefix;
@@ -54,6 +56,8 @@ bool is_refusal(View reply) {
 
 void Refusals::on_input(const Input& input, Instant now) {
   if (input.finds_idle && !more_expected_) {
+    if (burst_.writes > 0 || burst_.sequel != Sequel::kNone) writes_seen_at_ = active_at_;
+    if (burst_.is_listened_to && refused_until_ == input.from) writes_seen_at_.reset();  // its client did wait
     burst_ = {input.from, now, sequel_of_burst(input, now)};
     if (burst_.sequel != Sequel::kToRefusal) lone_bursts_left_ = 0;
   } else if (refused_until_ == input.from) {
@@ -62,6 +66,10 @@ void Refusals::on_input(const Input& input, Instant now) {
     } else if (input.continues && !more_expected_) {
       refused_until_ = *input.continues;  // or each refusal would take in the head of the next request, without end
     }
+  }
+  if (std::exchange(burst_.is_listened_to, false)) {
+    burst_.sequel = Sequel::kToRefusal;
+    if (!overheard_at_) overheard_at_ = streamed_at_ = now;
   }
   ++burst_.arrivals;
   active_at_ = now;
@@ -80,7 +88,10 @@ Refusals::Sequel Refusals::sequel_of_burst(const Input& next, Instant now) {
   const bool is_unbroken = burst_.requests > 1 || now - active_at_ <= kShortBurstMax;
   const bool fills_link = burst_.requests == 1 && burst_.arrivals > 1 && now - active_at_ <= active_at_ - burst_.began;
   if (!goes_on || fills_link || (is_unbroken && active_at_ - burst_.began > kShortBurstMax)) streamed_at_ = now;
-  if (next.may_move && now - streamed_at_ >= kMoveAfter) return Sequel::kNone;
+  if (next.may_move && now - streamed_at_ >= kMoveAfter) {
+    writes_seen_at_.reset();
+    return Sequel::kNone;
+  }
   if (may_be_part) lone_bursts_left_ = std::clamp<uint64_t>(burst_.requests - 1, lone_bursts_left_, kLoneBurstsMax);
   const bool is_long = burst_.arrivals > 1 || next.from - burst_.start >= kLongRequestBytes;
   if (goes_on && is_long) lone_bursts_left_ = kLoneBurstsMax;
@@ -89,8 +100,17 @@ Refusals::Sequel Refusals::sequel_of_burst(const Input& next, Instant now) {
   return Sequel::kToRefusal;
 }
 
+bool Refusals::listens(bool may_move, Instant now) {
+  burst_.is_listened_to = !invited_resend_ && burst_.writes == 0 && burst_.sequel == Sequel::kNone && writes_seen_at_ &&
+                          burst_.began - *writes_seen_at_ < kPauseMax &&
+                          !(may_move && overheard_at_ && burst_.began - *overheard_at_ >= kListeningMax);
+  return burst_.is_listened_to && now - active_at_ < kGapMax;
+}
+
 void Refusals::on_write_logged(uint64_t sweeps) {
   ++burst_.writes;
+  burst_.is_listened_to = false;
+  overheard_at_.reset();
   closable_at_ = sweeps + kPipelineSweeps;
 }
 
@@ -107,9 +127,12 @@ Bytes Refusals::refuse(Refusal cause, View reason, Resend resend, uint64_t offse
   cover(cause, received);
   const Wording wording = wording_of(cause);
   if (reason.empty()) reason = wording.reason;
-  if (burst_.writes > 0 || burst_.sequel != Sequel::kNone)
+  const bool ends_pipeline = burst_.is_listened_to && overheard_at_;
+  if (burst_.writes > 0 || burst_.sequel != Sequel::kNone || ends_pipeline)
     return fmt::format("NOTRUN {}; other writes of this pipeline may have run", reason);
   if (resend == Resend::kNothing) return fmt::format("NOTRUN {}", reason);
+  // Its client may have been waiting, so that was no time for sending.
+  if (std::exchange(burst_.is_listened_to, false)) closable_at_ += kGapMax / kSweepPeriod;
   invited_resend_ = true;
   return fmt::format("{} {}", wording.prefix, reason);
 }

@@ -3,7 +3,8 @@
 // Libraries resend a whole pipeline whose first reply is LOADING, CLUSTERDOWN or TRYAGAIN. A server cannot see where a
 // pipeline ends: its tail may be any later bytes. So a connection that has given one of those never runs a write again.
 // It is closed instead, on which they resend too. So where input looks like the rest of a pipeline whose head has run,
-// the refusal is NOTRUN, which needs no close.
+// the refusal is NOTRUN, which needs no close. Where it does not, but follows a write, the node *listens* for a moment
+// before it refuses: a client that sends more without waiting for that reply may be in a pipeline after all.
 #pragma once
 
 #include "node/machine/backend.h"
@@ -32,6 +33,7 @@ class Refusals {
   // For CONSISTENCY ORDERED: a refusal or a doubt then covers all later input too, so nothing overtakes a retry.
   void keep_order(bool is_ordered) { is_ordered_ = is_ordered; }
   Bytes marked(View error) const;  // on such a connection, so that no script's own error passes for the node's
+  bool listens(bool may_move, Instant now);  // if so, ask again later, and do not `refuse` yet
 
   // What a library may be led to send again.
   enum class Resend : uint8_t {
@@ -62,6 +64,7 @@ class Refusals {
     uint64_t arrivals = 0;
     uint64_t requests = 0;
     uint64_t writes = 0;
+    bool is_listened_to = false;
   };
 
   Sequel sequel_of_burst(const Input& next, Instant now);
@@ -74,8 +77,10 @@ class Refusals {
   Burst burst_;
   uint64_t refused_until_ = 0;
   Instant refused_at_;
-  Instant active_at_;    // its last input or refusal
-  Instant streamed_at_;  // the start of this pipeline's refusals, or the end of its last long burst
+  Instant active_at_;                      // its last input or refusal
+  Instant streamed_at_;                    // the start of this pipeline's refusals, or the end of its last long burst
+  std::optional<Instant> writes_seen_at_;  // the end of the last burst that had writes, or was a sequel to some
+  std::optional<Instant> overheard_at_;    // when listening first found more input, since its last write
   uint64_t closable_at_ = 0;
 };
 

@@ -1,8 +1,8 @@
 // How refusals end: which connections are closed, and which are served again.
 #include <gmock/gmock.h>
 
+#include "node/server/limits.h"
 #include "testing/front.h"
-#include "testing/known_fault.h"
 
 namespace lockstep::server {
 namespace {
@@ -92,20 +92,67 @@ TEST_F(LostLog, InvitesNoResendOfAPipelineOfLongCommandsThatEachComeWhole) {
   EXPECT_THAT(client.replies.back(), StartsWith("-NOTRUN"));
 }
 
-TEST_F(LostLog, KnownFaultAPipelineWithAPacketForEachCommandIsClosed) {
+TEST_F(LostLog, DoesNotCloseAPipelineWithAPacketForEachCommand) {
   send_for(100ms, {kIncrement});
   set_cut_off(true);
+  if (testing::Front::threads_are_asked_for()) front_.world.run_for(kSweepPeriod);  // until they know
   send_for(3s, {kIncrement});
-  EXPECT_KNOWN_FAULT(client_.closed, "it is the same bytes as separate requests, and a library may resend all of it");
+  front_.world.run_for(1s);
+  EXPECT_FALSE(client_.closed);
+  EXPECT_THAT(client_.replies.back(), StartsWith("-NOTRUN"));
 }
 
-TEST_F(LostLog, KnownFaultAPipelineThatPausesForASecondIsClosed) {
+TEST_F(LostLog, DoesNotCloseAPipelineThatPausesForASecond) {
   send_for(100ms, {increments(40)});
   set_cut_off(true);
   send_for(1s, {increments(40)});
   front_.world.run_for(1100ms);
   send_for(1s, {increments(40)});
-  EXPECT_KNOWN_FAULT(client_.closed, "it is the same bytes as two pipelines, and a library may resend all of it");
+  EXPECT_FALSE(client_.closed);
+}
+
+TEST_F(LostLog, InvitesAResendByAClientThatAwaitsItsReplies) {
+  EXPECT_EQ(client_("INCR n"), "1");
+  set_cut_off(true);
+  EXPECT_THAT(client_.receive(client_.send("INCR n"), 500ms), StartsWith("-CLUSTERDOWN"));
+}
+
+TEST_F(LostLog, MovesAClientThatNeverAwaitsItsReplies) {
+  for (const Duration gap : {10ms, 150ms, 400ms}) {
+    testing::Front::Client& client = front_.connect(0, Port::kStrict);
+    set_cut_off(false);
+    client("INCR n");
+    set_cut_off(true);
+    for (Duration time{0}; time < 6s && !client.closed; time += gap, front_.world.run_for(gap)) client.send("INCR n");
+    EXPECT_TRUE(client.closed) << gap.count();
+  }
+}
+
+TEST_F(LostLog, DoesNotCloseAWatchingClientAtABlockingPop) {
+  EXPECT_EQ(client_("WATCH gold"), "OK");
+  EXPECT_EQ(client_.receive(client_.send("BLPOP jobs 0"), 100ms), "");
+  set_cut_off(true);
+  EXPECT_THAT(client_.receive(), StartsWith("-NOTRUN"));
+  EXPECT_THAT(client_("BLPOP jobs 0"), StartsWith("-NOTRUN"));
+}
+
+TEST_F(LostLog, MovesAWatchingClientOnlyOnceItBeginsAgain) {
+  EXPECT_EQ(client_("WATCH gold"), "OK");
+  set_cut_off(true);
+  for (int count = 0; count < 3; ++count) EXPECT_THAT(client_("WATCH hat"), StartsWith("-NOTRUN"));
+  client_("WATCH gold");
+  EXPECT_TRUE(client_.closed);
+}
+
+TEST_F(LostLog, LetsNoWatchMakeUpForAnotherThatWasRefused) {
+  for (const bool repeats : {false, true}) {
+    EXPECT_EQ(client_("WATCH gold"), "OK");
+    set_cut_off(true);
+    EXPECT_THAT(client_("WATCH hat"), StartsWith("-NOTRUN"));
+    set_cut_off(false);
+    EXPECT_EQ(client_(repeats ? "WATCH gold; WATCH hat" : "WATCH gold; WATCH bag"), "OK; OK");
+    EXPECT_THAT(client_("MULTI; SET n 1; EXEC"), ::testing::HasSubstr(repeats ? "[OK]" : "-NOTRUN"));
+  }
 }
 
 TEST_F(LostLog, DoesNotCloseAClientThatIsWatching) {

@@ -192,6 +192,7 @@ void Pipeline::finish_request() {
   if (!first_.set_back && unanswered_.empty() && !session_.in_multi()) note_headway(now());
   inbox_.take(std::exchange(first_.bytes, 0));
   ++session_.commands;
+  session_.messages_due.reset();
   if (!session_.in_multi()) refusals_.on_request();
   ++home_->counters.commands;
   clients_.memory.end_upload(connection_);

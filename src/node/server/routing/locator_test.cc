@@ -451,6 +451,28 @@ TEST(Redirection, EachClientOfAFormerMasterIsToldOnceOnAnyConnectionAndUnderRead
   EXPECT_EQ(ask(front, 0, Port::kCluster, from, "DBSIZE"), "0");
 }
 
+TEST(Redirection, ProgramsAtOneAddressDoNotUseUpEachOthersWarning) {
+  Front front(2);
+  const Bytes from = resident_of(front, 1);
+  const auto move_to_node_0_and_back = [&](const std::function<void()>& meanwhile) {
+    front.node(1).condition = feed::NodeState::kCatchingUp;
+    EXPECT_THAT(mapped(front, 0, from), ElementsAre(0));
+    meanwhile();
+    front.node(1).condition = feed::NodeState::kServing;
+    front.world.run_for(2s);
+  };
+  Client& scanner = front.connect(0, Port::kCluster, from);
+  move_to_node_0_and_back([&] { scanner("DBSIZE"); });
+  EXPECT_THAT(ask(front, 0, Port::kCluster, from, "INCR foo"), StartsWith("-MOVED"));
+  EXPECT_THAT(ask(front, 0, Port::kCluster, from, "DBSIZE"), StartsWith("-CLUSTERDOWN"));
+  EXPECT_THAT(scanner("DBSIZE"), StartsWith("-CLUSTERDOWN"));
+  EXPECT_EQ(scanner("DBSIZE"), "0");
+
+  EXPECT_THAT(ask(front, 0, Port::kCluster, from, "INCR foo"), StartsWith("-MOVED"));
+  move_to_node_0_and_back([&] { scanner("DBSIZE"); });
+  EXPECT_THAT(ask(front, 0, Port::kCluster, from, "DBSIZE"), StartsWith("-CLUSTERDOWN"));
+}
+
 TEST(Redirection, ANodeThatHasRestartedTellsEachAddressOfAnotherNodeOnce) {
   Front front(2);
   const Bytes from = resident_of(front, 1);

@@ -48,7 +48,8 @@ std::optional<Flow> Redirection::route(Call& call) {
 }
 
 bool Redirection::lets_stay(const Call& call) {
-  const bool is_settled = !inquiry_ && !target_ && may_stay_ && was_at_master_ && warning_ == Warning::kNone;
+  const bool is_settled =
+      !inquiry_ && !target_ && may_stay_ && was_at_master_ && !was_sent_away_ && warning_ == Warning::kOwed;
   if (!is_settled || judged_at_ != call.clients.liveness.changes()) return false;
   pipeline_end_ = call.connection.received_bytes();
   return true;
@@ -58,13 +59,13 @@ bool Redirection::may_stay(Call& call) {
   Clients& clients = call.clients;
   if (std::exchange(judged_at_, clients.liveness.changes()) != clients.liveness.changes()) {
     may_stay_ = clients.locator.is_named_here(host_, Port::kCluster);
-    if (may_stay_) unwarned(0) = 0;
+    if (may_stay_) unwarned(0);
     redirects_ = 0;
   }
   if (!may_stay_) return false;
   was_at_master_ = true;
   was_sent_away_ = false;
-  warning_ = Warning::kNone;
+  warning_ = Warning::kOwed;  // for when it is the master no more
   pipeline_end_ = call.connection.received_bytes();
   return true;
 }
@@ -77,7 +78,7 @@ bool Redirection::take_warning(const Call& call) {
   if (!covers_all_keys || warning_ == Warning::kGiven || call.session.transaction) return false;
   int& count = unwarned(call.clients.backend.has_restarted() ? 1 : 0);
   if (count == 0 && warning_ != Warning::kOwed) return false;
-  count = std::max(count - 1, 0);
+  if (was_sent_away_ || warning_ == Warning::kNone) count = std::max(count - 1, 0);  // or it would be another's
   warning_ = Warning::kGiven;
   return true;
 }

@@ -15,8 +15,7 @@ constexpr Duration kNewsPeriod = 20ms;
 constexpr Duration kPollPeriod = 50ms;
 constexpr Duration kPulsePeriod = 250ms;
 constexpr Duration kReviewPeriod = 500ms;
-constexpr Duration kCloseMax = 400ms;   // a close that has not proved clean by then counts as a break
-constexpr Duration kPauseMax = 1500ms;  // from one pulse to the next. No common client has timed out by then
+constexpr Duration kCloseMax = 400ms;  // a close that has not proved clean by then counts as a break
 
 }  // namespace
 
@@ -26,6 +25,8 @@ HeldWatches::HeldWatches(Clients& clients, AnnouncedWatches& announced)
       news_alarm_(clients.loop.alarm([this] { send_news(); })),
       pulse_alarm_(clients.loop.alarm([this] {
         leave_all_if_away();
+        const std::optional<Instant> probed_from = absence_->cut_off_at();
+        if (probed_from && clients_.loop.now() - *probed_from >= kPulsePeriod) leave_unreachable();
         if (!all_.empty()) pulse_alarm_->after(kPulsePeriod);
       })),
       receipt_alarm_(clients.loop.alarm([this] { withdraw_delivered(); })),
@@ -39,12 +40,12 @@ uint64_t HeldWatches::begin(Connection& connection, uint64_t address, bool is_an
     end(earlier[index]);
   }
   if (!pulse_alarm_->pending()) {
-    awake_at_ = clients_.loop.now();
-    in_touch_as_ = clients_.backend.incarnation();
+    absence_.emplace(clients_.backend, clients_.loop.now());
     pulse_alarm_->after(kPulsePeriod);
   }
   all_.emplace_hint(all_.end(), ++last_id_, Held{&connection, address, is_announced});
   by_connection_.emplace(&connection, last_id_);
+  if (absence_->cut_off_at()) connection.socket().probe_peer(true);
   return last_id_;
 }
 
@@ -144,13 +145,24 @@ void HeldWatches::leave_if_broken(uint64_t id, bool polls) {
 // then.
 void HeldWatches::leave_all_if_away() {
   if (all_.empty()) return;
-  const Instant now = clients_.loop.now();
-  std::optional<feed::Incarnation> in_touch_as;
-  if (clients_.backend.state() != feed::NodeState::kCutOff) in_touch_as = clients_.backend.incarnation();
-  const bool was_paused = now - std::exchange(awake_at_, now) > kPauseMax;
-  if (std::exchange(in_touch_as_, in_touch_as) == in_touch_as && !was_paused) return;
-  for (auto& [id, held] : all_) leave_behind(id, held);
+  const bool was_cut_off = absence_->cut_off_at().has_value();
+  const bool was_away = absence_->check(clients_.loop.now());
+  const bool is_cut_off = absence_->cut_off_at().has_value();
+  if (!was_away && is_cut_off == was_cut_off) return;
+  if (was_cut_off) leave_unreachable();
+  for (auto& [id, held] : all_) {
+    if (is_cut_off != was_cut_off) held.connection->socket().probe_peer(is_cut_off);
+    if (was_away || held.is_leaving) leave_behind(id, held);
+  }
   reviewed_at_ = clients_.coarse_now() - kReviewPeriod;
+}
+
+void HeldWatches::leave_unreachable() {
+  for (auto& [id, held] : all_) {
+    if (held.is_leaving) continue;
+    const io::Socket& socket = held.connection->socket();
+    socket.silence() > Absence::kUnnoticedMax ? leave_behind(id, held) : socket.probe_peer(true);
+  }
 }
 
 void HeldWatches::leave_behind(uint64_t id, Held& held) {
@@ -200,7 +212,9 @@ bool HeldWatches::follows_output_of(const Connection& connection) const {
 void HeldWatches::forget(uint64_t id) {
   receipts_.erase(id);
   announced_.disown(id);
-  by_connection_.erase({all_.extract(id).mapped().connection, id});
+  const Connection* connection = all_.extract(id).mapped().connection;
+  by_connection_.erase({connection, id});
+  if (absence_->cut_off_at() && held_by(*connection).empty()) connection->socket().probe_peer(false);
 }
 
 uint32_t HeldWatches::own_map() {
@@ -221,7 +235,7 @@ void HeldWatches::on_progress() {
   const WatchTable* table = clients_.backend.watch_table();
   if (table == nullptr || (table->watches().empty() && all_.empty())) return;
   const uint64_t call = table->last_call(clients_.backend.incarnation());
-  if (call != 0 && std::exchange(last_call_, call) != call) answer(*table);
+  if (call != 0 && call != last_call_) answer(*table);
   if (clients_.coarse_now() - reviewed_at_ < kReviewPeriod || clients_.backend.state() != feed::NodeState::kServing)
     return;
   reviewed_at_ = clients_.coarse_now();
@@ -232,6 +246,8 @@ void HeldWatches::on_progress() {
 // A node that was paused may come to a question before it has seen to its sockets, so now and then it asks the kernel.
 void HeldWatches::answer(const WatchTable& table) {
   leave_all_if_away();
+  if (!all_.empty() && absence_->cut_off_at()) return;  // it cannot vouch for its watches yet
+  last_call_ = table.last_call(clients_.backend.incarnation());
   const std::vector<WatchQuestion> questions = table.questions_for(clients_.backend.incarnation());
   if (questions.empty()) return send_news();
   const Instant now = clients_.loop.now();

@@ -9,6 +9,7 @@
 
 #include "common/io/loop.h"
 #include "node/machine/watch_table.h"
+#include "node/server/transactions/absence.h"
 #include "node/server/transactions/announced_watches.h"
 #include "node/server/transactions/receipt.h"
 
@@ -43,8 +44,7 @@ class HeldWatches {
   bool is_left_behind(uint64_t id) const;  // perhaps before the log has that
   bool awaits_reset(uint64_t id) const;    // its connection's close looks clean so far
   void leave_if_broken(uint64_t id, bool polls);
-  // After a pause of this node, or a loss of its network, closes may be lost, or come only after their transactions.
-  void leave_all_if_away();
+  void leave_all_if_away();  // see absence.h
 
   bool follows_output_of(const Connection& connection) const;  // so that has to stay on the loop
   uint32_t own_map();                                          // see machine::Guard
@@ -75,6 +75,7 @@ class HeldWatches {
   const machine::WatchTable::Watch* entry_of(uint64_t id) const;
   std::vector<uint64_t> held_by(const Connection& connection) const;
   void leave_behind(uint64_t id, Held& held);
+  void leave_unreachable();
   void forget(uint64_t id);
   void withdraw_delivered();
   void answer(const machine::WatchTable& table);
@@ -102,8 +103,7 @@ class HeldWatches {
   uint64_t last_call_ = 0;
   Instant polled_at_;
   Instant reviewed_at_;
-  Instant awake_at_;
-  std::optional<feed::Incarnation> in_touch_as_;  // none while this node is cut off
+  std::optional<Absence> absence_;  // since it last held no watch
 };
 
 }  // namespace lockstep::server

@@ -12,6 +12,17 @@ size_t Transaction::weight_of(resp::Args args) {
   return weight;
 }
 
+void Transaction::on_watch_sent(int database, resp::Args keys) {
+  constexpr size_t kMissingMax = 16;
+  last_watch_ = 0;
+  for (const View key : keys) last_watch_ += hash64(key, database);
+  if (!bound) first_watch_ = last_watch_;
+  const bool is_missing = std::ranges::count(missing_watches_, last_watch_) > 0;
+  repeats_further_watch_ = is_missing && last_watch_ != first_watch_;
+  if (is_missing || missing_watches_.size() > kMissingMax) return;
+  missing_watches_.push_back(missing_watches_.size() < kMissingMax ? last_watch_ : 0);  // 0 stays missing
+}
+
 void Transaction::queue(const commands::Command& command, resp::Args args) {
   if (shed_) return;
   const size_t weight = weight_of(args);

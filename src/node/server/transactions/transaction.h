@@ -29,11 +29,11 @@ class Transaction {
 
   bool open = false;             // MULTI was sent
   bool rejected = false;         // a command could not be queued, so EXEC aborts
-  bool unguarded = false;        // the last WATCH was refused, so EXEC is too
-  bool was_turned_down = false;  // likewise, but it stays as it is while the next WATCH runs
+  bool was_turned_down = false;  // the last WATCH that has been answered
   bool bound = false;            // by a plain WATCH, whose guard no other connection would have
   bool strict = false;
-  std::optional<Instant> refused_at;  // a command, first, because its node did not serve
+  std::optional<Instant> refused_at;        // a command, first, because its node did not serve
+  std::optional<uint64_t> checked_command;  // its last WATCH, as Session::commands counts
   // These are for WatchKeeper.
   std::optional<uint64_t> logged_watch;
   std::optional<keyspace::Version> newest_awaited_watch;
@@ -47,6 +47,13 @@ class Transaction {
   Bytes note;                             // of its last WATCH
   std::optional<uint64_t> noted_command;  // that WATCH, as Session::commands counts
   Bytes spent_watches;                    // as in machine::Guard
+
+  // Each WATCH is missing from when it is sent until it, or one of the same keys, is taken. Meanwhile EXEC is refused.
+  void on_watch_sent(int database, resp::Args keys);
+  void on_watch_taken() { std::erase(missing_watches_, last_watch_); }
+  bool lacks_watch() const { return !missing_watches_.empty(); }
+  // The last one was missing already, and is not the first. So its client counts on those before it.
+  bool repeats_further_watch() const { return repeats_further_watch_; }
 
   void queue(const commands::Command& command, resp::Args args);
   void watch(const keyspace::Watch& watch);  // a key that is watched already keeps its earlier point
@@ -92,6 +99,10 @@ class Transaction {
   std::vector<uint32_t> lengths_;
   Bytes text_;  // of all arguments
   std::map<std::pair<int, Bytes>, std::pair<keyspace::Version, UnixMs>> watches_;
+  std::vector<uint64_t> missing_watches_;  // these three are hashes of the keys of a WATCH
+  uint64_t first_watch_ = 0;
+  uint64_t last_watch_ = 0;
+  bool repeats_further_watch_ = false;
   size_t weight_ = 0;
   size_t local_steps_ = 0;
   size_t held_bytes_max_ = SIZE_MAX;

@@ -7,7 +7,6 @@
 #include "sim/cluster/connection.h"
 #include "sim/cluster/seeds.h"
 #include "testing/front.h"
-#include "testing/known_fault.h"
 #include "testing/machine_rig.h"
 
 namespace lockstep::server {
@@ -341,14 +340,28 @@ TEST_F(WatchLeftBehind, ByAResetThatFollowsACloseWhichItsResendHasAlreadyMet) {
   EXPECT_EQ(await(outcome), "INDOUBT");
 }
 
-TEST_F(WatchLeftBehind, KnownFaultByAnOutageOfTheLogThoughNoConnectionBreaks) {
+TEST_F(WatchLeftBehind, ByAnOutageOfTheLogOnlyIfItsClientWasOutOfReachToo) {
+  for (const auto& [length, is_apart] : {std::pair(3s, false), std::pair(20s, false), std::pair(4s, true)}) {
+    spoiled_watch();
+    if (is_apart) world.network().isolate("shop");
+    for (sim::Member& replica : cluster.replicas()) replica.pause();
+    world.run_for(length);
+    world.network().heal();
+    for (sim::Member& replica : cluster.replicas()) replica.resume();
+    heal();
+    world.run_for(1s);
+    EXPECT_EQ(buy(connect(1)), is_apart ? kDiscarded : kRan) << length.count();
+  }
+}
+
+TEST_F(WatchLeftBehind, ByANodeThatOnlyItsClientCouldReachWhileTheLogWentOn) {
   spoiled_watch();
-  for (sim::Member& replica : cluster.replicas()) replica.pause();
-  world.run_for(3s);
-  for (sim::Member& replica : cluster.replicas()) replica.resume();
+  for (const sim::Member* member : cluster.members()) world.network().partition({member->machine.name()}, {"node0"});
+  for (const auto until = world.now() + 3s; world.now() < until; world.run_for(100ms)) rival("INCR visits");
+  world.network().heal();
   heal();
   world.run_for(1s);
-  EXPECT_KNOWN_FAULT(buy(connect(1)) == kDiscarded, "a node cannot tell that from the loss of its own network");
+  EXPECT_EQ(buy(connect(1)), kDiscarded);
 }
 
 TEST_F(WatchLeftBehind, ByAnExecThatWasUndoneGuardsItsKeysAndDoesNotPassForRun) {
