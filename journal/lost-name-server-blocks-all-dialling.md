@@ -6,8 +6,10 @@ Found by: a tester of the replicas (a model), as `replicas/lost-name-server-bloc
 
 **Cause.** Each redial began another blocking look-up in one pool of 8 threads, so the lost name soon held them all. An exit waited for them too.
 
-**Fix.** An address has one look-up at a time, on a thread of its own that nothing waits for. If it takes over 100 ms, or no name server answers, the dial goes to the addresses that were last found.
-A name server's denial forgets those. A stale address is safe, since a link is checked for its cluster and for the name of its peer.
+**Fix.** An address has one look-up at a time, on a thread of its own that nothing waits for.
+
+**A wrong turn.** At first, a look-up that took over 100 ms or failed gave the addresses that were last found. That seemed safe, since members check each other's cluster and name. But tools dial through the same code.
+A tester of the fix (a model) moved the name of an export's target: the export went back to the old server, and said "has every write". The guess is gone.
 
 | also weighed | why not |
 | --- | --- |
@@ -15,6 +17,4 @@ A name server's denial forgets those. A stale address is safe, since a link is c
 | `getaddrinfo_a` | glibc gives it 20 threads, which is the same fault |
 | c-ares | It passes over the machine's name service switch |
 
-**Cost.** Where look-ups take over 100 ms, the first dial after a host has moved goes to its old address.
-
-**Tests.** `Resolving.NamesThatHangDelayNoOther` and `TheLastAddressServesUntilANameServerDeniesIt`. They test a new class, so only the case and a test of real processes, which they replace, were seen to fail.
+**Tests.** `Resolver.NamesThatHangDelayNeitherOthersNorItsEnd` and `ANameThatHasMovedNeverLeadsToItsOldAddress`. Neither was run on the faulty code. The case, the tester's script and a test of real processes, which the first replaces, were seen to fail.

@@ -2,62 +2,51 @@
 
 #include <gtest/gtest.h>
 
+#include <thread>
+
 namespace lockstep::io {
 namespace {
 
-// Names that begin with "flaky" fare as the test says, and others are always found.
-class Resolving : public ::testing::Test {
- protected:
-  enum class Fate : uint8_t { kFound, kHangs, kTimesOut, kDenied };
-  struct NameServer {
-    std::atomic<Fate> fate = Fate::kFound;
-    std::atomic<int> hung = 0;
-  };
-
-  ~Resolving() override {
-    resolver_.reset();  // which must not wait for look-ups
-    set_fate(Fate::kTimesOut);
-  }
-  void set_fate(Fate fate) {
-    server_->fate = fate;
-    server_->fate.notify_all();
-  }
-  bool finds(const Bytes& host) {
-    resolver_->find({host, 1}, [&](const Resolver::Answer& answer) { loop_.stop(answer.ok() ? 0 : 1); });
-    return loop_.run() == 0;
-  }
-
-  EventLoop loop_;
-  std::shared_ptr<NameServer> server_ = std::make_shared<NameServer>();
-  std::optional<Resolver> resolver_{
-      std::in_place, loop_, [server = server_](const Address& address) -> Resolver::Answer {
-        const Fate fate = address.host.starts_with("flaky") ? server->fate.load() : Fate::kFound;
-        if (fate == Fate::kFound) return resolve({"127.0.0.1", address.port}, Lookup::kNumbersOnly);
-        if (fate == Fate::kDenied) return absl::NotFoundError("no such name");
-        ++server->hung;
-        server->fate.wait(Fate::kHangs);
-        return absl::UnavailableError("timed out");
-      }};
-};
-
-TEST_F(Resolving, NamesThatHangDelayNoOther) {
-  set_fate(Fate::kHangs);
-  for (int dial = 0; dial < 200; ++dial) resolver_->find({fmt::format("flaky{}", dial % 20), 1}, [](const auto&) {});
-  EXPECT_TRUE(finds("sound"));
-  EXPECT_LE(server_->hung, 20);
+Bytes address_of(const Bytes& host, Resolver& resolver, EventLoop& loop) {
+  Bytes found;
+  resolver.find({host, 1}, [&](const Resolver::Answer& answer) {
+    if (answer.ok()) found = answer->front().text();
+    loop.stop(0);
+  });
+  loop.run();
+  return found;
 }
 
-TEST_F(Resolving, TheLastAddressServesUntilANameServerDeniesIt) {
-  ASSERT_TRUE(finds("flaky"));
-  set_fate(Fate::kTimesOut);
-  EXPECT_TRUE(finds("flaky"));
-  EXPECT_FALSE(finds("flaky-and-new"));
-  set_fate(Fate::kHangs);
-  EXPECT_TRUE(finds("flaky"));
-  set_fate(Fate::kDenied);
-  int tries = 0;
-  while (tries < 100 && finds("flaky")) ++tries;  // the look-up that hung ends first
-  EXPECT_LT(tries, 100);
+TEST(Resolver, NamesThatHangDelayNeitherOthersNorItsEnd) {
+  const auto hung = std::make_shared<std::atomic<int>>();
+  const auto released = std::make_shared<std::atomic<bool>>();
+  {
+    EventLoop loop;
+    Resolver resolver(loop, [hung, released](const Address& address) -> Resolver::Answer {
+      if (address.host == "sound") return resolve({"127.0.0.1", address.port}, Lookup::kNumbersOnly);
+      ++*hung;
+      released->wait(false);
+      return absl::UnavailableError("timed out");
+    });
+    for (int dial = 0; dial < 200; ++dial) resolver.find({fmt::format("lost{}", dial % 20), 1}, [](const auto&) {});
+    EXPECT_EQ(address_of("sound", resolver, loop), "127.0.0.1:1");
+    EXPECT_LE(*hung, 20);
+  }
+  *released = true;
+  released->notify_all();
+}
+
+TEST(Resolver, ANameThatHasMovedNeverLeadsToItsOldAddress) {
+  EventLoop loop;
+  Resolver resolver(loop, [count = std::make_shared<std::atomic<int>>()](const Address& address) -> Resolver::Answer {
+    const int number = ++*count;
+    if (number == 2) std::this_thread::sleep_for(300ms);
+    if (number == 3) return absl::UnavailableError("timed out");
+    return resolve({fmt::format("127.0.0.{}", number), address.port}, Lookup::kNumbersOnly);
+  });
+  EXPECT_EQ(address_of("moving", resolver, loop), "127.0.0.1:1");
+  EXPECT_EQ(address_of("moving", resolver, loop), "127.0.0.2:1");
+  EXPECT_EQ(address_of("moving", resolver, loop), "");
 }
 
 }  // namespace

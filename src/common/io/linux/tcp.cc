@@ -59,10 +59,7 @@ Result<std::vector<SocketAddress>> resolve(const Address& address, Lookup lookup
                        .ai_socktype = SOCK_STREAM};
   addrinfo* found = nullptr;
   const int error = getaddrinfo(address.host.c_str(), std::to_string(address.port).c_str(), &hints, &found);
-  if (error != 0) {
-    return Status(error == EAI_NONAME ? absl::StatusCode::kNotFound : absl::StatusCode::kUnavailable,
-                  fmt::format("cannot find {}: {}", address.host, gai_strerror(error)));
-  }
+  if (error != 0) return absl::UnavailableError(fmt::format("cannot find {}: {}", address.host, gai_strerror(error)));
 
   std::vector<SocketAddress> resolved;
   for (const bool ipv4 : {true, false}) {

@@ -23,7 +23,7 @@ struct SocketAddress {
 
 enum class Lookup : uint8_t { kNumbersOnly, kMayBlock };
 
-// At least one, those for IPv4 first. A listener takes the first. NotFound if there is no such name.
+// At least one, those for IPv4 first. A listener takes the first.
 Result<std::vector<SocketAddress>> resolve(const Address& address, Lookup lookup);
 
 // The sockets do not block, send at once, and notice a vanished peer. Accepted ones inherit the last two.
