@@ -6,7 +6,7 @@ Found by: a tester of the clients (a model). With `XADD` and then `DEL` or `XTRI
 
 **Fix.** A command that removes or blocks now waits for its connection's pushes to a key that has waiters, and then for a group's claim as for a list's. `XADD` with `MAXLEN` waits only once half that many are in flight, or a producer's pipeline would take a round for each entry.
 
-**What is left.** Only its own node knows of a plain `XREAD`, so a deletion through another can still pass it. So can `RENAME`, `SET`, `EXPIRE`, `MOVE`, `FLUSHDB`, `LMOVE`, `RPOPLPUSH`, `XADD` with `MINID`, `XGROUP SETID` and a transaction, if pipelined behind the push.
+That left [plain readers](stream-reader-misses-a-deleted-entry.md), and [commands that replace a key](replacing-a-key-passes-a-waiter.md).
 
 **Test.** `ThreeNodes.WhatIsPipelinedBehindAPushDoesNotRemoveAWaitersElement`.
 

@@ -1,32 +1,9 @@
 """No client may use up what others need, and no node may get in that is too small."""
 
-import time
-from contextlib import ExitStack, suppress
-
 from harness import wait_until
 
 from . import expect, open_bug
-from .clients import allow_many_connections, ask, figure, insist, prefix, settle, within
-
-
-@open_bug("Stuck clients that a node has closed go on counting toward its limit on connections")
-def test_closed_subscribers_give_up_their_places(make_cluster):
-    allow_many_connections()
-    (node,) = make_cluster(logs=1, nodes=1, node_flags=["--memory", "64mb"]).nodes
-    admin = node.client()
-
-    def lets_in():
-        with suppress(ConnectionError):
-            return ask(node, "PING") == "PONG"
-
-    with ExitStack() as subscribers:
-        for _ in range(figure(admin, "maxclients") - figure(admin, "connected_clients")):
-            subscribers.enter_context(node.client())("SUBSCRIBE", "news")
-        end = time.monotonic() + 60
-        while admin("PUBLISH", "news", bytes(20_000)) and time.monotonic() < end:
-            time.sleep(0.001)
-        admin("CLIENT", "KILL", "TYPE", "pubsub")
-        expect(within(30, lets_in), f"{figure(admin, 'connected_clients')} of {figure(admin, 'maxclients')} clients")
+from .clients import ask, insist, prefix, settle
 
 
 @open_bug("Any writer can use up the room for ONCE ids, and no deletion gives it back", steady=True)

@@ -30,6 +30,7 @@ void RequestRunner::run(const Request& request, keyspace::Context& context, resp
   if (request.note.empty() || !request.steps.empty()) return;
   keyspace::record_cluster_mode(context, request.note);
   try {
+    keyspace::record_survivors(context, request.note);
     if (!keyspace::record_subscriptions(context, request.note)) steps_.note_failure();
   } catch (const cache::OverWorkLimit&) {  // NOLINT(bugprone-empty-catch): with the limit lifted, the run is cold
   }

@@ -12,7 +12,9 @@ constexpr Duration kIdleSweepPeriod = 1s;
 // While draining, connections that never fall idle are refused from the first time on, and closed at the second.
 constexpr Duration kDrainServing = 1s;
 constexpr Duration kDrainMax = kDrainServing + kWriteReplyMax + 500ms;
-constexpr Duration kDeliveryMax = 8s;  // and the node ends at this one, whoever has yet to read
+// And the node ends at this one, unless a client is reading the replies to its writes, with no longer pause than that.
+constexpr Duration kDeliveryMax = 8s;
+constexpr Duration kReadingPauseMax = 4s;
 
 // What it is sent without asking was allowed by the rights that it had then.
 bool may_keep_receiving(const Session& session, const PubSub& pubsub) {
@@ -151,10 +153,13 @@ Connection* Clients::locate(uint64_t id) {
   return found == by_id_.end() ? nullptr : found->second;
 }
 
-uint64_t Clients::output_bytes() const {
-  uint64_t bytes = closed_output_bytes_;
-  for (const auto& [id, connection] : connections()) bytes += connection.socket().sent();
-  return bytes;
+const Clients::Totals& Clients::totals(Instant after) {
+  if (totals_.counted_at > after) return totals_;
+  totals_ = {.counted_at = loop.now(), .output_bytes = closed_output_bytes_};
+  const ClientThreads::Hold hold(threads);
+  for (const auto& [id, connection] : connections()) totals_.output_bytes += connection.socket().sent();
+  totals_.blocked = std::ranges::count_if(followed(), &Connection::blocked);
+  return totals_;
 }
 
 void Clients::end_pushes(Connection& connection) {
@@ -169,9 +174,10 @@ void Clients::remove(Connection& connection) {
   end_pushes(connection);
   closed_output_bytes_ += connection.socket().sent();
   std::unique_ptr<io::Socket> socket = connection.release_socket();
+  const bool has_written = connection.has_ever_written();
   by_id_.erase(connection.session().id);
   connections_.erase(connection.session().id);
-  if (socket) farewells_.add(std::move(socket));
+  if (socket) farewells_.add(std::move(socket), has_written);
 }
 
 std::optional<Refusal> Clients::read_refusal() {
@@ -366,6 +372,7 @@ void Clients::on_note(uint64_t origin, View note, const machine::Outcome& outcom
               census.on_list_wanted(origin, wanted, outcome.time);
               if (wanted.nodes.empty()) waiters.on_wanted(origin);
             },
+            [](const Survivors&) {},
             []<int Kind>(const Retired<Kind>&) {}},
       *parsed);
 }
@@ -412,7 +419,9 @@ void Clients::sweep() {
   sweep_alarm_->after(sweeping_often_ ? kSweepPeriod : kIdleSweepPeriod);
   if (!drained_ || !connections_.empty() || liveness.is_leaving()) return;
   farewells_.drop_all();
-  if (farewells_.size() == 0 || now - *draining_since_ >= kDeliveryMax) std::exchange(drained_, nullptr)();
+  const bool is_overdue =
+      now - *draining_since_ >= kDeliveryMax && !farewells_.has_writer_that_read_within(kReadingPauseMax);
+  if (farewells_.size() == 0 || is_overdue) std::exchange(drained_, nullptr)();
 }
 
 void Clients::drain(Task done) {
@@ -430,7 +439,10 @@ void Clients::continue_draining() {
   refusing_all_ = elapsed >= kDrainServing;
   if (elapsed < kDrainMax) return;
   for (auto& [id, connection] : connections_) connection.close();
-  while (elapsed >= kDeliveryMax && !connections_.empty()) remove(connections_.begin()->second);
+  for (auto next = connections_.begin(); elapsed >= kDeliveryMax && next != connections_.end();) {
+    Connection& connection = next++->second;
+    if (!connection.is_reading_after_write(coarse_now(), kReadingPauseMax)) connection.evict();
+  }
 }
 
 }  // namespace lockstep::server

@@ -70,8 +70,14 @@ class Clients final : public Home, private machine::Submitter, private machine::
   size_t connection_count() const { return connections_.size(); }
   Connection* find(uint64_t id);    // and bring it to the loop
   Connection* locate(uint64_t id);  // wherever it is
-  size_t blocked() const { return std::ranges::count_if(followed(), &Connection::blocked); }
-  uint64_t output_bytes() const;
+  // Counting these holds all threads, and so brings `counters` up to date too. One count serves all who asked before
+  // it.
+  struct Totals {
+    Instant counted_at = Instant::min();
+    uint64_t output_bytes = 0;
+    size_t blocked = 0;
+  };
+  const Totals& totals(Instant after);
   void log_out(Session& session) const;     // or in as the default user, if that needs no password
   void end_pushes(Connection& connection);  // its subscriptions, tracking and MONITOR
   PubSub& pubsub_for(const Session& session) {
@@ -163,6 +169,7 @@ class Clients final : public Home, private machine::Submitter, private machine::
 
   Redirection::Hosts redirected_hosts_;
   uint64_t closed_output_bytes_ = 0;
+  Totals totals_;
   uint64_t last_id_;
   Farewells farewells_{loop};
   absl::flat_hash_map<uint64_t, Connection*> by_id_;  // a search in the map would touch other threads' connections

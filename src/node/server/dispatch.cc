@@ -100,36 +100,70 @@ std::optional<Bytes> objection(const Call& call, const Handler& handler) {
 }
 
 // So that an entry outlasts the round of the log in which it is claimed, at most half of MAXLEN may be in flight.
-bool trims_recent_entries(const Call& call) {
-  const resp::Args options = call.args.subspan(2, std::min<size_t>(call.args.size() - 4, 3));
+bool trims_recent_entries(resp::Args args, size_t in_flight) {
+  const resp::Args options = args.subspan(2, std::min<size_t>(args.size() - 4, 3));
   const auto word = std::ranges::find_if(options, [](View arg) { return commands::is_word(arg, "maxlen"); });
   if (word == options.end()) return false;
-  const resp::Args rest = call.args.subspan(3 + (word - options.begin()));
+  const resp::Args rest = args.subspan(3 + (word - options.begin()));
   const std::optional<int64_t> length = parse_integer(rest[rest[0] == "=" || rest[0] == "~" ? 1 : 0]);
-  return length && std::cmp_less_equal(*length / 2, call.connection.in_flight());
+  return length && std::cmp_less_equal(*length / 2, in_flight);
 }
 
-bool takes_elements(const Call& call) {
-  const commands::Command& command = *call.command;
-  if (command.name == "xadd") return trims_recent_entries(call);
-  return command.has(commands::kWrite) && command.name != "xack" &&
-         (command.has(commands::kRemoves) || command.has(commands::kBlocking));
+// From the key at that index. Any write may, unless it is known to be harmless.
+bool may_take_elements(const Call& call, const machine::Step& step, size_t index) {
+  constexpr auto kHarmless = std::to_array<View>(
+      {"geoadd", "linsert", "lpush", "lpushx", "persist", "rpush", "rpushx", "xack", "zadd", "zincrby"});
+  const View name = step.command->name;
+  if (name == "xadd") return trims_recent_entries(step.args, call.connection.in_flight());
+  if (name.ends_with("lmove") || name.ends_with("rpoplpush")) return index == 1;
+  if (name == "expire" || name == "pexpire") return parse_integer(step.args[2]) < (name == "expire" ? 1 : 1000);
+  return step.command->has(commands::kWrite) && std::ranges::count(kHarmless, name) == 0;
 }
 
-// Nobody claims an element until its push has been applied, so what would remove it waits for the push's reply first.
-bool would_undo_own_push(Call& call) {
+// Awaited keys, as in Session::pushes_to_waiters.
+struct AwaitedKeys {
+  uint64_t pushed = 0;
+  uint64_t endangered = 0;
+};
+
+AwaitedKeys awaited_keys_of(const Call& call) {
+  AwaitedKeys keys;
+  const auto add = [&](const machine::Step& step) {
+    const commands::Command& command = *step.command;
+    if (!command.has(commands::kWrite)) return;
+    if (command.name.starts_with("flush") || command.name == "swapdb") keys.endangered = UINT64_MAX;
+    commands::for_each_key(command, step.args, [&](size_t index) {
+      const uint64_t hash = hash64(step.args[index]);
+      if (!call.clients.waiters.may_be_awaited(hash)) return;
+      if (may_take_elements(call, step, index)) keys.endangered |= Waiters::bit_of(hash);
+      if (call.command->has(commands::kGrows) && !command.has(commands::kHidden)) keys.pushed |= Waiters::bit_of(hash);
+    });
+  };
+  if (!call.session.in_multi()) {
+    add({call.command, call.args});
+  } else if (std::vector<View> args; call.command->name == "exec" && call.session.pushes_to_waiters != 0) {
+    std::ranges::for_each(call.session.transaction->steps(args), add);
+  }
+  return keys;
+}
+
+// Nobody claims an element until its push has been applied. So what would remove it waits for the push's reply, and
+// then for the claim.
+std::optional<Wait> wait_for_own_push(Call& call) {
   const Waiters& waiters = call.clients.waiters;
-  if (!waiters.any_awaited()) return false;
+  if (!waiters.any_awaited()) return std::nullopt;
+  Connection& connection = call.connection;
   uint64_t& pushes = call.session.pushes_to_waiters;
-  if (call.connection.in_flight() == 0) pushes = 0;
-  if (!call.command->has(commands::kWrite) || call.command->has(commands::kHidden)) return false;
-  uint64_t keys = 0;
-  commands::for_each_key(*call.command, call.args, [&](size_t index) {
-    if (const uint64_t hash = hash64(call.args[index]); waiters.may_be_awaited(hash)) keys |= uint64_t{1} << hash % 64;
-  });
-  if ((keys & pushes) != 0 && takes_elements(call)) return true;
-  if (call.command->has(commands::kGrows)) pushes |= keys;
-  return false;
+  if (connection.in_flight() == 0 && connection.first_try()) pushes = 0;
+  const AwaitedKeys keys = awaited_keys_of(call);
+  if (const uint64_t bits = keys.endangered & pushes; bits != 0) {
+    if (connection.in_flight() > 0) return Wait::kReplies;
+    if (!connection.has_job() && connection.waited() < kHandOverWaitMax &&
+        (!connection.home().is_loop() || waiters.handing_over_any(bits)))
+      return Wait::kProgress;
+  }
+  pushes = (connection.in_flight() > 0 ? pushes : 0) | keys.pushed;
+  return std::nullopt;
 }
 
 // In Redis a push serves the waiters before anything else runs. Here their claims take a round of the log, so what
@@ -138,13 +172,13 @@ bool would_undo_own_push(Call& call) {
 bool would_overtake_waiter(Call& call) {
   const Waiters& waiters = call.clients.waiters;
   if (!waiters.handing_over(call.clients.coarse_now()) || call.connection.has_job()) return false;
-  const bool pushes = call.command->has(commands::kGrows) && !takes_elements(call);
-  if (pushes || call.command->has(commands::kHidden)) return false;
+  if (call.command->has(commands::kHidden)) return false;
   bool any = false;
   commands::for_each_key(*call.command, call.args, [&](size_t index) {
-    any = any || (waiters.may_hand_over(call.args[index], call.clients.coarse_now()) &&
-                  (!call.connection.home().is_loop() ||
-                   waiters.handing_over(call.session.database, call.args[index], takes_elements(call))));
+    if (any || !waiters.may_hand_over(call.args[index], call.clients.coarse_now())) return;
+    const bool takes = may_take_elements(call, {call.command, call.args}, index);
+    if (call.command->has(commands::kGrows) && !takes) return;
+    any = !call.connection.home().is_loop() || waiters.handing_over(call.session.database, call.args[index], takes);
   });
   return any && call.connection.waited() < kHandOverWaitMax;
 }
@@ -155,7 +189,10 @@ bool is_strict_look(const Call& call, const Handler& handler) {
 }
 
 // These take milliseconds, so a crowd of them has to end at its deadline, as reads do.
-bool is_long_report(View name) { return name == "client|list" || name == "config|get" || name.starts_with("command"); }
+bool is_long_report(View name) {
+  return name == "client|list" || name == "config|get" || name == "object|freq" || name.starts_with("command") ||
+         name.starts_with("slowlog") || name.starts_with("latency");
+}
 
 // Only the loop knows for certain that a command or a database is not there.
 bool is_new_to_home(const Call& call) {
@@ -203,7 +240,7 @@ Flow route(Call& call, const commands::Command* command) {
     if (call.monitored) call.clients.diagnostics.show(call, handler.has(kSecret));
   }
   if (call.session.in_multi() && !handler.has(kControl)) return queue_in_transaction(call, handler);
-  if (would_undo_own_push(call)) return call.connection.wait(Wait::kReplies);
+  if (const std::optional<Wait> reason = wait_for_own_push(call)) return call.connection.wait(*reason);
   if (!call.command->has(commands::kLocal) && would_overtake_waiter(call)) return call.connection.wait(Wait::kProgress);
   if (!handler.exists()) return call.pass_on();
   if (call.connection.in_flight() > 0 && !handler.has(kEager)) return call.connection.wait(Wait::kReplies);

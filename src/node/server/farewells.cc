@@ -1,5 +1,7 @@
 #include "node/server/farewells.h"
 
+#include "node/server/limits.h"
+
 namespace lockstep::server {
 namespace {
 
@@ -9,10 +11,11 @@ constexpr Duration kPeriod = 500ms;
 
 }  // namespace
 
-void Farewells::add(std::unique_ptr<io::Socket> socket) {
-  Farewell& farewell = all_.emplace_back(*this, std::move(socket), loop_.now());
+void Farewells::add(std::unique_ptr<io::Socket> socket, bool has_written) {
+  Farewell& farewell = all_.emplace_back(*this, std::move(socket), has_written, loop_.now());
   farewell.place = std::prev(all_.end());
   farewell.socket->finish_sending();
+  farewell.undelivered = farewell.socket->undelivered();
   farewell.socket->start(farewell);
   farewell.socket->pause_reading(false);
   if (!alarm_->pending()) alarm_->after(kPeriod);
@@ -20,9 +23,16 @@ void Farewells::add(std::unique_ptr<io::Socket> socket) {
 
 bool Farewells::drop_one() {
   if (all_.empty()) return false;
-  const bool delivered = all_.front().socket->undelivered() == 0;
-  delivered ? all_.pop_front() : all_.splice(all_.end(), all_, all_.begin());
-  return delivered;
+  const Farewell& first = all_.front();
+  const bool gives_way =
+      loop_.now() - first.moved_at >= (first.has_written ? kDeadlock : kStall) || first.socket->undelivered() == 0;
+  gives_way ? all_.pop_front() : all_.splice(all_.end(), all_, all_.begin());
+  return gives_way;
+}
+
+bool Farewells::has_writer_that_read_within(Duration time) const {
+  const Instant earliest = loop_.now() - time;
+  return std::ranges::any_of(all_, [&](const Farewell& each) { return each.has_written && each.moved_at > earliest; });
 }
 
 void Farewells::drop_all() { drop_older_than(0us); }
@@ -34,6 +44,12 @@ void Farewells::drop_older_than(Duration age) {
 
 void Farewells::sweep() {
   drop_older_than(kTimeToRead);
+  const Instant now = loop_.now();
+  for (Farewell& each : all_) {
+    const size_t left = each.socket->undelivered();
+    if (left < std::exchange(each.undelivered, left)) each.moved_at = now;
+  }
+  std::erase_if(all_, [&](const Farewell& each) { return !each.has_written && now - each.moved_at >= kDeadlock; });
   if (!all_.empty()) alarm_->after(kPeriod);
 }
 

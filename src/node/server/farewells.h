@@ -1,7 +1,8 @@
 // Keeps the sockets of connections that have ended, until their last replies have arrived.
 //
 // A closed socket answers any further input with a reset, and the kernel then throws away what it has not delivered.
-// So the sending side is shut down, and input is read and ignored for as long as that could happen.
+// So the sending side is shut down, and input is read and ignored for as long as that could happen. A client that is
+// stuck keeps its socket only if it has written, and while no newcomer needs its place.
 #pragma once
 
 #include <list>
@@ -15,22 +16,26 @@ class Farewells {
  public:
   explicit Farewells(io::Loop& loop) : loop_(loop), alarm_(loop.alarm([this] { sweep(); })) {}
 
-  void add(std::unique_ptr<io::Socket> socket);
+  void add(std::unique_ptr<io::Socket> socket, bool has_written);
   size_t size() const { return all_.size(); }
-  bool drop_one();  // that has delivered everything
-  void drop_all();  // such
+  bool drop_one();  // that has delivered everything, or is stuck
+  void drop_all();  // that have delivered everything
+  bool has_writer_that_read_within(Duration time) const;
 
  private:
   struct Farewell final : io::Socket::Handler {
-    Farewell(Farewells& all, std::unique_ptr<io::Socket> ended, Instant now)
-        : owner(all), socket(std::move(ended)), since(now) {}
+    Farewell(Farewells& all, std::unique_ptr<io::Socket> ended, bool wrote, Instant now)
+        : owner(all), socket(std::move(ended)), has_written(wrote), since(now), moved_at(now) {}
 
     void on_data(View /*bytes*/) override {}
     void on_closed(const Status& /*cause*/) override { owner.all_.erase(place); }
 
     Farewells& owner;
     std::unique_ptr<io::Socket> socket;
+    bool has_written;
     Instant since;
+    Instant moved_at;  // when `undelivered` last fell
+    size_t undelivered = 0;
     std::list<Farewell>::iterator place;
   };
 

@@ -80,6 +80,7 @@ struct Names {
 };
 
 using keyspace::Subscriptions;
+using keyspace::Survivors;
 using keyspace::TopicKind;
 constexpr std::array kTopicKinds{TopicKind::kChannel, TopicKind::kPattern, TopicKind::kShardChannel};
 
@@ -155,10 +156,12 @@ struct KnownWatches {
 template <int Kind>
 struct Retired {};
 
-using Note = std::variant<Attempt, Departure, Retired<2>, Retired<3>, Author, Retired<5>, Ping, Pong, NamesWanted,
-                          Names, Subscriptions, ListWanted, Retired<12>, Retired<13>, Retired<14>, Watching,
-                          Retired<16>, WatchesWanted, KnownWatches, Probe, Up, Down, Handover, KnownWaiters, RoundTrip>;
+using Note =
+    std::variant<Attempt, Departure, Retired<2>, Retired<3>, Author, Retired<5>, Ping, Pong, NamesWanted, Names,
+                 Subscriptions, ListWanted, Retired<12>, Retired<13>, Retired<14>, Watching, Retired<16>, WatchesWanted,
+                 KnownWatches, Probe, Up, Down, Handover, KnownWaiters, RoundTrip, Survivors>;
 static_assert(std::is_same_v<std::variant_alternative_t<Subscriptions::kNoteKind, Note>, Subscriptions>);
+static_assert(std::is_same_v<std::variant_alternative_t<Survivors::kNoteKind, Note>, Survivors>);
 
 // Sends the notes that go with no client's request.
 class Announcer {

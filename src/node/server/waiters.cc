@@ -90,6 +90,7 @@ Waiters::Waiters(io::Loop& loop, machine::Backend& backend, Announcer& announcer
       announcer_(announcer),
       bytes_max_(bytes_max),
       alarm_(loop.alarm([this] { give_turns(); })),
+      states_alarm_(loop.alarm([this] { drop_unused_states(); })),
       round_trips_(loop, backend, announcer) {}
 
 bool Waiters::may_hand_over(View key, Instant about_now) const {
@@ -102,6 +103,12 @@ bool Waiters::handing_over(int database, View key, bool counts_streams) const {
            return (queue.kind != keyspace::kStream || (counts_streams && queue.grouped())) && queue.ready_since &&
                   loop_.now() - *queue.ready_since < kGrace;
          });
+}
+
+bool Waiters::handing_over_any(uint64_t bits) const {
+  return std::ranges::any_of(ready_, [&](const Queue* queue) {
+    return (bit_of(hash64(queue->key)) & bits) != 0 && handing_over(queue->database, queue->key, true);
+  });
 }
 
 size_t Waiters::awaited_keys(bool by_groups_only) const {
@@ -290,8 +297,9 @@ void Waiters::on_events(std::span<const keyspace::Event> events) {
     if (key == keys_[event.database].end()) continue;
     for (Queue& queue : key->second) {
       const Effect effect = effect_of(event, queue.kind, queue.grouped());
+      if (effect == Effect::kMayHaveData && queue.listeners && !queue.listed) keep_state_for(queue);
       if (effect == Effect::kMayHaveData) mark_ready(queue, key->first);
-      if (effect == Effect::kHasNone) queue.ready_since.reset();
+      if (effect == Effect::kHasNone && !queue.listeners) queue.ready_since.reset();
     }
   }
   for (size_t database = 0; upset.any(); upset.reset(database++)) {
@@ -299,6 +307,24 @@ void Waiters::on_events(std::span<const keyspace::Event> events) {
     for (auto& [key, queues] : keys_[database]) {
       for (Queue& queue : queues) mark_ready(queue, key);
     }
+  }
+}
+
+// A client that caches its replies must get none that is older than an invalidation.
+void Waiters::keep_state_for(const Queue& listeners) {
+  const machine::SnapshotPtr state = backend_.snapshot();
+  for (const auto& [age, name] : listeners.by_age) {
+    Local& local = *locals_.at(name.second);
+    if (!local.changed_state_ && !local.once_ && !local.connection_.session().tracking) local.changed_state_ = state;
+  }
+  if (!states_alarm_->pending()) states_alarm_->after(kGrace);
+}
+
+// Writes pay for each state that is kept, so a client that does not read may keep none.
+void Waiters::drop_unused_states() {
+  for (const auto& [number, local] : locals_) {
+    if (local->changed_state_ && local->neglects_turn(loop_.now())) local->changed_state_.reset();
+    if (local->changed_state_ && !states_alarm_->pending()) states_alarm_->after(kGrace);
   }
 }
 

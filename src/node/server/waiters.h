@@ -39,7 +39,12 @@ class Waiters {
     Bytes note() const { return serialize(Note(attempt_)); }  // for a try that goes through the log
     // For a command that takes nothing away, and so need not queue: it gets a turn at each change of these keys.
     void listen(int database, const std::vector<Bytes>& keys);
-    void end_turn() { turn_ = false; }
+    // Gives the state just after the change, since its entry may be gone by now. It then has a turn for the present
+    // too.
+    machine::SnapshotPtr take_turn() {
+      turn_ = changed_state_ != nullptr;
+      return std::move(changed_state_);
+    }
 
    private:
     friend class Waiters;
@@ -52,6 +57,7 @@ class Waiters {
     std::optional<uint64_t> once_;  // a hash of its id and number
     bool turn_ = true;
     Instant turn_since_;
+    machine::SnapshotPtr changed_state_;
     bool lacks_room_ = false;
     bool is_overdue_ = false;
   };
@@ -65,6 +71,8 @@ class Waiters {
   bool handing_over(Instant about_now) const { return about_now < last_ready_.get() + kGrace; }
   bool may_hand_over(View key, Instant about_now) const;  // these two are for any thread
   bool handing_over(int database, View key, bool counts_streams) const;
+  static uint64_t bit_of(uint64_t key_hash) { return uint64_t{1} << key_hash % 64; }
+  bool handing_over_any(uint64_t bits) const;  // of a key that has one of these
   // Whether some key has a waiter, and whether one with this hash may. Both are for any thread.
   bool any_awaited() const { return queues_.get() > 0; }
   bool may_be_awaited(uint64_t hash) const { return queues_by_hash_[hash % queues_by_hash_.size()].get() > 0; }
@@ -119,6 +127,8 @@ class Waiters {
   void drop_absent(Name overtaker, const std::vector<feed::Incarnation>& absent);
   void drop_departed_nodes();
   void wake_copies(const machine::Once& once);
+  void keep_state_for(const Queue& listeners);
+  void drop_unused_states();
   void mark_ready(Queue& queue, View key);
   void give_turns();
   void give_turns(Queue& queue, Instant now);
@@ -132,6 +142,7 @@ class Waiters {
   Announcer& announcer_;
   const size_t bytes_max_;
   std::unique_ptr<io::Alarm> alarm_;
+  std::unique_ptr<io::Alarm> states_alarm_;
   uint64_t last_number_ = 0;
   machine::Backend::MembersStamp members_stamp_;  // when departed nodes were last looked for
   RoundTrips round_trips_;

@@ -3,7 +3,6 @@
 #include <gmock/gmock.h>
 
 #include "testing/front.h"
-#include "testing/known_fault.h"
 
 namespace lockstep::server {
 namespace {
@@ -103,16 +102,26 @@ TEST_F(ThreeNodes, WhatIsPipelinedBehindAPushDoesNotRemoveAWaitersElement) {
   EXPECT_EQ(worker.receive(1, 1s), R"(["q", "a"])");
 }
 
-TEST_F(ThreeNodes, KnownFaultAStreamReaderMissesAnEntryThatAnotherNodeDeletesAtOnce) {
+TEST_F(ThreeNodes, AStreamReaderGetsAnEntryThatAnotherNodeDeletesAtOnce) {
   Client& reader = block(0, "XREAD BLOCK 0 STREAMS s $");
   other_("XADD s 1-1 f v; DEL s");
-  EXPECT_KNOWN_FAULT(reader.receive(1, 1s).empty(), "only its own node knows of a plain XREAD");
+  EXPECT_THAT(reader.receive(1, 1s), HasSubstr("1-1"));
+  EXPECT_EQ(reader("XLEN s"), "0");
+  Client& ahead = block(0, "XREAD BLOCK 0 STREAMS s 5-0");
+  other_("XADD s 2-1 f v; XADD s 6-1 f v");
+  EXPECT_THAT(ahead.receive(1, 1s), HasSubstr("6-1"));
 }
 
-TEST_F(ThreeNodes, KnownFaultAWaiterMissesAnElementWhoseKeyIsReplacedAtOnce) {
-  Client& worker = block(2, "BLPOP q 0");
-  other_("RPUSH q a; SET q b");
-  EXPECT_KNOWN_FAULT(!worker.receive(1, 1s).starts_with('['), "only commands that remove elements wait for its claim");
+TEST_F(ThreeNodes, AWaiterGetsAnElementWhoseKeyIsReplacedAtOnce) {
+  for (const Bytes removal : {"SET q b", "MSET p a q b", "RENAME q p", "RENAME p q", "LMOVE q p LEFT LEFT", "FLUSHDB",
+                              "FLUSHALL", "SWAPDB 0 1", "MOVE q 1", "COPY p q REPLACE", "SORT p STORE q", "PEXPIRE q 0",
+                              "SUNIONSTORE q none", "RPOPLPUSH q p", "LSET q 0 b", "MULTI; DEL q; EXEC"}) {
+    other_("FLUSHALL; RPUSH p 1");
+    Client& worker = block(2, "BLPOP q 0");
+    other_("RPUSH q a; " + removal);
+    EXPECT_EQ(worker.receive(1, 1s), R"(["q", "a"])") << removal;
+    worker.close();
+  }
 }
 
 TEST_F(ThreeNodes, AWaiterOfANodeThatHasLeftHoldsUpNoPop) {

@@ -25,6 +25,12 @@ std::vector<Node> nodes_in(View record) {
   return nodes;
 }
 
+Bytes record_of(const std::vector<Node>& nodes) {
+  Bytes record;
+  for (const Node& node : nodes) record += bytes_of(node);
+  return record;
+}
+
 // The first three bytes of a key: the topic's kind, and the sizes of the literal text at a pattern's ends.
 struct Shape {
   TopicKind kind = TopicKind::kChannel;
@@ -123,6 +129,24 @@ void each_live_node(Context& context, Visitor<void(const Topics&)> visit) {
 
 }  // namespace
 
+void record_survivors(Context& context, View bytes) {
+  const auto space = static_cast<Space>(context.catalog.since2.subscribers);
+  if (context.catalog.behaviour < 5 || !bytes.starts_with(Survivors::kNoteKind) || space == 0) return;
+  const std::optional<Survivors> note = deserialize<Survivors>(bytes.substr(1));
+  if (!note) return;
+  cache::Txn& txn = context.txn;
+  txn.lift_limit();
+  cache::Record record = txn.find(space, kNodesName);
+  if (txn.cold()) return;
+  std::vector<Node> nodes = nodes_in(record.value());
+  const size_t gone = std::erase_if(nodes, [&](const Node& node) {
+    const bool is_gone = node.incarnation < note->sender && std::ranges::count(note->nodes, node.incarnation) == 0;
+    if (is_gone) txn.drop(static_cast<Space>(node.space));
+    return is_gone;
+  });
+  if (gone > 0) record.assign(record_of(nodes));
+}
+
 bool record_subscriptions(Context& context, View bytes) {
   if (context.catalog.behaviour < 2 || !bytes.starts_with(Subscriptions::kNoteKind)) return true;
   const std::optional<Subscriptions> note = deserialize<Subscriptions>(bytes.substr(1));
@@ -152,9 +176,7 @@ bool record_subscriptions(Context& context, View bytes) {
     Topics topics(context, *sender);
     for (const Subscriptions::Count& count : note->counts) topics.set(count);
   }
-  Bytes changed;
-  for (const Node& node : nodes) changed += bytes_of(node);
-  record.assign(changed);
+  record.assign(record_of(nodes));
   return known;
 }
 

@@ -27,6 +27,17 @@ struct Subscriptions {
   FIELDS(number, begins_list, crowded, counts, sender)
 };
 
+// From behaviour 5, sent by a node that has restarted: any earlier incarnation that is not listed is gone.
+struct Survivors {
+  static constexpr char kNoteKind = 25;
+
+  uint64_t sender = 0;
+  std::vector<uint64_t> nodes;
+  FIELDS(sender, nodes)
+};
+
+void record_survivors(Context& context, View note);  // does nothing for a note of another kind
+
 // Returns false if the sender has to list its subscriptions again. It does nothing for a note of another kind.
 bool record_subscriptions(Context& context, View note);
 

@@ -238,6 +238,37 @@ TEST_F(Memory, AStoppingNodeWaitsForALargeReplyToBeRead) {
   EXPECT_EQ(worker.receive().size(), kLargeBytes + 2);
 }
 
+TEST_F(Memory, AStoppingNodeWaitsForAsLongAsRepliesToWritesAreBeingRead) {
+  constexpr size_t kJobs = 10;
+  for (size_t job = 0; job < 2 * kJobs; ++job) front_.data({"RPUSH", "jobs", Bytes(200 * kKiB, 'j')});
+  const std::vector<Client*> workers = crowd(2, repeated("LPOP jobs", kJobs));
+  for (Client* worker : workers) worker->stop_reading();
+  front_.world.run_for(100ms);
+  bool has_stopped = false;
+  front_.node().drain([&] { has_stopped = true; });
+  for (size_t job = 1; job <= kJobs; ++job) {
+    front_.world.run_for(2s);
+    workers[0]->stop_reading(false);
+    ASSERT_TRUE(front_.world.run_until([&] { return workers[0]->replies.size() >= job; }, 1s)) << job;
+    workers[0]->stop_reading();
+  }
+  EXPECT_TRUE(front_.world.run_until([&] { return has_stopped; }, 8s)) << "the other never reads";
+}
+
+TEST(ClosedConnection, ThatIsStuckGivesUpItsPlace) {
+  for (const bool writes : {false, true}) {
+    testing::Front front(1, {.connections_max = 1});
+    front.data({"SET", "key", Bytes(10 * kKiB, 'v')});
+    Client& stuck = front.connect();
+    stuck.stop_reading();
+    stuck.send(writes ? "GETDEL key; QUIT" : "GET key; QUIT");
+    front.world.run_for(3s);
+    EXPECT_EQ(front.connect()("PING") == "PONG", !writes);
+    front.world.run_for(kDeadlock);
+    EXPECT_TRUE(!writes || front.connect()("PING") == "PONG");
+  }
+}
+
 TEST_F(Memory, RepliesThatTheSpoolCannotWriteStayInMemory) {
   front_.host.disk().set_capacity(0);
   for (int job = 0; job < 2; ++job) front_.data({"RPUSH", "jobs", large_});

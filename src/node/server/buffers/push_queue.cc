@@ -91,6 +91,7 @@ void PushQueue::send(io::Socket& socket, size_t piece_bytes) {
       if (!give_first(socket, piece_bytes - socket.unsent())) return socket.flush();
     }
   }
+  if (!pieces_.empty() && pieces_.front().spooled) pieces_.front().spooled->drop_read_ahead();
 }
 
 // Returns false if it has to wait for the disk.

@@ -59,6 +59,8 @@ bool ReplyBuffer::find_room_for_draft() {
 }
 
 void ReplyBuffer::send_draft() {
+  // Its end would otherwise hold memory until all the rest had come back from the disk.
+  if (draft_->stowed_bytes() > 0) find_room_for_draft();
   start_queue();
   queue_->append(std::move(*std::exchange(draft_, nullptr)));
 }

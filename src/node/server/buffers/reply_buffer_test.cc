@@ -37,7 +37,8 @@ class Buffers : public ::testing::Test, private ReplyBuffer::Owner {
   }
 
   sim::World world{1};
-  io::Env& env = world.add_machine("node").env();
+  sim::Machine& machine = world.add_machine("node");
+  io::Env& env = machine.env();
   BufferPool pool{env, kMiB, "/spool", 16 * kMiB};
   SlowSocket socket;
   Arena arena;
@@ -92,6 +93,32 @@ TEST_F(Buffers, NothingOfADraftLeavesUntilItIsSent) {
   EXPECT_EQ(read_all(), "a");
   replies.send_draft();
   EXPECT_EQ(read_all(), "first last");
+}
+
+TEST_F(Buffers, ASpooledDraftHoldsNoMemoryAndComesBackInLargeReadsThoughMemoryIsShort) {
+  pool.charge(0, kMiB / 2);
+  const Bytes part(256 * kKiB, 'v');
+  reply(part);
+  replies.begin_draft(replies.next(), 0);
+  ASSERT_TRUE(replies.find_room_for_draft());
+  replies.draft().append(part + "z");
+  replies.send_draft();
+  socket.bytes_max = 10'000;
+  for (int step = 0; step < 10; ++step, world.run_for(100ms)) replies.flush();
+  EXPECT_LT(replies.held_bytes() + pool.budget().used(), kMiB / 2 + Budget::kSmallBytes);
+  socket.bytes_max = SIZE_MAX;
+  for (int step = 0; step < 10; ++step, world.run_for(100ms)) replies.flush();
+  EXPECT_TRUE(socket.taken == part + part + "z");
+}
+
+TEST_F(Buffers, RepliesDoNotWaitForTheSpoolToWriteThem) {
+  const Bytes large(100 * kKiB, 'v');
+  machine.disk().hang(true);
+  reply(large + "z");
+  replies.queue_reply(replies.next(), 0);
+  ASSERT_TRUE(replies.spool());
+  EXPECT_TRUE(read_all() == large + "z");
+  machine.disk().hang(false);
 }
 
 TEST_F(Buffers, QueuedRepliesGiveUpTheirMemoryToTheSpoolAndArriveWhole) {

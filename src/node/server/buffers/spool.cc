@@ -90,6 +90,13 @@ Status Spool::read(Run& run, size_t bytes) {
   return {};
 }
 
+// Sockets take little at a time while memory is short. If the disk were read likewise, a crowd's replies would crawl.
+size_t Spool::room_to_read_ahead() const {
+  const Budget& budget = memory_.budget();
+  const bool has_room = held_bytes_ < unwritten_bytes_ + budget.total() / 4 && !budget.exhausted();
+  return has_room ? (budget.total() - std::min(budget.total(), budget.used())) / 8 : 0;
+}
+
 void Spool::release(const Run& run) {
   free_slots_.insert(free_slots_.end(), run.slots_.rbegin(), run.slots_.rend());
   if (used_slots() > 0) return;
@@ -109,7 +116,16 @@ Spool::Run::~Run() {
   spool_.release(*this);
 }
 
-void Spool::Run::charge(size_t bytes) { spool_.memory_.charge(std::exchange(charged_bytes_, bytes), bytes); }
+void Spool::Run::charge(size_t bytes) {
+  spool_.held_bytes_ += bytes - charged_bytes_;
+  spool_.memory_.charge(std::exchange(charged_bytes_, bytes), bytes);
+}
+
+void Spool::Run::drop_read_ahead() {
+  if (busy_ || !on_disk_) return;
+  Bytes().swap(bytes_);
+  charge(0);
+}
 
 void Spool::Run::on_written() {
   busy_ = false;
@@ -129,8 +145,7 @@ void Spool::Run::on_read() {
   busy_ = false;
   failed_reads_ = status_.ok() ? 0 : failed_reads_ + 1;
   if (!status_.ok()) {
-    Bytes().swap(bytes_);
-    charge(0);
+    drop_read_ahead();
     reread_at_ = spool_.env_.loop.now() + kRereadGap;
     if (damaged()) log_warning("cannot read a reply back: {}", message_of(status_));
   }
@@ -139,21 +154,24 @@ void Spool::Run::on_read() {
 
 bool Spool::Run::damaged() const { return failed_reads_ > kRereadsMax; }
 
-bool Spool::Run::busy() const { return busy_ || (failed_reads_ > 0 && spool_.env_.loop.now() < reread_at_); }
+bool Spool::Run::busy() const {
+  return (busy_ && on_disk_) || (failed_reads_ > 0 && spool_.env_.loop.now() < reread_at_);
+}
 
 void Spool::Run::take(size_t bytes, io::Socket& socket) {
   if (busy() || damaged()) return;
   if (!bytes_.empty()) {
-    const View part = on_disk_ ? View(bytes_) : View(bytes_).substr(bytes_.size() - left(), bytes);
+    const View part =
+        View(bytes_).substr(on_disk_ ? taken_ - read_from_ : bytes_.size() - left(), in_whole_blocks(bytes));
     socket.output().append(part);
     taken_ += part.size();
-    if (!on_disk_) return;
-    Bytes().swap(bytes_);
-    return charge(0);
+    if (taken_ == read_from_ + bytes_.size()) drop_read_ahead();
+    return;
   }
   if (socket.unsent() > 0) return;  // so a client that does not read holds one piece at most
   const size_t adjacent = adjacent_bytes(std::span(slots_).subspan(taken_ / kSlotBytes)) - (taken_ % kSlotBytes);
-  bytes = std::min({in_whole_blocks(bytes), adjacent, left()});
+  bytes = std::min({in_whole_blocks(std::max(bytes, spool_.room_to_read_ahead())), adjacent, left()});
+  read_from_ = taken_;
   charge(bytes);
   busy_ = true;
   spool_.worker_->run([run = shared_from_this(), bytes] { run->status_ = run->spool_.read(*run, bytes); },

@@ -34,6 +34,7 @@ class Spool {
   size_t spare_slots() const;
   Status write(Run& run);
   Status read(Run& run, size_t bytes);
+  size_t room_to_read_ahead() const;
   void release(const Run& run);
 
   io::Env& env_;
@@ -43,6 +44,7 @@ class Spool {
   size_t slots_ = 0;  // in the file
   std::vector<uint32_t> free_slots_;
   size_t unwritten_bytes_ = 0;
+  size_t held_bytes_ = 0;  // those, and what is being read
   Instant failed_at_ = Instant::min();
   std::unique_ptr<io::File> file_;      // the worker's
   std::unique_ptr<io::Worker> worker_;  // most nodes never need one
@@ -57,9 +59,10 @@ class Spool::Run : public std::enable_shared_from_this<Run> {
 
   size_t left() const { return size_ - taken_; }
   bool damaged() const;
-  bool busy() const;  // also for a while after a read has failed, at the end of which it wakes nobody
+  bool busy() const;  // reading, or resting after a read has failed, at the end of which it wakes nobody
   // Gives the socket about `bytes` of what is left, or else starts to read them.
   void take(size_t bytes, io::Socket& socket);
+  void drop_read_ahead();  // once the socket takes no more, so a client that does not read holds none of it
 
  private:
   friend class Spool;
@@ -75,9 +78,10 @@ class Spool::Run : public std::enable_shared_from_this<Run> {
   size_t charged_bytes_ = 0;
   unsigned failed_reads_ = 0;  // in a row
   Instant reread_at_;
-  bool busy_ = true;  // the worker has the fields below
+  bool busy_ = true;  // the worker has the fields below, though a write only looks at `bytes_`
   bool on_disk_ = false;
 
+  size_t read_from_ = 0;
   Bytes bytes_;  // all of it, at the end, until it is on disk; then what has been read
   std::vector<uint32_t> slots_;
   std::vector<uint32_t> checksums_;  // of each block

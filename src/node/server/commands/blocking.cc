@@ -61,7 +61,7 @@ class BlockingJob final : public Job {
           last_try_ = timed_out_;
           if (!last_try_ && !waiter_.has_turn()) return connection_.wait(Wait::kSignal);
         }
-        if (!takes(call)) waiter_.end_turn();
+        if (!takes(call)) connection_.ask_next_on(waiter_.take_turn());
       }
       std::optional<Answer> answer = attempt(call);
       trying_ = !answer;

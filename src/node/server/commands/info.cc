@@ -17,9 +17,16 @@ constexpr View kSentinelSections[] = {"server", "clients", "stats", "cpu", "lock
 
 Bytes human(uint64_t bytes) { return fmt::format("{:.2f}M", static_cast<double>(bytes) / kMiB); }
 
+Instant asked_at(const Call& call) {
+  if (call.inside != nullptr) return Instant::max();  // it follows the rest of its transaction
+  const Duration waited = call.connection.waited();
+  return call.clients.loop.now() - waited;
+}
+
 class Report {
  public:
-  explicit Report(const Call& call) : call_(call), clients_(call.clients), figures_(figures_of(clients_)) {
+  explicit Report(const Call& call)
+      : call_(call), clients_(call.clients), figures_(figures_of(clients_, asked_at(call))) {
     std::ranges::copy(clients_.backend.figures(), std::back_inserter(figures_));
   }
 
@@ -189,8 +196,8 @@ void last_save(Call& call) { call.reply().integer(call.clients.loop.wall_ms() / 
 
 }  // namespace
 
-std::vector<machine::Figure> figures_of(Clients& clients) {
-  const ClientThreads::Hold hold(clients.threads);
+std::vector<machine::Figure> figures_of(Clients& clients, Instant asked_at) {
+  const Clients::Totals& totals = clients.totals(asked_at);
   const Counters& counters = clients.counters;
   const auto uptime = static_cast<uint64_t>((clients.loop.now() - clients.started) / 1s);
   const auto topics = [&](TopicKind kind) { return clients.pubsub.topics(kind).size(); };
@@ -198,7 +205,7 @@ std::vector<machine::Figure> figures_of(Clients& clients) {
           {"server", "uptime_in_days", uptime / (24h / 1s)},
           {"clients", "connected_clients", clients.connection_count()},
           {"clients", "maxclients", clients.options.connections_max},
-          {"clients", "blocked_clients", clients.blocked()},
+          {"clients", "blocked_clients", totals.blocked},
           {"clients", "total_blocking_keys", clients.waiters.awaited_keys(false)},
           {"clients", "total_blocking_keys_on_nokey", clients.waiters.awaited_keys(true)},
           {"clients", "pubsub_clients", clients.pubsub.clients()},
@@ -211,7 +218,7 @@ std::vector<machine::Figure> figures_of(Clients& clients) {
           {"stats", "total_commands_processed", counters.commands, true},
           {"stats", "instantaneous_ops_per_sec", clients.commands_per_second()},
           {"stats", "total_net_input_bytes", counters.input_bytes, true},
-          {"stats", "total_net_output_bytes", clients.output_bytes(), true},
+          {"stats", "total_net_output_bytes", totals.output_bytes, true},
           {"stats", "rejected_connections", counters.rejected_connections, true},
           {"stats", "evicted_clients", counters.evicted, true},
           {"stats", "acl_access_denied_auth", counters.failed_logins, true},

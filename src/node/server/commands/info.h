@@ -11,7 +11,7 @@ class Clients;
 
 using script::kRedisVersion;
 
-std::vector<machine::Figure> figures_of(Clients& clients);
+std::vector<machine::Figure> figures_of(Clients& clients, Instant asked_at = Instant::max());
 Bytes hex_id(uint64_t seed);          // 40 digits, the form of Redis's run and node ids
 Bytes own_node_id(Clients& clients);  // refuses the command until this node has joined
 View mode_of(Port port);              // as INFO and HELLO name it

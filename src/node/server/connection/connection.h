@@ -50,9 +50,14 @@ class Connection final : public WaitHook,
   void advance();  // may destroy it, or hand it to another thread
   void sweep(Instant now, Duration period, bool serving);
   bool stalled(Instant now, Duration length = kStall) const { return account_.is_stalled(now, length); }
+  // Replies to writes wait for its client, which has read some within that time.
+  bool is_reading_after_write(Instant now, Duration time) const {
+    return wrote() && replies_.unsent() > 0 && now - sent_at_ < time;
+  }
   // Just before it is destroyed. Null if no reply can be on its way to a client that might still send.
   std::unique_ptr<io::Socket> release_socket();
-  void shed();  // gives up its memory; may destroy it
+  void evict();  // closes it, whatever it is owed
+  void shed();   // gives up its memory; may destroy it
 
   // For ClientThreads.
 
@@ -85,7 +90,6 @@ class Connection final : public WaitHook,
   void abandon_overdue_upload();
   bool may_read();
   bool finished() const;
-  void evict();
   bool takes_push(size_t bytes, bool charged);
   ReplyBuffer::Push next_push() const { return {.is_late = defers_pushes(), .behind_write = wrote()}; }
   void append_push(char first, View rest);
@@ -94,6 +98,7 @@ class Connection final : public WaitHook,
   ReplyBuffer replies_;
   BufferAccount account_;
   uint64_t sent_at_sweep_ = 0;
+  Instant sent_at_;           // the last sweep on the loop at which more had been sent
   uint8_t still_sweeps_ = 0;  // in a row, at which nothing more had been sent or something could not be
   uint8_t sweeps_to_await_reset_ = 0;
   Phase phase_ = Phase::kOpen;

@@ -75,6 +75,7 @@ inline void PendingRequest::clear() {
   waiter.has_read_much = false;
   waiter.seed.reset();
   waiter.hold.reset();
+  waiter.snapshot.reset();
   trial.reset();
   job.reset();
   answer.reset();

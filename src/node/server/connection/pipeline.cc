@@ -55,6 +55,7 @@ std::optional<Answer> Pipeline::ask(const machine::Request& request, const Inten
   if (!unanswered_.empty()) wait(Wait::kReplies);
   if (!first_.answer) return std::nullopt;
   first_.waiter.hold.reset();
+  first_.waiter.snapshot.reset();
   return std::move(*std::exchange(first_.answer, nullptr));
 }
 

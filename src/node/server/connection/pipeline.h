@@ -76,6 +76,7 @@ class Pipeline {
   // Runs the request and hands over its reply, which may be a refusal. Until then the command returns kLater, and asks
   // for the same again when it is next dispatched.
   std::optional<Answer> ask(const machine::Request& request, const Intent& intent);
+  void ask_next_on(machine::SnapshotPtr state) { first_.waiter.snapshot = std::move(state); }  // if that read can
   // What was asked for is still in the log.
   bool awaits_answer() const { return !unanswered_.empty() && unanswered_.last().asked; }
   // It was a write, and has been answered. So the command may have taken effect, and nothing may refuse it any more.
@@ -85,6 +86,7 @@ class Pipeline {
   bool bars_watch() { return bars_writes() && !read_refusal(); }  // its transaction could not run here
   void keep_order(bool is_ordered) { refusals_.keep_order(is_ordered); }
   bool follows_write() const { return refusals_.follows_write(); }
+  bool has_ever_written() const { return refusals_.has_ever_written(); }
   void note_try_without_effect() { refusals_.on_write_without_effect(); }
   bool has_job() const { return first_.job != nullptr; }
   std::optional<machine::Refusal> read_refusal();  // why a read would be refused now

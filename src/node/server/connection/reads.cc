@@ -96,6 +96,7 @@ Flow Pipeline::begin_again(Read cause, const machine::Request& request) {
   replies_.drop_draft();
   first_.waiter.hold.reset();
   first_.needed_bytes = 0;
+  if (std::exchange(first_.waiter.snapshot, nullptr)) return wait(Wait::kSlice);
   if (cause == Read::kNeedsLog) return learn_time(request);
   first_.parts_failed = first_.parts_failed || cause == Read::kBroken;
   if (cause == Read::kOvertaken) {

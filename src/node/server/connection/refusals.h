@@ -48,6 +48,7 @@ class Refusals {
 
   // Of the same pipeline, which may have run.
   bool follows_write() const { return burst_.writes > 0 || burst_.sequel == Sequel::kToRefusal; }
+  bool has_ever_written() const { return !may_close(0); }
   bool in_pipeline() const { return more_expected_; }
   bool bars_writes() const { return invited_resend_; }
   // Then closing is how a client is moved to a connection that can write. But libraries resend on that as well, so it

@@ -90,7 +90,17 @@ void Census::on_local_change(TopicKind kind, View topic) {
   keep_ticking();
 }
 
+// Or the log would count its earlier process's subscribers beside those that subscribe again.
+void Census::name_survivors() {
+  has_named_survivors_ = true;
+  if (!backend_.has_restarted() || backend_.behaviour() < 5) return;
+  Survivors note{backend_.incarnation()};
+  for (const feed::Member& member : backend_.members()) note.nodes.push_back(member.incarnation);
+  announcer_.post_while_loading(note);
+}
+
 void Census::on_progress() {
+  if (!has_named_survivors_ && can_post()) sender_->this_turn();
   if (backend_.incarnation() != incarnation_) sender_->this_turn();
   if (heartbeat_due_ && !sender_->pending() && can_post()) sender_->this_turn();
 }
@@ -146,6 +156,7 @@ void Census::send() {
     applied_ = sent_;
     unapplied_bytes_ = 0;
   }
+  if (!has_named_survivors_ && can_post()) name_survivors();
   // Not waiting to serve, it has the answers by the time that it has caught up.
   if (std::exchange(must_ask_all_, false)) announcer_.post_while_loading(ListWanted{});
   if (std::exchange(must_check_members_, false) && remote_.any_node()) {

@@ -68,6 +68,7 @@ class Census {
   bool needs_heartbeat() const;
   bool can_post() const;
   uint32_t announced_count(const Topic& topic) const;
+  void name_survivors();
   void send();
   void post(bool with_counts);
   std::optional<Topic> next_to_list();
@@ -85,6 +86,7 @@ class Census {
   feed::Incarnation incarnation_ = 0;  // the last one for which it has asked for all lists
   bool must_ask_ = false;              // for the lists of the nodes whose notes it has missed
   bool started_ = false;
+  bool has_named_survivors_ = false;
   bool must_ask_all_ = false;
   bool must_check_members_ = false;
   uint64_t ticks_ = 0;

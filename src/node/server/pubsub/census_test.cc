@@ -103,6 +103,17 @@ TEST_F(Subscribers, ThatLeaveOrDieWithTheirNodeStopCounting) {
   EXPECT_EQ(front_.node(0).submitted, submitted) << "a node without subscribers sends nothing";
 }
 
+TEST_F(Subscribers, OfANodesEarlierProcessAreNotCountedByTheLog) {
+  front_.data.catalog.behaviour = machine::kBehaviourVersion;
+  subscribe(0, "SUBSCRIBE room");
+  subscribe(1, "SUBSCRIBE room");
+  front_.node(1).kill();
+  front_.node(1).is_member = false;
+  front_.add_node().restarted = true;
+  run_for(100ms);
+  EXPECT_EQ(asker_("ONCE me 1 PUBLISH room hi"), "1");
+}
+
 TEST_F(Subscribers, AreCountedAgainAfterTheirNodeWasCutOff) {
   subscribe(0, "SUBSCRIBE" + numbered("a-room-with-a-long-name:", 0, 10'000));
   Client& leaver = subscribe(0, "SUBSCRIBE room");

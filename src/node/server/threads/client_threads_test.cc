@@ -37,6 +37,21 @@ TEST_F(Threads, OrdinaryCommandsNeverBringAConnectionToTheLoop) {
   EXPECT_EQ(node_.figure("connections_returned"), 0);
 }
 
+TEST(Info, ThoseThatWaitTogetherShareOneCountOfAllConnections) {
+  testing::Front front(1, {}, {}, false);
+  std::vector<Client*> crowd;
+  while (crowd.size() < 40) (*crowd.emplace_back(&front.connect()))("PING");
+  front.node().read_time = 2ms;
+  front.host.loop().processor().work(20ms);
+  for (size_t index = 0; index < crowd.size(); ++index) crowd[index]->send(index % 2 == 0 ? "GET k" : "INFO stats");
+  std::set<Bytes> counts;
+  for (size_t index = 1; index < crowd.size(); index += 2) {
+    const Bytes reply = crowd[index]->receive();
+    counts.insert(reply.substr(reply.find("total_net_output_bytes"), 30));
+  }
+  EXPECT_LT(counts.size(), 10);
+}
+
 TEST_F(Threads, AWatchGuardsATransactionThatNeverLeavesItsThread) {
   client_("WATCH k");
   front_.connect()("SET k other");
