@@ -10,15 +10,13 @@ from . import expect, open_bug
 from .clients import ask, figure, insist, prefix, within
 
 
-@open_bug("A transaction that watches an absent key is discarded when many other keys are deleted", steady=True)
-def test_deleting_other_keys_does_not_touch_a_watched_one(make_cluster):
+@open_bug("A transaction that watches an absent key is discarded when many other keys are flushed", steady=True)
+def test_flushing_other_keys_does_not_touch_a_watched_one(make_cluster):
     (node,) = make_cluster(logs=1, nodes=1).nodes
     watcher = node.client()
     watcher("WATCH", "absent")
-    for first in range(0, 200_000, 5000):
-        keys = range(first, first + 5000)
-        insist(node, "MSET", *(word for key in keys for word in (key, 1)))
-        insist(node, "DEL", *keys)
+    insist(node, "MSET", *range(1000))
+    insist(node, "FLUSHALL")
     reply = watcher.pipeline([("MULTI",), ("SET", "absent", 1), ("EXEC",)])[-1]
     expect(reply is not None, "it was discarded")
     assert reply == ["OK"]

@@ -27,6 +27,25 @@ TEST(Glob, TakesMalformedPatternsAsRedisDoes) {
   EXPECT_FALSE(glob_match("[]a", "a"));
 }
 
+TEST(Glob, BothMethodsAgreeOnAnyPattern) {
+  constexpr View kLetters = "aaab**?[]^-\\\xf0";
+  Rng rng(1);
+  for (int round = 0; round < 50'000; ++round) {
+    Bytes pattern = "*" + Bytes(20, 'a') + "b";  // which is slow to backtrack over
+    Bytes text = Bytes(60, 'a') + "b";
+    for (uint64_t left = rng.below(7); left > 0; --left) pattern += kLetters[rng.below(kLetters.size())];
+    for (uint64_t left = rng.below(4); left > 0; --left) text += kLetters[rng.below(kLetters.size())];
+    if (round % 100 == 0) text.insert(0, GlobMatch::kShortTextMax - text.size(), 'a');
+    GlobMatch match;
+    std::optional<bool> matched;
+    while (!matched) {
+      uint64_t steps = pattern.size() + 1 + rng.below(200);
+      matched = match.run(pattern, text, steps);
+    }
+    ASSERT_EQ(*matched, glob_match(pattern, text)) << pattern << " " << text;
+  }
+}
+
 TEST(Glob, ManyStarsCostNoMoreThanOne) {
   Bytes pattern;
   for (int i = 0; i < 50; ++i) pattern += "a*";

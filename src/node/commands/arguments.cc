@@ -87,7 +87,7 @@ bool matches_pattern(cache::Txn& txn, View pattern, View text) {
   const bool is_capped = txn.streams() || txn.prices().large_jobs;  // or one match might go on for hours
   const uint64_t units = std::min(txn.limit().units, is_capped ? cache::WorkLimit().units : UINT64_MAX);
   const uint64_t allowed = std::min(units, UINT64_MAX / kGlobStepsPerUnit) * kGlobStepsPerUnit;
-  GlobMatch match;
+  GlobMatch match(txn.prices().searches ? GlobMatch::Method::kLinearIfShort : GlobMatch::Method::kBacktracking);
   for (uint64_t steps = 0;; txn.pause_owing(steps / kGlobStepsPerUnit)) {
     const uint64_t until = std::min(allowed, steps + kGlobStepsBetweenPauses + pattern.size());
     uint64_t steps_left = until - steps;

@@ -36,12 +36,15 @@ Admission::Admission(const DryRun::Ground& ground, Listener& listener)
       turns_(ground, *this),
       preflighter_(ground, [this] { alarm_->this_turn(); }),
       draws_(ground.state),
+      recent_removals_(ground.cache, ground.state.catalog, ground.state.version),
       alarm_(ground.env.loop.alarm([this] { advance(); })) {
   alarm_->after(kPeriod);
 }
 
 void Admission::submit(Request request, uint64_t ticket, Outbox& outbox) {
   outbox_ = &outbox;
+  const std::vector<keyspace::Watch> watches = recent_removals_.renewed(request.watches, state_.version, state_.time);
+  request.watches = watches;
   if (request.connection == 0) return outbox.add(request, ticket);
   Submission submission = Submission::of(request, ticket);
   const Instant now = loop_.now();
@@ -162,7 +165,10 @@ void Admission::on_bounced(Submission& own, View operation, uint64_t granted_uni
   if (!own.is_from_queue() && queues_.size() > 1) margins_.on_ordinary(loop_.now() - own.sent_at, loop_.now());
   own.preflighted = own.preflighted || outcome.strayed;
   CHECK(operation_.decode(operation));
-  const bool left_plan = outcome.strayed && !outcome.crowded_out && operation_.request.terms->is_preflighted();
+  const bool has_borrowed = own.loan == Submission::Loan::kTaken;
+  if (has_borrowed) own.loan = outcome.strayed ? Submission::Loan::kFailed : Submission::Loan::kNone;
+  const bool left_plan =
+      outcome.strayed && !outcome.crowded_out && !has_borrowed && operation_.request.terms->is_preflighted();
   if (outcome.drawn_with) own.seed = outcome.drawn_with;
   own.allows_any_record = left_plan && !own.allows_any_record && !may_meet_cold_records();
   own.needs_quiet_preflight =
@@ -205,8 +211,9 @@ void Admission::on_voided(Submission& own, View operation) {
   Waiting waiting{std::exchange(own, {}), Bytes(operation)};
   if (waiting.submission.preflighted && !waiting.submission.needs_quiet_preflight) {
     CHECK(operation_.decode(operation));
-    waiting.preflight = preflighter_.preflight(
-        operation_.request, queue.returned == 0 || names_many_keys(operation_.request), waiting.submission.seed);
+    waiting.preflight =
+        preflighter_.preflight(operation_.request, queue.returned == 0 || names_many_keys(operation_.request),
+                               waiting.submission.seed, waiting.submission.loan != Submission::Loan::kFailed);
   }
   wait(queue, queue.returned++, std::move(waiting));
 }
@@ -286,7 +293,7 @@ void Admission::plan_first(Queue& queue) {
     first.submission.preflighted = false;
   }
   if (!first.preflight || !first.preflight->findings || std::exchange(first.planned, true)) return;
-  const DryRun::Findings& found = *first.preflight->findings;
+  const DryRun::Findings& found = *Preflighter::source_of(first.preflight)->findings;
   queue.cost = found.units + found.disk_units;
   const uint64_t units = std::max(found.units, found.disk_units);
   // Only in a turn are records read ahead as the write runs. Else the log would wait for each that could not be kept.
@@ -443,7 +450,7 @@ std::optional<Bytes> Admission::choose_heavy() {
   if (queue == nullptr) return std::nullopt;
   const Preflighter::PreflightPtr& preflight = queue->waiting.front().preflight;
   chosen_ = Preflighter::source_of(preflight);
-  return preflight ? preflight->findings->footprint : Bytes();
+  return preflight ? chosen_.lock()->findings->footprint : Bytes();
 }
 
 bool Admission::next_needs_quiet_preflight() {
@@ -463,7 +470,7 @@ void Admission::begin_quiet_preflight() {
   first->submission.needs_quiet_preflight = false;
   first->still_at = state_.version;
   CHECK(operation_.decode(first->operation));
-  chosen_ = first->preflight = preflighter_.preflight(operation_.request, true, first->submission.seed);
+  chosen_ = first->preflight = preflighter_.preflight(operation_.request, true, first->submission.seed, false);
 }
 
 std::optional<Bytes> Admission::footprint_of_quiet_preflight() {
@@ -523,13 +530,15 @@ void Admission::send_first(Outbox& outbox, Queue& queue, uint8_t scale) {
                               state_.allowances.mark(windows * pace_.window_units(loop_.now())), *reply_room,
                               links_seen(submission)};
   if (preflight) {
-    const DryRun::Findings& found = *preflight->findings;
+    const DryRun::Findings& found = *Preflighter::source_of(preflight)->findings;
+    const uint64_t seed = preflight->findings->seed;
+    if (Preflighter::source_of(preflight) != preflight) submission.loan = Submission::Loan::kTaken;
     const bool fetched = operation_.request.terms->heavy();
-    operation_.request.terms->plan = {found.records, found.seed, fetched ? View() : found.footprint};
+    operation_.request.terms->plan = {found.records, seed, fetched ? View() : found.footprint};
     const View filter = submission.allows_any_record ? cache::kFilterOfAll : found.filter;
     operation_.request.terms->plan->preflight = {filter, found.version};
     if (found.version >= still_at) operation_.request.terms->plan->time = found.time;  // else older than the request
-    if (found.has_drawn) submission.seed = found.seed;                                 // it may yet be void
+    if (found.has_drawn) submission.seed = seed;                                       // it may yet be void
     preflighter_.use_up(preflight);
   } else if (submission.seed) {
     operation_.request.terms->plan = {.seed = *submission.seed};

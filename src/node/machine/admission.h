@@ -66,6 +66,7 @@ class Admission final : private Turns::Owner {
   // Then this node waits more than it works, and may yet outrun others.
   bool paces_links(Instant now) const { return now < paces_links_until_; }
 
+  keyspace::RecentRemovals& recent_removals() { return recent_removals_; }
   size_t waiting_bytes() const { return waiting_bytes_; }
   size_t waiting_operations() const { return waiting_operations_; }
   uint64_t preflights() const { return preflighter_.begun(); }
@@ -143,6 +144,7 @@ class Admission final : private Turns::Owner {
   Turns turns_;
   Preflighter preflighter_;
   Draws draws_;
+  keyspace::RecentRemovals recent_removals_;
   std::weak_ptr<Preflighter::Preflight> chosen_;  // of the write whose turn is coming
   Depths strays_;                                 // kinds that had better be preflighted at once
   LinkNeeds link_needs_;

@@ -190,6 +190,47 @@ TEST_F(Admitted, AScriptWhosePathChangesAfterEachPreflightHoldsUpNobody) {
   EXPECT_EQ(replies[walk], R"("e800")");
 }
 
+class WatchOfAnAbsentKey : public Admitted {
+ protected:
+  void await_reply() {
+    EXPECT_TRUE(world.run_until([&] { return replies.contains(tickets); }, 10s));
+  }
+  bool holds_through(const std::vector<Words>& writes) {
+    world.run_for(100ms);
+    const Checkpoint& state = rig.machine->state();
+    const keyspace::Watch watch{0, "absent", state.version, state.time};
+    for (const Words& write : writes) {
+      send({write});
+      await_reply();
+    }
+    testing::Parsed parsed({{"SET", "other", "1"}}, true);
+    parsed.request.watches = {&watch, 1};
+    parsed.request.connection = ++tickets;
+    parsed.request.expires = Instant::max();
+    rig.submit(parsed.request, tickets);
+    await_reply();
+    return replies[tickets] == "[OK]";
+  }
+
+  const Words removals{"EVAL", "for i = 1, 30000 do redis.call('SET', i, 1) redis.call('DEL', i) end", "0"};
+  const Words set{"SET", "absent", "1"};
+  const Words erase{"DEL", "absent"};
+};
+
+TEST_F(WatchOfAnAbsentKey, HoldsThoughManyOtherKeysAreRemoved) { EXPECT_TRUE(holds_through({removals})); }
+
+TEST_F(WatchOfAnAbsentKey, FailsHoweverItsKeyHasComeAndGone) {
+  EXPECT_FALSE(holds_through({set, erase}));
+  EXPECT_FALSE(holds_through({set, {"RENAME", "absent", "moved"}}));
+  EXPECT_FALSE(holds_through({set, {"FLUSHALL"}}));
+  EXPECT_FALSE(holds_through({set, {"EVAL", "for i = 1, 300 do redis.call('SET', i, 1) end", "0"}, {"FLUSHALL"}}));
+  EXPECT_FALSE(holds_through({set, {"SWAPDB", "0", "1"}}));
+  EXPECT_FALSE(holds_through({{"SWAPDB", "0", "1"}, {"SWAPDB", "0", "1"}}));
+  rig.machine->ground().cache.set_budget(8 * kMiB);  // so the list forgets it
+  EXPECT_FALSE(holds_through({set, erase, removals}));
+  EXPECT_FALSE(holds_through({set}));
+}
+
 // A job that outlasts its deadline, and that the cache cannot keep from one try to the next.
 class ResentJob : public Admitted {
  protected:

@@ -222,6 +222,8 @@ class Story : public ::testing::Test {
   }
 
   void earn_unless_changed(View key, keyspace::Version since) {
+    // As if its hash were on the list, so that the watch is logged as it is.
+    first.machine->admission().recent_removals().note(0, key, first.machine->state().version);
     testing::Parsed parsed({{"INCR", "gold"}}, true);
     const keyspace::Watch watch{0, key, since, first.machine->state().time};
     parsed.request.watches = {&watch, 1};

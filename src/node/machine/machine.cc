@@ -75,6 +75,15 @@ Backend::Read Machine::read(const Request& request, UnixMs clock, resp::Reply& r
                             Outcome& outcome) {
   publisher_.refresh();  // no later read on a thread may see less
   if (waiter.is_long()) return collect(reply, waiter, outcome);
+  if (request.watches.empty() || waiter.snapshot) return run_read(request, clock, reply, waiter, outcome);
+  const auto watches = admission_->recent_removals().renewed(request.watches, state_.version, state_.time);
+  Request renewed = request;
+  renewed.watches = watches;
+  return run_read(renewed, clock, reply, waiter, outcome);
+}
+
+Backend::Read Machine::run_read(const Request& request, UnixMs clock, resp::Reply& reply, Backend::Waiter& waiter,
+                                Outcome& outcome) {
   Snapshot* snapshot = waiter.snapshot.get();
   if (snapshot != nullptr && snapshot->records.revoked()) {
     waiter.hold.reset();

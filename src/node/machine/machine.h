@@ -127,6 +127,8 @@ class Machine final : private Applier::Listener {
   Runner& runner_for(Snapshot* snapshot);
   bool run_aside(const Request& request, const Aside& aside, Snapshot* snapshot, resp::Reply& reply, Outcome& outcome);
 
+  Backend::Read run_read(const Request& request, UnixMs clock, resp::Reply& reply, Backend::Waiter& waiter,
+                         Outcome& outcome);
   Backend::Read collect(resp::Reply& reply, Backend::Waiter& waiter, Outcome& outcome);
   ColdRead& cold_read(Backend::Waiter& waiter);
   Backend::Read await_sweep(Backend::Waiter& waiter);

@@ -160,7 +160,9 @@ bool names_many_keys(const Request& request) {
   return keys > Allowances::kOrdinaryRecords;
 }
 
-bool is_plain(const Request& request) { return !hides_keys(request) && !names_many_keys(request); }
+bool is_plain(const Request& request) {
+  return request.watches.empty() && !hides_keys(request) && !names_many_keys(request);
+}
 
 void encode_with_open_terms(Request request, Bytes& out) {
   request.terms = {.connection = request.connection, .scale = wanted_scale(request), .reply_room = request.reply_room};

@@ -40,8 +40,8 @@ bool Preflighter::Preflight::resembles(const Preflight& other) const {
   return 4 * shared >= 3 * std::min(first_marks_.size(), other.first_marks_.size());
 }
 
-Preflighter::PreflightPtr Preflighter::preflight(const Request& request, bool may_be_long,
-                                                 std::optional<uint64_t> seed) {
+Preflighter::PreflightPtr Preflighter::preflight(const Request& request, bool may_be_long, std::optional<uint64_t> seed,
+                                                 bool may_borrow) {
   const uint64_t fingerprint = fingerprint_of(request);
   const auto same = std::ranges::find_if(long_, [&](const PreflightPtr& other) {
     return other->fingerprint_ == fingerprint &&
@@ -61,6 +61,7 @@ Preflighter::PreflightPtr Preflighter::preflight(const Request& request, bool ma
   preflight->fingerprint_ = fingerprint;
   preflight->kind_ = Depths::kind_of(request);
   preflight->may_be_long_ = may_be_long;
+  preflight->may_borrow_ = may_borrow;
   preflight->run_.emplace(ground_, [this, weak = std::weak_ptr(preflight)] {
     due_.push_back(weak);
     alarm_->this_turn();
@@ -110,19 +111,31 @@ void Preflighter::run_short(const PreflightPtr& preflight) {
 }
 
 void Preflighter::begin_long(const PreflightPtr& preflight, const Request& request) {
-  DryRun::Findings& found = preflight->run_->findings;
-  preflight->first_marks_ = first_marks_of(request, found.footprint, ground_.state.catalog);
+  preflight->first_marks_ = first_marks_of(request, preflight->run_->findings.footprint, ground_.state.catalog);
   const auto forerunner = std::ranges::find_if(long_, [&](const PreflightPtr& other) {
     return other.use_count() == 1 && other->is_begun() && other->loan_ != Preflight::Loan::kSpent &&
            !(other->findings && other->findings->allows_anything()) && other->resembles(*preflight);
   });
   if (forerunner != long_.end()) preflight->forerunner_ = *forerunner;
-  if (forerunner == long_.end() || (*forerunner)->loan_ != Preflight::Loan::kOffered) return long_.push_back(preflight);
-  preflight->lender_ = *forerunner;
+  const auto differs_only_in_seed = [&](const PreflightPtr& other) {
+    return preflight->has_own_seed_ && other->has_own_seed_ && other.use_count() > 1 &&
+           other->fingerprint_ == preflight->fingerprint_ && other->resembles(*preflight);
+  };
+  const bool is_offered = forerunner != long_.end() && (*forerunner)->loan_ == Preflight::Loan::kOffered;
+  const auto lender = is_offered ? forerunner : std::ranges::find_if(long_, differs_only_in_seed);
+  if (!preflight->may_borrow_ || lender == long_.end()) return long_.push_back(preflight);
+  preflight->lender_ = *lender;
+  (*lender)->findings ? borrow(*preflight) : (*lender)->borrowers_.push_back(preflight);
+}
+
+void Preflighter::borrow(Preflight& preflight) {
+  DryRun::Findings& found = preflight.run_->findings;
   const uint64_t seed = found.seed;  // two writes must never draw alike
-  found = *preflight->lender_->findings;
+  found = *preflight.lender_->findings;
   found.seed = seed;
-  finish(*preflight);
+  Bytes().swap(found.footprint);
+  Bytes().swap(found.filter);
+  finish(preflight);
 }
 
 // A few are begun at a time. When there are more, the newest go first: the others would be too late for their clients.
@@ -230,6 +243,9 @@ void Preflighter::finish(Preflight& preflight) {
   preflight.sliced_.reset();
   preflight.run_.reset();
   preflight.forerunner_.reset();
+  for (const auto& waiting : std::exchange(preflight.borrowers_, {})) {
+    if (const PreflightPtr borrower = waiting.lock()) borrow(*borrower);
+  }
   on_found_();
 }
 

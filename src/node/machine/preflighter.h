@@ -49,12 +49,14 @@ class Preflighter {
     std::vector<cache::Mark>
         first_marks_;  // of a long one, sorted: some of its keys, and the first records that it met
     std::weak_ptr<Preflight> forerunner_;
-    std::shared_ptr<Preflight> lender_;  // of its findings
+    std::shared_ptr<Preflight> lender_;                // of its findings
+    std::vector<std::weak_ptr<Preflight>> borrowers_;  // that wait for them
     enum class Loan : uint8_t { kNone, kOffered, kSpent } loan_ = Loan::kNone;
     std::optional<DryRun> run_;
     std::unique_ptr<Sliced> sliced_;
     uint16_t kind_ = 0;  // see Depths
     bool may_be_long_ = false;
+    bool may_borrow_ = false;
     bool is_long_ = false;
     bool has_own_seed_ = false;
     Instant wanted_at_;
@@ -66,8 +68,10 @@ class Preflighter {
       : ground_(ground), on_found_(std::move(on_found)), alarm_(ground.env.loop.alarm([this] { advance(); })) {}
 
   // A long one is worth its time only if the writes before it have run, since they may change its way.
-  // One that must draw with `seed` is shared with no other, but may take over one that has been left with that seed.
-  PreflightPtr preflight(const Request& request, bool may_be_long, std::optional<uint64_t> seed = std::nullopt);
+  // One that must draw with `seed` is shared with no other, but may take over one that has been left with that seed, or
+  // borrow the findings of an equal write that has begun in the same way.
+  PreflightPtr preflight(const Request& request, bool may_be_long, std::optional<uint64_t> seed = std::nullopt,
+                         bool may_borrow = true);
   // The next such write needs a new one. Those that share this one keep its findings, but draw other numbers.
   void use_up(const PreflightPtr& preflight) {
     if (preflight->lender_) preflight->lender_->loan_ = Preflight::Loan::kSpent;
@@ -77,7 +81,8 @@ class Preflighter {
   // Its holder has been refused. If nobody else waits for it and it has drawn, returns its seed, which it is then kept
   // for.
   std::optional<uint64_t> leave(const PreflightPtr& preflight);
-  // The one that has made its findings, by which a turn knows its write. Null gives null.
+  // The one that has made its findings. It alone has their footprint and filter, and a turn knows its write by it. Null
+  // gives null.
   static PreflightPtr source_of(const PreflightPtr& preflight) {
     return preflight && preflight->lender_ ? preflight->lender_ : preflight;
   }
@@ -88,6 +93,7 @@ class Preflighter {
   void advance();
   void run_short(const PreflightPtr& preflight);
   void begin_long(const PreflightPtr& preflight, const Request& request);
+  void borrow(Preflight& preflight);
   Preflight* choose_long(Instant now);
   Preflight* bulky() const;
   void run_a_slice(Preflight& preflight, Instant deadline);

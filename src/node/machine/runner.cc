@@ -112,6 +112,7 @@ keyspace::Context Runner::context_for(const Run& how) {
           .can_await_sweep = how.can_await_sweep,
           .events = how.events,
           .effects = how.effects,
+          .recent_removals = how.recent_removals,
           .followers = how.followers};
 }
 
@@ -184,6 +185,7 @@ Runner::End Runner::try_run(const Request* request, const Run& how, resp::Reply&
     const bool limits_footprint = request->terms && catalog_->behaviour >= 3 && hides_keys(*request);
     if (limits_footprint) {
       limit_footprint(*request, how.allows_links);
+      if (how.unnamed != nullptr) txn_.note_unnamed_into(*how.unnamed);
       keep_time_of_preflight(*request->terms, context);
     }
     requests_.run(*request, context, reply, outcome);

@@ -30,6 +30,7 @@ class Runner {
     cache::Hold* hold = nullptr;   // of an earlier cold run
     keyspace::Events* events = nullptr;
     keyspace::Effects* effects = nullptr;
+    keyspace::RecentRemovals* recent_removals = nullptr;
     Callback<size_t(View key)>* followers = nullptr;  // see keyspace::Context
     Task* before_commit = nullptr;                    // of a long write. It may pause
     Watches watches;
@@ -44,6 +45,7 @@ class Runner {
     cache::WorkLimit patience{UINT64_MAX, UINT64_MAX};  // see cache::WorkMeter::give_up_past
     cache::Footprint* footprint = nullptr;              // is told what it meets
     bool lists_named_keys = false;                      // there
+    cache::Footprint* unnamed = nullptr;                // is told what it meets that may be links
 
     void set_clock(UnixMs estimate, int64_t doubt_ms) {  // of log time, for a local read
       clock = std::max(estimate, now);

@@ -21,6 +21,8 @@ struct Submission {
     kSentFromQueue,  // it is in the Outbox, and `expected_units` count against Admission's window
   };
 
+  enum class Loan : uint8_t { kNone, kTaken, kFailed };  // of another write's plan: see Preflighter
+
   static Submission of(const Request& request, uint64_t ticket) {
     return {.ticket = ticket,
             .protocol = request.protocol,
@@ -50,6 +52,7 @@ struct Submission {
   bool too_long_to_log = false;    // see Outcome. It is refused at once
   std::optional<uint16_t> kind;    // if it may need links
   std::optional<uint64_t> seed;    // once it has drawn: or only cheap draws would stand, and costly ones be made again
+  Loan loan = Loan::kNone;
   uint32_t connection = 0;
   uint32_t expected_units = 0;
   Instant expires;

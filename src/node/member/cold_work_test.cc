@@ -5,7 +5,6 @@
 #include "sim/cluster/connection.h"
 #include "sim/cluster/new_node.h"
 #include "sim/cluster/seeds.h"
-#include "testing/known_fault.h"
 
 namespace lockstep::node {
 namespace {
@@ -111,7 +110,7 @@ TEST_F(ColdWork, AChainOfColdKeysDelaysOnlyItsOwnClient) {
 }
 
 // Its word that it is falling behind comes when the sender has logged seconds of reads for it.
-TEST_F(ColdWork, KnownFaultEndlessChainsOfScriptsLeaveASlowerNodeBehind) {
+TEST_F(ColdWork, EndlessChainsOfScriptsDoNotLeaveASlowerNodeBehind) {
   fill_and_go_cold();
   bystander_goes_on = false;
   world.run_for(100ms);
@@ -126,7 +125,7 @@ TEST_F(ColdWork, KnownFaultEndlessChainsOfScriptsLeaveASlowerNodeBehind) {
     }
     ASSERT_TRUE(world.run_until([&] { return pipeline.idle(); }, 10s));
   }
-  EXPECT_KNOWN_FAULT(slow.figure("leases_lost") > 0, "nobody waits long for a slow node");
+  EXPECT_EQ(slow.figure("leases_lost"), 0);
 }
 
 TEST_F(ColdWork, AScriptThatScansColdKeysDelaysOnlyItsOwnClient) {

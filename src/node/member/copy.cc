@@ -152,6 +152,8 @@ void Copy::on_strain(feed::Incarnation origin, View detail) {
     throttle_.on_too_slow(now, origin);
   } else if (!machine::Voucher::number_after(machine::Voucher::kPledge, detail)) {
     throttle_.on_strain(now, origin, own, members());
+    if (const auto trail = own ? std::nullopt : machine_->applier().take_trail())
+      propose(machine::Kind::kPlace, *trail);
   }
 }
 

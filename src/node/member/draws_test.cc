@@ -5,7 +5,6 @@
 #include "sim/cluster/connection.h"
 #include "sim/cluster/new_node.h"
 #include "sim/cluster/seeds.h"
-#include "testing/known_fault.h"
 
 namespace lockstep::node {
 namespace {
@@ -68,14 +67,13 @@ TEST_F(CrowdedDraws, ACostlyDrawThatIsRefusedStandsWhenItIsSentAgain) {
   EXPECT_NEAR(wins, 100, 25);
 }
 
-TEST_F(CrowdedDraws, KnownFaultACrowdOfOneWideScriptIsRefusedMoreOftenIfItDraws) {
+TEST_F(CrowdedDraws, ACrowdOfOneWideScriptIsRefusedNoMoreOftenIfItDraws) {
   const Bytes wide = "for i = 1, 2e6 do end for i = 1, 200 do redis.call('INCR', i) end";
   set_turn(5us);
   const int without = call(wide, 24, 4).refusals;
   world.run_for(15s);
   const int with = call("math.random() " + wide, 24, 4).refusals;
-  EXPECT_KNOWN_FAULT(with > without,
-                     fmt::format("each needs a preflight of its own; {} refusals against {}", with, without));
+  EXPECT_LE(with, without);
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include "node/data/keyspace/catalog.h"
 #include "node/data/keyspace/effects.h"
 #include "node/data/keyspace/events.h"
+#include "node/data/keyspace/recent_removals.h"
 
 namespace lockstep::commands {
 class EffectDetector;
@@ -65,8 +66,9 @@ struct Context {
   bool can_await_sweep = true;  // a read that is bound to a snapshot cannot
   // The last log time at which the same data gives the same reply. 0 if the reply tells of the time itself.
   UnixMs valid_until = kNever;
-  Events* events = nullptr;    // null when nobody here listens
-  Effects* effects = nullptr;  // null but in a follower of the log
+  Events* events = nullptr;                   // null when nobody here listens
+  Effects* effects = nullptr;                 // null but in a follower of the log
+  RecentRemovals* recent_removals = nullptr;  // only in the log's turn
   Stretch* stretch = nullptr;  // only for a local read of one command and no script, since it differs between nodes
   commands::EffectDetector* detector = nullptr;
   // Only in the log's turn, and only to read ahead by: how many operations behind this one name that key.

@@ -321,6 +321,7 @@ void Database::note_expiry(View key) {
 }
 
 void Database::note_removal(View key, const Header& header) {
+  if (context_->recent_removals != nullptr) context_->recent_removals->note(index_, key, context_->version);
   Removals& removals = context_->catalog.removals;
   if (header.expired(context_->now)) {
     removals.note(txn(), index_, key, header.version, header.deadline);

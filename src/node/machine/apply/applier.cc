@@ -46,7 +46,9 @@ Applier::Applier(const DryRun::Ground& ground, Admission& admission, Listener& l
 }
 
 void Applier::receive(feed::Entry entry, Outbox* outbox) {
+  const keyspace::Version last = queue_.last_version();
   queue_.add(std::move(entry), outbox);
+  if (waiting_since_) preparer_.follow_trails_after(last);
   pump_soon();
 }
 

@@ -42,6 +42,7 @@ class Applier {
   std::optional<UnixMs> next_time() const {
     return queue_.entry_count() == 0 ? std::nullopt : std::optional(queue_.first_entry().time);
   }
+  std::optional<Bytes> take_trail() { return executor_.trail().take(); }
   Voucher voucher() const { return queue_.voucher(); }
   Vouchers vouchers(feed::Incarnation self) const { return queue_.vouchers(self); }
   size_t backlog_bytes() const { return queue_.memory_bytes() + preparer_.memory_bytes(); }

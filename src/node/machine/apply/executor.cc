@@ -60,6 +60,7 @@ void Executor::begin(QueuedOperation& first) {
 
 // It is void, or may now bounce before it needs what was asked for.
 bool Executor::was_prepared_in_vain(QueuedOperation& first) {
+  if (Trail::footprint_in(first.bytes)) return true;  // which was for those ahead of it
   const Operation* operation = queue_.decode(first);
   if (operation == nullptr || !operation->request.terms) return false;
   const Terms& terms = *operation->request.terms;
@@ -206,6 +207,8 @@ Runner::End Executor::run_with(Runner& runner, QueuedOperation& first, const Ope
     how.events = &events_;
   how.effects = effects_;
   how.followers = &followers_;
+  how.recent_removals = &admission_.recent_removals();
+  if (first.own != nullptr) how.unnamed = &trail_.end();
   how.watches = {&state_.watches, first.origin};
   how.sweep_pass = current_.sweep_pass;
   how.traced = first.is_owed_reply() && first.own->traced;

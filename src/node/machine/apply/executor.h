@@ -6,6 +6,7 @@
 #include "node/machine/apply/crash_suspects.h"
 #include "node/machine/apply/listener.h"
 #include "node/machine/apply/replay.h"
+#include "node/machine/apply/trail.h"
 #include "node/machine/request_parts.h"
 #include "node/machine/sliced.h"
 
@@ -45,6 +46,7 @@ class Executor {
   void on_members_changed() { members_have_changed_ = true; }
   void begin_entry();
   bool has_begun() const { return current_.has_begun; }
+  Trail& trail() { return trail_; }
   bool suspended() const { return lane_.running(); }  // between two slices of a long operation
   // Of the heavy write that is under way, if it will ask Listener::may_commit.
   std::optional<Instant> heavy_write_began_at() const {
@@ -123,6 +125,7 @@ class Executor {
   std::optional<cache::RetainedSnapshot> snapshot_;
   Runner::End sliced_end_ = Runner::End::kDone;
   Lane lane_{env_, cache_};
+  Trail trail_;
 };
 
 }  // namespace lockstep::machine

@@ -1,6 +1,7 @@
 #include "node/machine/apply/preparer.h"
 
 #include "node/machine/apply/accounting.h"
+#include "node/machine/apply/trail.h"
 
 namespace lockstep::machine {
 namespace {
@@ -110,6 +111,14 @@ void Preparer::start_afresh() {
   for (keyspace::Version later = state_.version + 2; later <= queue_.last_version(); ++later)
     queue_.at(later).hold.reset();
   prepared_ = 0;
+}
+
+void Preparer::follow_trails_after(keyspace::Version passed) {
+  while (passed < queue_.last_version() && !cache_.much_is_held()) {
+    QueuedOperation& queued = queue_.at(++passed);
+    if (const std::optional<View> footprint = Trail::footprint_in(queued.bytes))
+      queue_.hold_of(queued).fetch(*footprint);
+  }
 }
 
 void Preparer::on_loaded(keyspace::Version version) {

@@ -30,6 +30,7 @@ class Preparer {
   void rehearse_if_due();
   void start_afresh();  // and drop what has been asked for
 
+  void follow_trails_after(keyspace::Version passed);  // while apply waits
   void on_loaded(keyspace::Version version);
   void on_entry_applied();
   // The first operation has met a cold record that nobody had asked for. Unless it `is_suspended`, it has been undone.

@@ -190,6 +190,12 @@ TEST_F(Subscribers, ThatCannotBeCountedInTimeAreSentNothing) {
   EXPECT_THAT(subscriber.receive(), ::testing::EndsWith(R"("later"])"));
 }
 
+TEST_F(Subscribers, WithHugePatternsKeepNobodyFromPublishing) {
+  for (int number = 0; number < 5; ++number)
+    subscribe(0, fmt::format("PSUBSCRIBE *[{}]{}*", Bytes(60'000, 'x'), number));
+  EXPECT_EQ(asker_("PUBLISH " + Bytes(1000, 'c') + "x3 news"), "1");
+}
+
 TEST_F(Subscribers, AreAllCountedAmongVeryManyPatterns) {
   subscribe(0, "PSUBSCRIBE" + numbered("*:", 0, 20'000, ":*"));
   EXPECT_EQ(asker_("PUBLISH " + Bytes(1000, 'x') + ":0:9999: news"), "2");

@@ -113,6 +113,12 @@ const Item* Cache::peek(const store::Key& key) const {
   return item != nullptr && item->loading == 0 ? item : nullptr;
 }
 
+bool Cache::is_known_absent(const store::Key& key) const {
+  if (const Item* item = peek(key)) return item->present == 0;
+  const SpaceState* state = find_space(key.space);
+  return state == nullptr || state->is_all_cached() || (!store_.may_hold(key) && !overflow_.is_stale(key));
+}
+
 uint64_t Cache::visit_unchanged(Space space, uint64_t from, uint64_t last, Visitor<void(const Item&)> visit) const {
   const SpaceState* state = find_space(space);
   if (state == nullptr) return last;

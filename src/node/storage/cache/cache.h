@@ -117,6 +117,7 @@ class Cache final : private store::Store::Reader {
 
   // The record as this cache knows it, without counting as a use. Null if it is cold.
   const Item* peek(const store::Key& key) const;
+  bool is_known_absent(const store::Key& key) const;  // without the disk. Not inside a live transaction
   // Brings into the processor's cache what using these records will need, and notes which are in memory. After a
   // kLookup those are likely to stay until they are written. It is fastest with a few dozen.
   void warm(std::span<Expected> records, Expected::Use use);

@@ -14,8 +14,8 @@ void Footprint::add(const store::Key& key) {
   if (bytes_.size() + key.name.size() < kBytesMax) Encoder(bytes_).varint(uint64_t{key.space} * 2).string(key.name);
 }
 
-void Footprint::add_glanced(const store::Key& key) {
-  if (glanced_.insert(mark_of(key)).second) add(key);
+void Footprint::add_once(const store::Key& key) {
+  if (added_once_.insert(mark_of(key)).second) add(key);
 }
 
 void Footprint::add(const Range& range, uint64_t next) {

@@ -21,8 +21,9 @@ class Footprint {
   };
 
   void add(const store::Key& key);
-  void add_glanced(const store::Key& key);      // unless it has been before
+  void add_once(const store::Key& key);         // unless this call has added it before
   void add(const Range& range, uint64_t next);  // `next` is where a scan would go on
+  size_t bytes() const { return bytes_.size(); }
   Bytes take();
   void add(Mark mark) { marks_.push_back(mark); }  // of a scan
   std::span<const Mark> marks() const { return marks_; }
@@ -35,7 +36,7 @@ class Footprint {
 
   Bytes bytes_;
   std::vector<Mark> marks_;
-  absl::flat_hash_set<Mark> glanced_;
+  absl::flat_hash_set<Mark> added_once_;
   std::optional<Range> range_;
   uint64_t next_ = 0;
 };

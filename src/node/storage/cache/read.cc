@@ -11,7 +11,7 @@ void Read::start(const WorkLimit& limit, Hold* hold) {
   CHECK(opened_.size() == 0);
   reset(limit);
   fetcher_.begin(hold);
-  footprint_ = nullptr;
+  footprint_ = unnamed_ = nullptr;
   footprint_limit_ = nullptr;
   lookups_ = 0;
   streams_ = false;
@@ -60,14 +60,17 @@ inline void Read::meet(Item* item) {
   if (footprint_ != nullptr) footprint_->add(item->key());
   if (item->loading != 0) fetcher_.note_miss(item, opened_.size());
   count_records(1);
-  if (footprint_limit() != nullptr && !footprint_limit_->allows(mark_of(item->key()))) exceed_records();
+  if (footprint_limit() == nullptr) return;
+  const size_t others = footprint_limit_->others().size();
+  if (!footprint_limit_->allows(mark_of(item->key()))) exceed_records();
+  if (unnamed_ != nullptr && footprint_limit_->others().size() > others) unnamed_->add_once(item->key());
 }
 
 std::optional<View> Read::peek(const store::Key& key) {
   const Slot* slot = opened_.find(key);
   const Item* item = slot != nullptr ? slot->item : snapshot_->peek(key);
   if (item == nullptr || item->loading != 0 || Stub::is(*item)) return std::nullopt;
-  if (footprint_ != nullptr && slot == nullptr) footprint_->add_glanced(key);
+  if (footprint_ != nullptr && slot == nullptr) footprint_->add_once(key);
   return item->value();
 }
 

@@ -66,7 +66,8 @@ class Read : public WorkMeter {
   // To its end, and unless its limit is lifted, meeting what that does not allow counts as meeting too many.
   void keep_to(FootprintLimit& limit) { footprint_limit_ = &limit; }
   FootprintLimit* footprint_limit() const { return limit().records != UINT64_MAX ? footprint_limit_ : nullptr; }
-  void note_into(Footprint& footprint) { footprint_ = &footprint; }  // what it meets from here to its end
+  void note_into(Footprint& footprint) { footprint_ = &footprint; }        // what it meets from here to its end
+  void note_unnamed_into(Footprint& footprint) { unnamed_ = &footprint; }  // likewise, what its limit has not named
 
  protected:
   Slot& open_needed(Space space, View name, Lookup lookup) {  // as `open`, and a cold record is a hole
@@ -97,6 +98,7 @@ class Read : public WorkMeter {
 
   Snapshot* snapshot_ = nullptr;
   Footprint* footprint_ = nullptr;
+  Footprint* unnamed_ = nullptr;
   FootprintLimit* footprint_limit_ = nullptr;
   uint64_t lookups_ = 0;
   uint64_t holes_ = 0;
