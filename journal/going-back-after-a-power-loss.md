@@ -10,4 +10,4 @@ Found by: a tester (a model), as `leads/going-back-after-a-power-loss`.
 
 **Cost.** During an upgrade from 0.4.0, a write can wait for the sync before it, as it did in that release.
 
-**Test.** `Disks.FramesDoNotOverlapWhileAReplicaMayGoBackToTheReleaseOfAnOldNode`.
+**Tests.** `test_replicas_can_go_back_after_a_power_loss` and `Disks.FramesDoNotOverlapWhileAReplicaMayGoBackToTheReleaseOfAnOldNode`.

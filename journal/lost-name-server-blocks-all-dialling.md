@@ -17,4 +17,4 @@ A tester of the fix (a model) moved the name of an export's target: the export w
 | `getaddrinfo_a` | glibc gives it 20 threads, which is the same fault |
 | c-ares | It passes over the machine's name service switch |
 
-**Tests.** `Resolver.NamesThatHangDelayNeitherOthersNorItsEnd` and `ANameThatHasMovedNeverLeadsToItsOldAddress`. Neither was run on the faulty code. The case, the tester's script and a test of real processes, which the first replaces, were seen to fail.
+**Tests.** `Resolver.NamesThatHangDelayNeitherOthersNorItsEnd` and `ANameThatHasMovedNeverLeadsToItsOldAddress`. Neither was run on the faulty code. The tester's script and `test_a_name_that_cannot_be_looked_up_delays_no_other` were seen to fail.

@@ -21,4 +21,4 @@ Telling the nodes that their parent is stranded would have needed no new word. B
 **What is left.** The test was first written with 200 ms, where some writes took up to 2.1 s. That was before the successor got its patience, and it was not tried again: from that distance a leader also makes way by itself.
 A follower still dials the new leader after the handover, to pass writes on.
 
-**Test.** `Zones.FarReplicasRestartWithoutCuttingOffANode`, at 180 ms.
+**Tests.** `test_replicas_restart_unnoticed`, which only `make open-bugs` runs, and `Zones.FarReplicasRestartWithoutCuttingOffANode`, at 180 ms.

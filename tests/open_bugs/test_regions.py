@@ -6,7 +6,7 @@ from contextlib import closing
 
 import pytest
 
-from harness import lockstep
+from harness import lockstep, wait_until
 
 from . import expect, open_bug
 from .clients import bystanders
@@ -42,6 +42,25 @@ def scattered(make_cluster, distance, secret_file):
     cluster.form()
     time.sleep(8)
     return cluster
+
+
+@pytest.mark.unsteady
+def test_replicas_restart_unnoticed(make_cluster, distance, secret_file):
+    cluster = make_cluster(form=False, flags=["--secret-file", secret_file])
+    for zone, members in enumerate(zip(cluster.logs, cluster.nodes)):
+        for member in members:
+            member.command += ["--zone", f"zone{zone}"]
+            distance.separate(member, [log for log in cluster.logs if log not in members])
+    cluster.form()
+    time.sleep(3)
+    with bystanders(cluster.nodes * 4) as clients:
+        for log in cluster.logs * 2:
+            log.stop()
+            time.sleep(2)
+            log.start()
+            wait_until(lambda: {each["state"] for each in cluster.status()["logs"]} == {"leader", "follower"})
+            time.sleep(4)
+    assert not clients.errors, clients
 
 
 @open_bug("Between regions, `replica lead` gives clients errors")
