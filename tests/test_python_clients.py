@@ -278,3 +278,20 @@ def test_the_wrapper_answers_a_read_of_no_keys_as_redis_py_does(shared_cluster):
     db = Lockstep(addresses(shared_cluster))
     assert db.mget([]) == []
     assert db.pipeline().mget([]).set("a", 1).mget([]).get("a").execute() == [[], True, [], b"1"]
+
+
+def test_the_wrappers_pipeline_shows_its_state_as_redis_pys_does(shared_cluster):
+    with Lockstep(addresses(shared_cluster)).client().pipeline() as pipe:
+        assert (pipe.watching, pipe.explicit_transaction, pipe.command_stack) == (False, False, [])
+        assert pipe.watch("shown") is True
+        pipe.multi()
+        pipe.set("shown", 1)
+        assert (pipe.watching, pipe.explicit_transaction, len(pipe.command_stack)) == (True, True, 1)
+        assert pipe.execute() == [True]
+        assert (pipe.watching, pipe.explicit_transaction, pipe.unwatch()) == (False, False, True)
+
+
+def test_the_wrappers_pipeline_leaves_a_dump_undecoded(shared_cluster):
+    db = Lockstep(addresses(shared_cluster), decode_responses=True)
+    replies = db.pipeline(transaction=False).set("dumped", 1).dump("dumped").mget("dumped").execute()
+    assert replies == [True, db.dump("dumped"), ["1"]]

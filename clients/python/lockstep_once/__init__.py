@@ -34,6 +34,7 @@ _REPLY_ERRORS = (redis.ResponseError, redis.AuthenticationError)
 _ANSWERS = (redis.ResponseError, redis.BusyLoadingError)
 _USED = ("already used for another command", "STALESEQ")
 _EMPTY = "EMPTY_RESPONSE"  # redis-py's option for a command that is not to be sent, with its value
+_RAW = "NEVER_DECODE"  # and for one whose reply is no text
 _CONNECTION_STATE = {
     "auth",
     "consistency",
@@ -128,10 +129,18 @@ def _refuse_connection_state(words: list[Any]) -> None:
         raise redis.DataError(f"{words[0]} would not follow the client to another node; use options or pipeline()")
 
 
-def _send(node: Any, commands: list[list[Any]]) -> list[Any]:
+def _decode(reply: Any, encoder: Any) -> Any:
+    if isinstance(reply, dict):
+        return {_decode(key, encoder): _decode(value, encoder) for key, value in reply.items()}
+    if isinstance(reply, (list, set)):
+        return type(reply)(_decode(item, encoder) for item in reply)
+    return encoder.decode(reply)
+
+
+def _send(node: Any, commands: list[list[Any]], **options: Any) -> list[Any]:
     pipeline = node.pipeline(transaction=False)
     for command in commands:
-        pipeline.execute_command(*command)
+        pipeline.execute_command(*command, **options)
     replies = list(pipeline.execute(raise_on_error=False))
     for reply in replies:
         if isinstance(reply, Exception):
@@ -201,6 +210,7 @@ class Lockstep(redis.Redis):  # type: ignore[misc]
         random.shuffle(places)
         super().__init__(**places[0], **options)
         self._nodes = [_Node(**place, **options) for place in places]
+        self._make_another = partial(Lockstep, nodes, patience, **options)
         self._patience = patience
         self._current = 0
         self._moves = 0  # counts the times that this client may have seen more than the current node has applied
@@ -215,6 +225,12 @@ class Lockstep(redis.Redis):  # type: ignore[misc]
     def pipeline(self, transaction: bool = True, shard_hint: Any = None) -> Transaction:
         """Always a transaction, so that it has one number."""
         return Transaction(self)
+
+    def client(self) -> Lockstep:
+        """One with connections of its own."""
+        another = self._make_another()
+        another._moves += 1  # it may start at a node that lacks this one's writes
+        return another
 
     def close(self) -> None:
         super().close()
@@ -259,7 +275,7 @@ class Lockstep(redis.Redis):  # type: ignore[misc]
             return reply
         return convert(
             reply,
-            **{key: value for key, value in options.items() if key not in ("keys", "NEVER_DECODE")},
+            **{key: value for key, value in options.items() if key not in ("keys", _RAW)},
         )
 
     def _flags_of(self, words: list[Any]) -> set[str]:
@@ -365,51 +381,67 @@ class Transaction(redis.client.Pipeline):  # type: ignore[misc]
 
     def __init__(self, client: Lockstep):
         self._client = client
-        self.connection_pool = client.connection_pool  # for its encoder
+        super().__init__(client.connection_pool, client.response_callbacks, True, None)
         self.reset()
 
-    def __len__(self) -> int:
-        return len(self._queued)
+    def pipeline(self, transaction: bool = True, shard_hint: Any = None) -> Transaction:
+        return self._client.pipeline()
 
     def reset(self) -> None:
         self._watches: list[list[Any]] = []
-        self._queued: list[tuple[Sequence[Any], dict[str, Any]]] = []
-        self._in_multi = False
+        self.watching = False
+        self.command_stack: list[tuple[Sequence[Any], dict[str, Any]]] = []
+        self.explicit_transaction = False
         self.scripts: set[Any] = set()  # a registered script adds itself
 
     def discard(self) -> None:
         self.reset()
 
-    def watch(self, *names: Any) -> None:
+    def watch(self, *names: Any) -> bool:
         point = self._client._retry(lambda node: _send(node, [["LOCKSTEP", "WATCH", *names], ["UNWATCH"]]))[0]
         self._watches.append(["LOCKSTEP", "REWATCH", point, *names])
+        self.watching = True
+        return True
 
-    def unwatch(self) -> None:
+    def unwatch(self) -> bool:
         self._watches = []
+        self.watching = False
+        return True
 
     def multi(self) -> None:
-        self._in_multi = True
+        self.explicit_transaction = True
 
     def execute_command(self, *args: Any, **options: Any) -> Any:
-        if self._watches and not self._in_multi:
-            # Strict, since a change from before the watch would go unnoticed if a lagging node hid it.
-            return self._client._run(args, options, strict=True)
+        if self.watching and not self.explicit_transaction:
+            return self.immediate_execute_command(*args, **options)
+        return self.pipeline_execute_command(*args, **options)
+
+    def immediate_execute_command(self, *args: Any, **options: Any) -> Any:
+        # Strict, since a change from before the watch would go unnoticed if a lagging node hid it.
+        return self._client._run(args, options, strict=True)
+
+    def pipeline_execute_command(self, *args: Any, **options: Any) -> Transaction:
         _refuse_connection_state(_words(args))
-        self._queued.append((args, options))
+        self.command_stack.append((args, options))
         return self
 
     def execute(self, raise_on_error: bool = True) -> list[Any]:
-        watches, queued = self._watches, self._queued
+        watches, queued = self._watches, self.command_stack
         commands = [self._with_source(_words(args)) for args, options in queued if _EMPTY not in options]
+        raw = {_RAW: True} if any(_RAW in options for _, options in queued) else {}
         self.reset()
         replies = self._client._write(
-            lambda node, once: _send(node, [*watches, ["MULTI"], *commands, [*once, "EXEC"]])
+            lambda node, once: _send(node, [*watches, ["MULTI"], *commands, [*once, "EXEC"]], **raw)
         )[-1]
         if replies is None:
             raise redis.WatchError("Watched variable changed.")
         errors = [reply for reply in replies if isinstance(reply, Exception)]
         if errors and raise_on_error:
             raise errors[0]
+        if raw:
+            encoder = self.connection_pool.get_encoder()
+            sent = (options for _, options in queued if _EMPTY not in options)
+            replies = [reply if _RAW in options else _decode(reply, encoder) for reply, options in zip(replies, sent)]
         rest = iter(replies)
         return [
             options[_EMPTY] if _EMPTY in options else self._client._convert(args[0], next(rest), options)
