@@ -214,6 +214,7 @@ Status Disk::rename(View from, View to) {
 
 Status Disk::remove(View path) {
   loop_.note_wait(path);
+  if (removals_fail_) return absl::ErrnoToStatus(EIO, fmt::format("cannot remove {}", path));
   RETURN_IF_ERROR(luck(path));
   const Bytes name = normal(path);
   if (const auto found = image_.names.find(name); found != image_.names.end()) {
@@ -333,6 +334,8 @@ void Disk::change_name(DiskImage::Renaming renaming) {
 }
 
 Status Disk::luck(View path, bool reads) {
+  if (const auto fault = single_faults_.find(path); fault != single_faults_.end())
+    return absl::ErrnoToStatus(single_faults_.extract(fault).mapped(), Bytes(path));
   const auto [chance, reads_too] = flakiness_;
   Rng& rng = loop_.timeline().rng();
   if (chance == 0 || (reads && !reads_too) || !rng.chance(chance)) return {};

@@ -55,6 +55,8 @@ class Disk final : public io::Disk {
   void set_capacity(uint64_t bytes) { capacity_bytes_ = bytes; }  // past it, files cannot grow: ResourceExhausted
   void fail_reads(bool failing) { reads_fail_ = failing; }
   void fail_syncs(bool failing) { syncs_fail_ = failing; }
+  void fail_removals(bool failing) { removals_fail_ = failing; }
+  void fail_once(View path, int error) { single_faults_.emplace(path, error); }  // the next call on it, with that errno
   // Each call of any kind then fails with this chance. A write that does leaves a part, and a file may have been
   // renamed all the same.
   void fail_at_random(double chance, bool reads_too = true) { flakiness_ = {chance, reads_too}; }
@@ -97,6 +99,8 @@ class Disk final : public io::Disk {
   std::pair<double, bool> flakiness_;  // the arguments of `fail_at_random`
   bool reads_fail_ = false;
   bool syncs_fail_ = false;
+  bool removals_fail_ = false;
+  std::multimap<Bytes, int, std::less<>> single_faults_;
   std::optional<uint64_t> doomed_after_;  // the count of changes at which `interrupt` began
   DiskImage crash_image_;
 };

@@ -17,6 +17,8 @@ constexpr size_t kReserveBytesMax = 256 * kKiB;     // for the base of 1,000 nod
 constexpr size_t kSegmentsPerOutline = 4;  // a start reads so many, and the outline of 20 GB is a hundredth of them
 constexpr Duration kPrepareRetry = 1s;
 constexpr Duration kRetry = 100ms;
+constexpr Duration kUpkeepTakes = 7s;  // at most, on a slow disk: one job may sync several times
+constexpr Duration kUpkeepPoll = 1s;
 constexpr int kWriteTriesMax = 100;
 constexpr int kReadTriesMax = 10;
 constexpr Duration kRoomRememberedFor = 10min;  // others may have filled the disk, and only for a while
@@ -24,11 +26,13 @@ constexpr Duration kRoomRememberedFor = 10min;  // others may have filled the di
 uint64_t segment_bytes_within(uint64_t room) { return std::max<uint64_t>(room / 8 / kZerosBytes, 1) * kZerosBytes; }
 
 // Overwriting blocks that exist spares each fdatasync the file system's journal.
-Status fill_with_zeros(io::File& file, size_t bytes, size_t step = kZerosBytes) {
+Status fill_with_zeros(io::File& file, size_t bytes, size_t step = kZerosBytes,
+                       std::atomic<bool>* has_moved = nullptr) {
   if (file.size() > bytes) RETURN_IF_ERROR(file.resize(bytes));
   const Blocks zeros(step);
   for (size_t offset = file.size() / io::kBlockBytes * io::kBlockBytes; offset < bytes; offset += zeros.span().size()) {
     RETURN_IF_ERROR(file.write(offset, zeros.slice().bytes.substr(0, bytes - offset)));
+    if (has_moved != nullptr) *has_moved = true;
   }
   return file.sync();
 }
@@ -68,6 +72,7 @@ Storage::Storage(io::Env& env, Bytes directory, size_t segment_bytes, Callback<v
       directory_(std::move(directory)),
       segment_bytes_(segment_bytes / io::kBlockBytes * io::kBlockBytes),
       on_synced_(std::move(on_synced)),
+      upkeep_watch_(env.loop.alarm([this] { watch_upkeep(); })),
       retry_(env.loop.alarm([this] { retry_flights(); })),
       retry_failed_(env.loop.alarm([this] {
         for (Task& task : std::exchange(failed_, {})) task();
@@ -80,8 +85,16 @@ Storage::Storage(io::Env& env, Bytes directory, size_t segment_bytes, Callback<v
   }
 }
 
-Status Storage::remove_segments(std::span<const uint64_t> numbers) {
-  for (const uint64_t number : numbers) RETURN_IF_ERROR(env_.disk.remove(segment_path(directory_, number)));
+// One from before the log's start only takes room, so if it stays, the next trim tries again.
+Status Storage::remove_segments(std::span<const uint64_t> numbers, uint64_t first_needed) {
+  unremoved_.insert(unremoved_.end(), numbers.begin(), numbers.end());
+  for (const uint64_t number : std::exchange(unremoved_, {})) {
+    const Status removed = env_.disk.remove(segment_path(directory_, number));
+    if (removed.ok() || absl::IsNotFound(removed)) continue;
+    if (number >= first_needed) return removed;
+    if (unremoved_.empty()) log_warning("a trimmed segment stays for now: {}", message_of(removed));
+    unremoved_.push_back(number);
+  }
   return env_.disk.sync_directory(directory_);
 }
 
@@ -132,7 +145,7 @@ Status Storage::adopt(Contents& contents) {
     recyclable_ = {contents.unused.back()};
     contents.unused.pop_back();
   }
-  RETURN_IF_ERROR(remove_segments(contents.unused));
+  RETURN_IF_ERROR(remove_segments(contents.unused, contents.root.start.segment));
   keep_reserve();
   prepare_spare();
   return {};
@@ -158,22 +171,44 @@ Result<Storage::Stored> Storage::format(ClusterId cluster, raft::Base base, bool
   return Stored{contents.saved.hard_state, raft::Log(std::move(contents.root.base))};
 }
 
+void Storage::run(io::Worker& worker, Task job, Task done) {
+  if (&worker != keeper_.get()) return worker.run(std::move(job), std::move(done));
+  if (keepers_jobs_++ == 0) {
+    fill_has_moved_ = false;
+    upkeep_due_ = env_.loop.now() + kUpkeepTakes;
+    upkeep_watch_->after(kUpkeepPoll);
+  }
+  worker.run(std::move(job), [this, done = std::move(done)]() mutable {
+    upkeep_due_ = --keepers_jobs_ == 0 ? Instant::max() : env_.loop.now() + kUpkeepTakes;
+    done();
+  });
+}
+
+// Filling a segment may take any time, so long as it moves.
+void Storage::watch_upkeep() {
+  if (keepers_jobs_ == 0) return;
+  if (fill_has_moved_.exchange(false)) upkeep_due_ = env_.loop.now() + kUpkeepTakes;
+  upkeep_watch_->after(kUpkeepPoll);
+}
+
 void Storage::run_or_stop(io::Worker& worker, Job job, Task done) {
   auto outcome = std::make_shared<Status>();
-  worker.run([outcome, job = std::move(job)]() mutable { *outcome = job(); },
-             [this, outcome, done = std::move(done)]() mutable { outcome->ok() ? done() : stop(*outcome); });
+  run(
+      worker, [outcome, job = std::move(job)]() mutable { *outcome = job(); },
+      [this, outcome, done = std::move(done)]() mutable { outcome->ok() ? done() : stop(*outcome); });
 }
 
 void Storage::run_when_room(io::Worker& worker, const std::shared_ptr<Job>& job, Task done, int tries) {
   auto outcome = std::make_shared<Status>();
-  worker.run([outcome, job] { *outcome = (*job)(); },
-             [this, &worker, job, outcome, tries, done = std::move(done)]() mutable {
-               if (outcome->ok()) return done();
-               if (!absl::IsResourceExhausted(*outcome) || tries == kWriteTriesMax) return stop(*outcome);
-               try_again([this, &worker, job, tries, done = std::move(done)]() mutable {
-                 run_when_room(worker, job, std::move(done), tries + 1);
-               });
-             });
+  run(
+      worker, [outcome, job] { *outcome = (*job)(); },
+      [this, &worker, job, outcome, tries, done = std::move(done)]() mutable {
+        if (outcome->ok()) return done();
+        if (!absl::IsResourceExhausted(*outcome) || tries == kWriteTriesMax) return stop(*outcome);
+        try_again([this, &worker, job, tries, done = std::move(done)]() mutable {
+          run_when_room(worker, job, std::move(done), tries + 1);
+        });
+      });
 }
 
 void Storage::try_again(Task task) {
@@ -296,8 +331,9 @@ void Storage::finish_flights() {
 // If this fails, the next start only takes longer.
 void Storage::save_outline() {
   segments_since_outline_ = 0;
-  keeper_->run([this, bytes = serialize(outline_)] { Outline::save(env_.disk, directory_, bytes).IgnoreError(); },
-               [] {});
+  run(
+      *keeper_, [this, bytes = serialize(outline_)] { Outline::save(env_.disk, directory_, bytes).IgnoreError(); },
+      [] {});
 }
 
 void Storage::wait_for_room(const Status& cause) {
@@ -361,11 +397,12 @@ void Storage::prepare_spare() {
   // A segment is freed only as a whole. So a new log on a small disk takes half of what fits, in several segments.
   const size_t shares = segments_.size() == 1 && segments_.front().size < bytes ? 2 : 1;
   const auto prepare = [&disk = env_.disk, directory = directory_, bytes, recycled, shares, room,
+                        has_moved = &fill_has_moved_,
                         path = segment_path(directory_, number)]() -> Result<std::unique_ptr<io::File>> {
     if (!recycled.empty()) RETURN_IF_ERROR(disk.rename(recycled, path));
     auto made = recycled.empty() ? disk.create(path, io::Access::kDirect) : disk.open(path, io::Access::kDirect);
     if (!made.ok()) return made.status();
-    Status filled = fill_with_zeros(**made, shares * bytes);
+    Status filled = fill_with_zeros(**made, shares * bytes, kZerosBytes, has_moved);
     if (!filled.ok()) *room = std::min(bytes, (*made)->size() / shares / kZerosBytes * kZerosBytes);
     if (!filled.ok() && (*room == 0 || !absl::IsResourceExhausted(filled))) return filled;
     const size_t fitted = *room < bytes && shares > 1 ? segment_bytes_within(*room) : *room;
@@ -373,21 +410,22 @@ void Storage::prepare_spare() {
     RETURN_IF_ERROR(disk.sync_directory(directory));
     return made;
   };
-  keeper_->run([file, prepare] { *file = prepare(); },
-               [this, file, number, bytes, room, recycles = !recycled.empty()] {
-                 preparing_ = false;
-                 if (recycles) recycled_bytes_ = 0;
-                 if (file->ok()) {
-                   const uint64_t size = (**file)->size();
-                   spare_ = {number, std::move(**file), size};
-                   if (*room < bytes) note_full_disk(*room - size);
-                   return;
-                 }
-                 log_warning("cannot prepare a log segment: {}", message_of(file->status()));
-                 if (absl::IsResourceExhausted(file->status())) note_full_disk();
-                 env_.disk.remove(segment_path(directory_, number)).IgnoreError();  // it may not have been made
-                 prepare_after_ = env_.loop.now() + kPrepareRetry;
-               });
+  run(
+      *keeper_, [file, prepare] { *file = prepare(); },
+      [this, file, number, bytes, room, recycles = !recycled.empty()] {
+        preparing_ = false;
+        if (recycles) recycled_bytes_ = 0;
+        if (file->ok()) {
+          const uint64_t size = (**file)->size();
+          spare_ = {number, std::move(**file), size};
+          if (*room < bytes) note_full_disk(*room - size);
+          return;
+        }
+        log_warning("cannot prepare a log segment: {}", message_of(file->status()));
+        if (absl::IsResourceExhausted(file->status())) note_full_disk();
+        env_.disk.remove(segment_path(directory_, number)).IgnoreError();  // it may not have been made
+        prepare_after_ = env_.loop.now() + kPrepareRetry;
+      });
 }
 
 Status Storage::save_root(const Root& root) const {
@@ -482,7 +520,8 @@ void Storage::move_root(const raft::Base& base, Place start, Task done) {
                     RETURN_IF_ERROR(save_root(root));
                     newest_root_written_ = count;
                   }
-                  if (!freed.empty()) RETURN_IF_ERROR(remove_segments(freed));
+                  if (!freed.empty() || !unremoved_.empty())
+                    RETURN_IF_ERROR(remove_segments(freed, root.start.segment));
                   keep_reserve();
                   return Status();
                 }),

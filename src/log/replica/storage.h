@@ -3,6 +3,8 @@
 // holds is then unknown. But one that finds the disk full waits a while for room.
 #pragma once
 
+#include <atomic>
+
 #include "common/io/env.h"
 #include "log/raft/state.h"
 #include "log/replica/overlap_judge.h"
@@ -35,8 +37,8 @@ class Storage {
   void read(Position from, Callback<void(Result<raft::Records>)> done) { try_to_read(from, std::move(done), 1); }
   void allow_overlap(bool allowed) { may_overlap_ = allowed; }  // of frames; at first they may
 
-  // Since when the disk has owed a write or a read, and finished none of that kind.
-  Instant awaited_since() const { return std::min(writing_since_, reading_since_); }
+  // Since when the disk has owed a write, a read or work on segments, and finished none of that kind.
+  Instant awaited_since() const { return std::min({writing_since_, reading_since_, upkeep_due_}); }
 
   uint64_t bytes_from(Position position) const;        // in the segments that it and later entries need
   uint64_t entry_bytes_from(Position position) const;  // the same without what precedes it in its segment
@@ -70,7 +72,9 @@ class Storage {
   using Job = Callback<Status()>;
 
   Status adopt(Contents& contents);
-  Status remove_segments(std::span<const uint64_t> numbers);
+  Status remove_segments(std::span<const uint64_t> numbers, uint64_t first_needed);
+  void run(io::Worker& worker, Task job, Task done);
+  void watch_upkeep();
   void run_or_stop(io::Worker& worker, Job job, Task done);
   // The same for a job that can be repeated, which it is for a while if it finds the disk full.
   void run_when_room(io::Worker& worker, const std::shared_ptr<Job>& job, Task done, int tries = 1);
@@ -118,6 +122,7 @@ class Storage {
   uint64_t recycled_bytes_ = 0;
   uint64_t roots_begun_ = 0;
   uint64_t newest_root_written_ = 0;  // by that count. It is the keeper's
+  std::vector<uint64_t> unremoved_;   // trimmed segments. They are the keeper's too
   uint64_t room_ = 0;
   Instant room_until_;
 
@@ -129,6 +134,10 @@ class Storage {
   Instant writing_since_ = Instant::max();
   size_t reads_ = 0;
   Instant reading_since_ = Instant::max();
+  size_t keepers_jobs_ = 0;
+  Instant upkeep_due_ = Instant::max();  // the end of the first of those
+  std::atomic<bool> fill_has_moved_ = false;
+  std::unique_ptr<io::Alarm> upkeep_watch_;
   int tries_without_room_ = 0;
   std::unique_ptr<io::Alarm> retry_;  // of flights
   std::vector<Task> failed_;          // other jobs

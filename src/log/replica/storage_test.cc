@@ -248,6 +248,40 @@ TEST(Storage, ALongLogKeepsFewFilesOpen) {
   EXPECT_LE(rig.machine.disk().open_files(), 3);
 }
 
+TEST(Storage, ATrimThatHangsCountsAsAHungDisk) {
+  Rig rig(1);
+  rig.write_synced(100);
+  Storage& storage = rig.program().storage;
+  rig.world.run_for(1s);
+  rig.machine.disk().hang(true);
+  storage.trim({{{1, 0}, *storage.next_trim()}});
+  const Instant since = storage.awaited_since();
+  rig.world.run_for(11s);
+  EXPECT_EQ(storage.awaited_since(), since);
+  EXPECT_LT(since, rig.machine.loop().now() - 3s);
+  rig.machine.disk().hang(false);
+  rig.world.run_for(1s);
+  EXPECT_EQ(storage.awaited_since(), Instant::max());
+}
+
+TEST(Storage, TrimmedSegmentsThatCannotBeRemovedGoWithALaterTrim) {
+  Rig rig(1);
+  rig.write_synced(200);
+  const auto trim = [&](int times) {
+    while (times-- > 0) rig.program().storage.trim({{{1, 0}, *rig.program().storage.next_trim()}});
+    rig.world.run_for(1s);
+  };
+  rig.machine.disk().fail_removals(true);
+  trim(8);
+  ASSERT_TRUE(rig.machine.running());
+  rig.machine.kill();
+  rig.machine.start();
+  rig.machine.disk().fail_removals(false);
+  const size_t files = rig.machine.disk().paths().size();
+  trim(1);
+  EXPECT_LE(rig.machine.disk().paths().size(), files - 7);
+}
+
 TEST(Storage, ATrimOutlastsOthersTakingEvenTheReserveForAWhile) {
   for (uint64_t seed = 1; seed <= 10; ++seed) {
     Rig rig(seed);
