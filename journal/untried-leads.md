@@ -19,7 +19,7 @@ A lead comes from reading the code unless it says *seen*. Those marked *0.5.0* w
 ## Copies, disks and large jobs
 
 - *Seen* with the index 98% full (96 MB, 18 million keys) under overwrites: `LOCKSTEP DIGEST` got `TRYAGAIN` in two runs of three, where 0.5.0 answered. Audits may starve likewise. Once a backup gave writers `TRYAGAIN`, and once an emptied node did not serve in 60 s.
-- While all donors decline (`kNoDonor`), an outgrown node exits as too small, and a doubted one erases its store to replay an untrimmed log.
+- While all donors decline (`kNoDonor`), a doubted node erases its store to replay an untrimmed log.
 - A `Brake` with no room at its start holds all writes while the copy moves. A full index gives it none.
 - A restored node that is killed between a salvage and its first save may be refused by `Directory::examine`.
 - In a tie beside older nodes, those want `node` deleted and new ones want `chosen`. An older node never removes `chosen`, so that counts as a fresh choice at its upgrade.

@@ -10,6 +10,7 @@ import pytest
 from datasets import contents, fill
 from differential import TEMPLATES, Generator, has_one_reply
 from harness import PROGRAM, Process, lockstep, wait_until
+from harness.cluster import Node
 from harness.counting import FORMS, Counting
 from harness.releases import (
     OLDEST_PEER,
@@ -294,3 +295,15 @@ def test_a_new_command_does_not_reach_the_log_while_an_old_node_is_a_member(make
     switch(PROGRAM, cluster.nodes[0])
     await_newest_behaviour(client)
     assert client("DELEX", "gold") == 0
+
+
+def test_status_names_a_node_that_has_missed_the_upgrade_and_the_logs_start(make_cluster):
+    cluster = make_cluster(logs=1, nodes=1, log_flags=["--retain", "4mb"])
+    for _ in range(50):
+        cluster.client()("SET", "save", os.urandom(1_000_000))
+    late = Node(cluster, "late", [])
+    set_program(release(OLDEST_PEER), late)
+    cluster.nodes.append(late)
+    late.start()
+    advice = f"{late.peer_address}: in need of a copy, but on an older release"
+    wait_until(lambda: advice in str(cluster.status()), "the advice to upgrade it")

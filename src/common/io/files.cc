@@ -5,6 +5,11 @@
 #include "common/base/size.h"
 
 namespace lockstep::io {
+namespace {
+
+constexpr int kReadTriesMax = 3;
+
+}  // namespace
 
 Result<Bytes> read_file(Disk& disk, View path, size_t bytes_max) {
   auto file = disk.open(path, Access::kBuffered);
@@ -43,6 +48,9 @@ Status write_sealed(Disk& disk, View directory, View name, View contents) {
 Result<Bytes> read_sealed(Disk& disk, View directory, View name) {
   const Bytes path = fmt::format("{}/{}", directory, name);
   Result<Bytes> sealed = read_file(disk, path);
+  // Callers give up a file that cannot be read, and an error may pass.
+  for (int tries = 1; tries < kReadTriesMax && !sealed.ok() && !absl::IsNotFound(sealed.status()); ++tries)
+    sealed = read_file(disk, path);
   RETURN_IF_ERROR(sealed.status());
   if (sealed->size() >= sizeof(uint64_t)) {
     const size_t length = sealed->size() - sizeof(uint64_t);

@@ -201,10 +201,20 @@ void Overview::explain_replicas(std::vector<Bytes>& problems) const {
   }
 }
 
+// If the cluster has gone on to their behaviour, it cannot read their data. Release 0.4.0 does not find that out.
+bool Overview::needs_copy_from_newer_release(const NodeStanding& node) const {
+  if (state_of(node) != "catching_up" || node.vitals->report.applied + 1 >= best_->first) return false;
+  const auto serves = [&](const NodeStanding& other) { return state_of(other) == "serving"; };
+  return std::ranges::any_of(nodes_, serves) && std::ranges::none_of(nodes_, [&](const NodeStanding& other) {
+           return serves(other) && other.member.behaviour_version <= node.member.behaviour_version;
+         });
+}
+
 void Overview::explain_nodes(std::vector<Bytes>& problems) const {
   std::map<View, std::vector<Bytes>> by_state;
   std::vector<Bytes> unadmitted;
   std::vector<Bytes> too_slow;
+  std::vector<Bytes> outdated;
   std::vector<Bytes> not_checkpointed;
   for (const NodeStanding& node : nodes_) {
     const Bytes& address = node.member.peer_address;
@@ -216,6 +226,8 @@ void Overview::explain_nodes(std::vector<Bytes>& problems) const {
       unadmitted.push_back(address);
     } else if (state_of(node) == "catching_up" && node.vitals->report.state == feed::NodeState::kTooSlow) {
       too_slow.push_back(address);
+    } else if (needs_copy_from_newer_release(node)) {
+      outdated.push_back(address);
     } else {
       by_state[state_of(node)].push_back(address);
     }
@@ -256,9 +268,12 @@ void Overview::explain_nodes(std::vector<Bytes>& problems) const {
       !by_state["unreachable"].empty())
     problems.emplace_back(
         "Restart no replica until those nodes are back, dropped or removed: the log may wait for them.");
-  note(by_state["diverged"], "found to differ from the other copies, and fetching a good one. Check the hardware.");
+  note(by_state["diverged"],
+       "found to differ from the other copies, and fetching a good one, unless its output asks you to choose one. "
+       "Check the hardware.");
   note(too_slow,
        "too slow to keep up with the writes, and out of service until it does. Check its processor and disk.");
+  note(outdated, "in need of a copy, but on an older release than all nodes that serve. Upgrade it.");
   note(by_state["catching_up"], "catching up, and answering LOADING until then.");
   if (leader_ != nullptr)
     note(by_state["cut_off"], "cut off from the log or far behind it. Check the network and the load.");

@@ -26,7 +26,15 @@ void Node::prepare_choice() {
 
 void Node::on_choice(bool own) {
   const Position position = applied() + 1;
-  own ? void(choice_logged_at_ = position) : on_divergence(position);
+  if (own) {
+    choice_logged_at_ = position;
+  } else if (disputed()) {
+    log_warning("another copy has been chosen since the tie, so this node gives up its own for that");
+    copy_->machine().end_checkpoints();
+    recovery_.on_tie_lost();
+  } else {
+    on_divergence(position);
+  }
   copy_->machine().store().forget_before({position});
   copy_->machine().checkpoint(nullptr);  // so that a restart does not meet it
 }

@@ -15,7 +15,9 @@ namespace lockstep::node {
 // It must outlive all that is built on it.
 class Gate final : private io::Loop, private io::Disk {
  public:
-  explicit Gate(io::Env& outer) : outer_(outer), env_{*this, outer.network, *this, outer.chaos} {}
+  // What is built on it cannot stop the loop, which may owe replies. `on_halt` is called instead.
+  Gate(io::Env& outer, Task on_halt)
+      : outer_(outer), env_{*this, outer.network, *this, outer.chaos}, on_halt_(std::move(on_halt)) {}
 
   io::Env& env() { return env_; }
   void shut(Task on_still);  // which is called on a later turn, and may destroy this
@@ -32,7 +34,7 @@ class Gate final : private io::Loop, private io::Disk {
   std::unique_ptr<io::Alarm> alarm(Task task) override;
   std::unique_ptr<io::Worker> worker(View name, io::Urgency urgency) override;
   void post(Task task) override { outer_.loop.post(std::move(task)); }
-  void stop(int status) override { outer_.loop.stop(status); }
+  void stop(int /*status*/) override { on_halt_(); }
 
   Result<std::unique_ptr<io::File>> open(View path, io::Access access) override {
     return outer_.disk.open(path, access);
@@ -53,6 +55,7 @@ class Gate final : private io::Loop, private io::Disk {
 
   io::Env& outer_;
   io::Env env_;
+  Task on_halt_;
   std::atomic<bool> shut_ = false;
   size_t under_way_ = 0;  // jobs and reads
   std::set<Worker*> workers_;

@@ -58,12 +58,13 @@ Status Node::start() {
   recovery_.on_started(saved_health_);
   origin_ = std::make_shared<feed::Origin>(env_.disk, options_.directory, options_.directory_birth, env_.loop.entropy(),
                                            [this](Task write) { file_jobs_.run_at_once(std::move(write), nullptr); });
+  RETURN_IF_ERROR(origin_->status());
   if (disputed()) explain_dispute();
   has_unchecked_file_ = owes_size_check_ =
       !absl::IsNotFound(io::read_sealed(env_.disk, options_.directory, Identity::kUncheckedFileName).status());
   catchup::Tail::clear(env_.disk, options_.directory + "/tail");
   if (!recovery_.is_damaged()) {
-    const auto gate = std::make_shared<Gate>(env_);
+    const auto gate = file_jobs_.make_gate();
     RETURN_IF_ERROR(adopt_copy(gate, store::open(gate->env(), store_options())));
   }
   endpoint_.serve(wire::Service::kSnapshot, [this](std::unique_ptr<wire::Link> link) {
@@ -111,7 +112,7 @@ void Node::work_on_files(Callback<Status()> job, Task done) {
 }
 
 void Node::open_copy(Task done) {
-  const auto gate = std::make_shared<Gate>(env_);
+  const auto gate = file_jobs_.make_gate();
   file_jobs_.open_store(gate, store_options(), [this, gate, done = std::move(done)](FileJobs::Opened store) mutable {
     const Status adopted = adopt_copy(gate, std::move(store));
     if (!adopted.ok()) return on_fatal_(adopted);
@@ -397,6 +398,7 @@ void Node::tick() {
   if (tail_) pace_entries();
   if (copy_) copy_->digests().drop_unwanted();
   update_unchecked_file();
+  origin_->repeat_failed_writes();
   go_past_skip();
   if (!recovery_.gives_up_replay()) watch_replay();
   count_other_copies();

@@ -230,7 +230,7 @@ class Node final : public machine::Backend,
   Skipper skipper_{options_};  // before `copy_`, which refers to it
   const std::shared_ptr<store::Loans> loans_;
   const std::shared_ptr<machine::LongReads> long_reads_ = std::make_shared<machine::LongReads>(env_);
-  FileJobs file_jobs_{env_};
+  FileJobs file_jobs_{env_, [this] { on_fatal_(failure("the store cannot write to its disk")); }};
   std::unique_ptr<Copy> copy_;
   HotKeys hot_keys_{env_, options_};  // after `copy_`, whose cache it uses
   std::weak_ptr<machine::Dump> dump_;

@@ -628,6 +628,59 @@ TEST_F(ThreeNodes, OneWhoseDiskFailedForAWhileLosesNothing) {
   EXPECT_EQ(get(0, "gold"), "xx");
 }
 
+TEST_F(ThreeNodes, ASalvageDeletesNothingForAnErrorThatPasses) {
+  write_noise(100 * kKiB);
+  cluster.node(0).stop();
+  world.run_for(5s);
+  sim::Disk& disk = cluster.node(0).machine.disk();
+  const sim::DiskImage sound = disk.copy();
+  const Bytes table = store::inspect(disk, "data/store")->runs.at(0).at(0).path;
+  for (const Bytes& path : {Bytes("data/store/manifest"), table}) {
+    for (const auto& [error, times] : {std::pair(EIO, 1), std::pair(EMFILE, 20)}) {
+      disk.restore(sound);
+      for (int time = 0; time < times; ++time) disk.fail_once(path, error);
+      store::salvage(disk, "data/store", std::nullopt, false).IgnoreError();
+      for (int time = 0; time < times; ++time) disk.open(path, io::Access::kBuffered).IgnoreError();
+      EXPECT_EQ(store::check_whole(disk, "data/store"), Status()) << path << " " << error;
+    }
+  }
+}
+
+TEST_F(ThreeNodes, OneSavesItsLabelAndOriginThoughTheFirstWritesFail) {
+  sim::Member& member = cluster.node(0);
+  member.lose_disk(false);
+  for (const View path : {"data/label.new", "data/origin.new"}) member.machine.disk().fail_once(path, ENOSPC);
+  member.start();
+  ASSERT_TRUE(heals());
+  world.run_for(1s);
+  for (const View name : {"label", "origin"}) EXPECT_TRUE(io::read_sealed(member.machine.disk(), "data", name).ok());
+}
+
+TEST_F(ThreeNodes, OneKeepsItsLabelThoughItCannotReadItAtFirst) {
+  sim::Member& member = cluster.node(0);
+  sim::Disk& disk = member.machine.disk();
+  world.run_for(1s);
+  for (const auto& [error, times] : {std::pair(EIO, 1), std::pair(EMFILE, 4)}) {
+    const Bytes label = *io::read_sealed(disk, "data", "label");
+    member.crash(false);
+    for (int time = 0; time < times; ++time) disk.fail_once("data/label", error);
+    for (int start = 0; start < 2; ++start) {
+      member.start();
+      world.run_for(1s);
+    }
+    ASSERT_TRUE(heals());
+    EXPECT_EQ(io::read_sealed(disk, "data", "label").value_or(""), label) << error;
+  }
+}
+
+// Which answers the writes under way before it ends the process.
+TEST_F(ThreeNodes, OneWhoseStoreCannotWriteLeavesItsEndToItsOwner) {
+  cluster.node(0).machine.disk().fail_syncs(true);
+  ask(1, {"SET", "gold", "value"});
+  ASSERT_TRUE(world.run_until([&] { return !cluster.node(0).machine.running(); }, 15s));
+  EXPECT_THAT(cluster.node(0).last_words, ::testing::HasSubstr("cannot write to its disk"));
+}
+
 TEST_F(ThreeNodes, WhenAllAreOutvotedAnOperatorCanChooseOne) {
   ask(1, {"SET", "gold", "value"});
   write_past_the_logs_start();
@@ -752,6 +805,21 @@ TEST_F(TwoNodes, OneWithACheckpointFromBeforeATieTakesTheChosenCopy) {
   const sim::DiskImage early = disk_after_a_stop(0);
   expect_that_an_operator_settles_the_tie(1, 1);
   expect_to_wait_for_the_chosen_copy(early);
+}
+
+TEST_F(TwoNodes, SoDoesOneWithItsDisputedCopyWhetherOrNotTheLogStillHasTheChoice) {
+  make_miss_a_write(1);
+  world.run_for(10s);
+  ASSERT_EQ(Identity::read(cluster.node(0).machine.disk(), "data")->health, Identity::Health::kDisputed);
+  const sim::DiskImage disputed = cluster.node(0).machine.disk().copy();
+  choose(1);
+  ASSERT_TRUE(heals());
+  for (const bool trimmed : {false, true}) {
+    if (trimmed) write_past_the_logs_start();
+    expect_to_wait_for_the_chosen_copy(disputed);
+    world.run_for(10s);
+    EXPECT_TRUE(cluster.healthy());
+  }
 }
 
 TEST_F(TwoNodes, SoDoesOneWithTheCheckpointOfTheAuditThatTied) {

@@ -64,6 +64,7 @@ void Recovery::on_trimmed(Position first) {
   if (has_usable_copy() && driver_.next_entry() >= first) return schedule(Step::kFollow);
   log_info("the log starts at position {}, so this node needs a peer's data", first);
   log_is_trimmed_ = true;
+  if (is_disputed()) return on_tie_lost();  // only a copy that can catch up can be chosen
   consider_own_copy();
   schedule(Step::kReplaceCopy);
 }
@@ -78,6 +79,13 @@ void Recovery::on_first_entry() {
 void Recovery::on_wrong_copy(Health health, std::optional<uint64_t> suspect_table) {
   if (!attempt_.must_salvage) suspect_table_ = suspect_table;
   distrust(health);
+  schedule(Step::kReplaceCopy);
+}
+
+void Recovery::on_tie_lost() {
+  damaged_ = true;
+  attempt_.awaits_chosen_copy = true;
+  set_health(Health::kOutvoted);
   schedule(Step::kReplaceCopy);
 }
 
@@ -115,6 +123,7 @@ void Recovery::on_fetch_result(Seeker::Result result) {
   if (result == kStoreDamaged) return distrust(Health::kUnreadable);
   if (result == kNoRoomForBoth) return schedule(attempt_.is_optional ? Step::kResumeReplay : Step::kAwaitOthers);
   if (result == kNoRoom) return schedule(attempt_.keeps_own_copy ? Step::kResumeReplay : Step::kEmptyStore);
+  if (result == kNoDonor && attempt_.outgrown && attempt_.another_serves) return;  // it is busy, and will offer later
   if (result == kTooLarge || attempt_.outgrown) return driver_.on_too_large();
   if (attempt_.is_optional) return schedule(Step::kResumeReplay);
   log_is_trimmed_ || attempt_.awaits_chosen_copy ? consider_own_copy() : schedule(Step::kTryLog);

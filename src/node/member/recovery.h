@@ -112,6 +112,7 @@ class Recovery {
   // What the open copy finds.
   void on_wrong_copy(Health health, std::optional<uint64_t> suspect_table);
   void on_tie() { set_health(Health::kDisputed); }
+  void on_tie_lost();  // another copy has been chosen, or this one can be no longer
   void on_outgrown();  // an operation in the log needs more memory than the node has
   void on_slow_replay(bool must_keep_own_copy);
   // From that position on, the members' data need not be what the log gives. Ask `is_news_of_divergence` first.
@@ -124,6 +125,7 @@ class Recovery {
   void on_offer_does_not_fit() { schedule(Step::kResumeReplay); }  // beside the copy that it must keep
   void on_fetch_result(Seeker::Result result);
   void on_other_copies(bool are_enough);
+  void on_other_nodes(bool any_serves) { attempt_.another_serves = any_serves; }
   void on_no_other_copy(bool own_is_intact);
   void on_tail_applied();
 
@@ -150,6 +152,7 @@ class Recovery {
     bool is_optional = false;     // the node's own copy would do
     bool keeps_own_copy = false;  // in an optional fetch
     bool others_are_enough = false;
+    bool another_serves = false;
     bool awaits_chosen_copy = false;  // its own, made from the log, does only if no member has another
   };
 

@@ -228,6 +228,16 @@ TEST_F(RecoveryTest, ANodeThatIsTooSmallForTheLogEndsUnlessAPeerOffers) {
   EXPECT_EQ(after(kNoDonor), "too little memory");
 }
 
+TEST_F(RecoveryTest, ItWaitsForAPeerThatServesButDeclinesForAWhile) {
+  start(kSound);
+  recovery.on_outgrown();
+  begin_fetch();
+  recovery.on_other_nodes(true);
+  EXPECT_EQ(after(kNoDonor), "");
+  recovery.on_other_nodes(false);
+  EXPECT_EQ(after(kNoDonor), "too little memory");
+}
+
 TEST_F(RecoveryTest, AfterADivergenceTheLogCountsOnlyIfNoMemberHasACopy) {
   start(kSound);
   EXPECT_FALSE(recovery.is_news_of_divergence(kJoinedAt + 1));

@@ -62,7 +62,10 @@ void Node::cut_replay_short(OtherCopies::Count others) {
 
 void Node::count_other_copies() {
   if (!recovery_.depends_on_other_copies()) return;
-  other_copies_.count(log_->replicas(), [this](auto others) { recovery_.on_other_copies(others.are_enough); });
+  other_copies_.count(log_->replicas(), [this](auto others) {
+    recovery_.on_other_nodes(others.checkpointed_by_any > 0);
+    recovery_.on_other_copies(others.are_enough);
+  });
 }
 
 void Node::ask_where_log_ends() {

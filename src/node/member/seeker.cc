@@ -62,7 +62,7 @@ void Seeker::try_next() {
       self.retry_->after(self.donors_.empty() ? kPauseBetweenRounds : 0ms);
     });
   }
-  gate_ = std::make_shared<Gate>(env_);
+  gate_ = file_jobs_.make_gate();
   const Way way = std::exchange(way_, way_ == Way::kOwnZone ? Way::kAllZones : Way::kLegacy);
   way == Way::kLegacy ? fetch_as_legacy() : fetch_ranges(way == Way::kOwnZone ? self_.zone : View());
   fetch_->set_patience(kDonorPatience * patience_factor_);

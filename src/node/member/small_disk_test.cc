@@ -5,6 +5,7 @@
 #include "sim/cluster/connection.h"
 #include "sim/cluster/new_node.h"
 #include "sim/cluster/seeds.h"
+#include "testing/known_fault.h"
 #include "testing/store_driver.h"
 
 namespace lockstep::node {
@@ -149,6 +150,18 @@ TEST_F(SmallDiskJoins, ItServesIfTheDataFitsAndAgainOnceTheClusterIsFull) {
   small.start();
   sim::add_node(cluster, 256 * kMiB, 16 * kMiB);
   EXPECT_TRUE(world.run_until([&] { return cluster.healthy(); }, 15s));
+}
+
+TEST_F(SmallDiskJoins, KnownFaultOneWhoseDiskIsSmallerThanItSaysEndsAtEachStart) {
+  sim::Member& member = sim::add_node(cluster, 256 * kMiB);
+  ASSERT_TRUE(world.run_until([&] { return cluster.healthy(); }, 15s));
+  member.machine.disk().set_capacity(kMiB);
+  for (int key = 0; key < 8; ++key) ask({"SET", std::to_string(key), testing::random_bytes(world.rng(), 256 * kKiB)});
+  const auto ends = [&] {
+    member.start();
+    return world.run_until([&] { return !member.machine.running(); }, 15s);
+  };
+  EXPECT_KNOWN_FAULT(ends() && ends(), "the cluster takes more data than a node's disk can hold");
 }
 
 // A snapshot keeps the store short of room here, as a heavy load does on a real disk.

@@ -70,6 +70,14 @@ void leave_out(io::Disk& disk, View directory, Manifest& manifest, size_t run, s
   tables.erase(tables.begin() + static_cast<ptrdiff_t>(place));
 }
 
+// It looks twice, since an error may pass. One that is not the table's fault, as a lack of descriptors, is returned.
+Result<bool> is_lost(io::Disk& disk, View directory, const TableId& id) {
+  if (inspect_table(disk, directory, id).damage.ok()) return false;
+  const Status damage = inspect_table(disk, directory, id).damage;
+  if (!absl::IsDataLoss(damage)) RETURN_IF_ERROR(damage);
+  return !damage.ok();
+}
+
 bool is_oldest_other_damaged(io::Disk& disk, View directory, const Manifest& manifest, uint64_t suspect) {
   for (size_t run = manifest.runs.size(); run-- > 0;) {
     for (const TableId& table : manifest.runs[run].tables) {
@@ -105,6 +113,7 @@ Status check_whole(io::Disk& disk, View directory) {
 Status salvage(io::Disk& disk, View directory, std::optional<uint64_t> suspect, bool is_wrong) {
   RETURN_IF_ERROR(disk.make_directory(directory));
   const Result<Manifest> found = load_manifest(disk, directory);
+  if (!absl::IsDataLoss(found.status()) && !absl::IsNotFound(found.status())) RETURN_IF_ERROR(found.status());
   Manifest manifest = found.value_or(Manifest());
   const bool is_useless = !manifest.history.mark.is_known() || (is_wrong && !manifest.coverage);
   manifest.make_unfinished();
@@ -113,7 +122,9 @@ Status salvage(io::Disk& disk, View directory, std::optional<uint64_t> suspect, 
     const std::vector<TableId>& tables = manifest.runs[run].tables;
     for (size_t place = tables.size(); place-- > 0;) {
       if (suspect && tables[place].number != *suspect) continue;
-      if (!inspect_table(disk, directory, tables[place]).damage.ok()) leave_out(disk, directory, manifest, run, place);
+      const Result<bool> lost = is_lost(disk, directory, tables[place]);
+      RETURN_IF_ERROR(lost.status());
+      if (*lost) leave_out(disk, directory, manifest, run, place);
     }
   }
   if (found.ok() && manifest.table_numbers() == found->table_numbers()) return {};
