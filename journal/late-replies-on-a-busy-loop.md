@@ -21,4 +21,6 @@ Deadlines left 200 ms for being noticed. A node that runs for 3 ms in each 100 l
 
 **Cost.** Such a node gives `INDOUBT` after 1.55 s, where the reply might have come by 1.8.
 
+**What is left.** In one further run of each, `large-jobs` held, but `slow-node` still had 52 late writes, some after 2.45 s. That run had three cores, 96% busy, where the first had five. We did not trace it.
+
 **Tests.** `Cache.NorDoesItGoRoundThemToWearDownAFewThatAreInUse` and `Lateness.ANodeThatSeldomRunsStillAnswersAWriteInTime`. Both failed without the fix.
