@@ -7,6 +7,6 @@ Found by: an engineer (a model), as what was left of [an earlier fix](older-repl
 **Fix.** A leader never sends such a replica the order's entry. It asks the nodes to checkpoint it, and then sends a base that ends with it.
 Sending that base at once would leave a replica that has trimmed what the nodes have not saved. Shutting the replica out would cost a vote until its upgrade.
 
-**Cost.** That replica retains nothing from before the order. If it is needed for a majority before the log is known to be trimmable that far, the log waits until it is upgraded or another replica returns.
+**Cost.** That replica retains nothing from before the order. If it is needed for a majority before [most nodes have checkpointed the order](older-replica-never-catches-up.md), the log waits until it is upgraded or another replica returns.
 
 **Test.** `test_a_node_with_writes_that_recover_gave_up_is_refused_even_once_the_log_is_trimmed[True]`.

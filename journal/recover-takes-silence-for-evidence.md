@@ -13,7 +13,7 @@ A member that has restarted or moved counts too, by the operator's word that it 
 
 To refuse every order beside a hung node was turned down: a zone that is cut off is what the order is for, and it loses nothing if the operator's word about the directories is true.
 
-**Cost.** If only dropped nodes are left, and the other zone's machines do not answer at all, it takes `replica remove`. An order to a leader can take 2.4 s longer.
+**Cost.** If only dropped nodes are left, and the other zone's machines do not answer at all, it takes [`--absent-ended`](recover-has-no-way-out.md). An order to a leader can take 2.4 s longer.
 
 **What is left.** A node that neither a replica nor the command can reach is still unknown, and one of an older release does not say how far it has come.
 A firewall that rejects calls passes for a machine without the process. After `remove-node --force` of every absent node, the order asks for no evidence.

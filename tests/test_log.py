@@ -173,6 +173,28 @@ def test_recover_refuses_beside_a_replica_that_would_forget_the_order(make_clust
     assert refused.returncode == 1 and f"{cluster.logs[1].address} runs release 0.4.0" in refused.stderr
 
 
+def test_a_replica_of_0_4_0_that_missed_an_order_can_make_a_majority(make_cluster):
+    cluster = make_cluster()
+    for member in (cluster.logs[1], cluster.logs[2], cluster.nodes[2]):
+        member.kill()
+    cluster.logs[1].start()
+    wait_until(lambda: "run `lockstep recover`" in lockstep("status", *cluster.admin_flags).stdout)
+    lockstep("recover", "--yes", *cluster.admin_flags, check=True)
+    ordered = cluster.status()["commit"]
+    for node in cluster.nodes[:2]:  # each saves the order as it stops
+        assert node.stop() == 0
+        node.start()
+    cluster.nodes[2].start()
+    cluster.wait_until_serving()
+    wait_until(lambda: sum(node["checkpointed"] >= ordered for node in cluster.status()["nodes"]) >= 2)
+
+    cluster.logs[0].kill()
+    set_program(release("0.4.0"), cluster.logs[2])
+    wait_until(lambda: cluster.status()["leader"] is None)
+    cluster.logs[2].start()
+    wait_until(lambda: cluster.client().ask("SET", "after", 1) == "OK")
+
+
 def test_status_does_not_advise_removing_a_node_that_waits_for_a_leader(make_cluster):
     cluster = make_cluster(nodes=2)
     running, dead = cluster.nodes

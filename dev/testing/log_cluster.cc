@@ -133,13 +133,16 @@ log::Survey LogCluster::survey() {
 }
 
 Status LogCluster::command(const log::AdminRequest& request) {
-  return administer<Status>(
-      [&](log::Admin& admin, auto done) { admin.command(request, [](View) {}, std::move(done)); });
+  return administer<Status>([&](log::Admin& admin, auto done) {
+    admin.command(
+        request, [](View) {}, std::move(done));
+  });
 }
 
-Status LogCluster::recover() {
-  const auto plan = administer<Result<log::RecoveryPlan>>(
-      [&](log::Admin& admin, auto done) { plan_recovery(admin_machine_.loop(), admin, std::move(done)); });
+Status LogCluster::recover(bool absent_ended) {
+  const auto plan = administer<Result<log::RecoveryPlan>>([&](log::Admin& admin, auto done) {
+    plan_recovery(admin_machine_.loop(), admin, absent_ended, std::move(done));
+  });
   RETURN_IF_ERROR(plan.status());
   return administer<Status>(
       [&](log::Admin& admin, auto done) { admin.found(plan->replica, plan->order, std::move(done)); });

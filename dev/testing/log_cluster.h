@@ -66,7 +66,7 @@ class LogCluster {
   Status init();
   log::Survey survey();
   Status command(const log::AdminRequest& request);
-  Status recover();
+  Status recover(bool absent_ended = false);
   Result<Bytes> rebuild();  // gives its account
   template <typename T>
   T administer(Visitor<void(log::Admin&, Callback<void(T)>)> start) {

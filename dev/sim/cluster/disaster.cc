@@ -50,7 +50,9 @@ Status lose_zone_and_recover(Cluster& cluster) {
   for (Member* member : lost) hangs ? member->pause() : member->crash(rng.chance(0.5));
   restarted.crash(rng.chance(0.5));
   restarted.start();
-  return order<log::RecoveryPlan>(cluster, log::plan_recovery);
+  return order<log::RecoveryPlan>(cluster, [](io::Loop& loop, log::Admin& admin, auto done) {
+    log::plan_recovery(loop, admin, false, std::move(done));
+  });
 }
 
 Status lose_log_and_rebuild(Cluster& cluster) {

@@ -306,7 +306,7 @@ void Leader::stream(Peer& peer) {
   while (peer.streaming && !peer.loading && peer.next <= last && peer.in_flight_bytes < kInFlightBytesMax &&
          peer.in_flight.size() < kInFlightAppendsMax) {
     if (const Position base = std::max(log.base().stamp.position, order); peer.next <= base) {
-      if (order > state_.trimmable) return;
+      if (order > std::max(state_.trimmable, checkpointed_)) return;
       state_.send(peer.address, Rebase{order == 0 ? log.base() : log.base_at(order)});
       probe(peer, base + 1);
     } else if (log.tail().has(peer.next)) {

@@ -51,6 +51,8 @@ class Leader {
   const std::vector<Peer>& peers() const { return peers_; }
   std::vector<Address> heard() const;  // the peers that answer
   Position stored_everywhere() const;
+  // By most data nodes. It stands in for what is trimmable, which is not known before the first commit of an epoch.
+  void set_checkpointed(Position position) { checkpointed_ = position; }
   // For entries on the replicas' disks, as far as any has been full.
   uint64_t least_room() const;
   uint64_t room_of_majority() const;
@@ -108,6 +110,7 @@ class Leader {
   std::vector<Peer> peers_;
   Address learner_;
   Position first_ = 0;
+  Position checkpointed_ = 0;
   Position synced_sent_before_ = 0;  // to any peer, before the peers last changed
   Instant handover_until_;
   Address successor_;

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "common/base/logging.h"
+#include "log/replica/recover.h"
 
 namespace lockstep::log {
 namespace {
@@ -304,10 +305,7 @@ Status Driver::recover(const Recover& request) {
   if (request.cluster != storage_.cluster() || request.term != state.term() || follows) return log_has_changed();
   ended_nodes_ = request.ended.value_or(std::vector<feed::Incarnation>());
   if (core_.leader() != nullptr && sequencer_ && !sequencer_->member_manager().a_witness_has_ended(ended_nodes_)) {
-    return absl::FailedPreconditionError(
-        "nothing was changed: the absent data nodes may only hang or be cut off, and could later vouch for a log that "
-        "lacks new writes. Stop one of them, or start the absent replicas. If those are gone for good, run `lockstep "
-        "replica remove` for each");
+    return absl::FailedPreconditionError(fmt::format("nothing was changed: {}", kAbsentNodesMayHang));
   }
   log_warning("recovering without the absent members, on an operator's order");
   if (core_.leader() == nullptr) core_.recover_no_sooner_than(std::max(state.recover_from, nodes_heard_by_));
@@ -408,8 +406,8 @@ Status Driver::remove_node(const RemoveNode& request) {
   const bool seated = core_.log().latest().find_seat(request.address) != nullptr;
   if (!seated && !core_.log().latest().in_crew(request.address)) {
     // A recovery may give up a committed entry that no node has seen and some replica lacks.
-    const Position kept =
-        std::max({core_.log().base().stamp.position, core_.state().shown, (*leader)->stored_everywhere()});
+    const Position kept = std::max(
+        {core_.log().base().stamp.position, core_.state().shown, sequencer_->member_manager().stored_everywhere()});
     if (kept >= core_.log().node_left_at()) return {};
     return absl::UnavailableError("another data node, or else every replica, must see the removal");
   }
@@ -464,6 +462,10 @@ Status Driver::change_replica(const ChangeReplica& request) {
     leader.set_learner(request.address);
     learner_until_ = env_.loop.now() + kLearnerKeptFor;
   } else {
+    if (std::ranges::count(leader.heard(), request.address) == 0 && sequencer_->member_manager().all_nodes_wait()) {
+      return absl::FailedPreconditionError(
+          "nothing was changed: the data nodes must first be admitted; see `lockstep recover --help`");
+    }
     std::erase(replicas, request.address);
   }
   size_t able = std::ranges::count(replicas, options_.address);

@@ -1,5 +1,6 @@
 // Three zones that are 30 to 80 ms apart, of which one is lost under load. The seed picks which, and how.
 // LOCKSTEP_SEEDS=FIRST:COUNT runs other seeds.
+#include "log/replica/recover.h"
 #include "testing/known_fault.h"
 #include "testing/log_story.h"
 #include "testing/seeds.h"
@@ -72,6 +73,40 @@ class LostZone : public lockstep::testing::LogStory {
     return cluster().poll_until([&] { return std::ranges::all_of(awaited, serves); }, limit - 200ms);
   }
   Status recover() { return cluster().recover(); }
+  Result<Bytes> service() {
+    return cluster().administer<Result<Bytes>>(
+        [&](Admin& admin, auto done) { await_service(world().machine("admin").loop(), admin, std::move(done)); });
+  }
+  // Each of those two zones has two nodes, and half of the replicas but for the one that stays.
+  void drop_one_and_hang_another(size_t replicas) {
+    begin({.replicas = replicas, .nodes = 4});
+    world().run_for(1s);
+    stays = leader();
+    for (size_t i = 1; i < replicas; ++i) (i % 2 == 1 ? returning : hanging).push_back(&replica(stays + i));
+    for (size_t i = 0; i < 4; ++i) (i < 2 ? returning : hanging).push_back(&cluster().node_machine(i));
+    for (sim::Machine* machine : returning) machine->kill();
+    world().run_for(7s);
+    for (sim::Machine* machine : hanging) {
+      machine->pause();
+      world().network().reset_all(machine->name());
+    }
+  }
+  void return_as_others_hang(size_t replicas) {
+    drop_one_and_hang_another(replicas);
+    for (sim::Machine* machine : returning) machine->start();
+    world().run_for(3s);
+  }
+  void swap_zones_beside_a_new_disk() {
+    for (sim::Machine* machine : returning) machine->kill();
+    replica(stays).kill();
+    replica(stays).disk().wipe();
+    replica(stays).start();
+    for (sim::Machine* machine : hanging) {
+      world().network().reset_all(machine->name());
+      machine->resume();
+      machine->start();
+    }
+  }
   void expect_all_to_serve_again() {
     bring_back(lost);
     EXPECT_TRUE(cluster().settles_within(15s)) << report();
@@ -79,6 +114,9 @@ class LostZone : public lockstep::testing::LogStory {
 
   size_t lost = GetParam() % kZones;
   std::vector<sim::DiskImage> old_disks;
+  size_t stays = 0;
+  std::vector<sim::Machine*> returning;
+  std::vector<sim::Machine*> hanging;
 };
 
 auto zone_seeds() {
@@ -228,7 +266,7 @@ TEST_P(LostZone, OneOrderAlsoAdmitsNodesWhoseMachinesHaveAllRestarted) {
 TEST_P(LostZone, OneAlsoAdmitsNodesThatWereDroppedAndReturnAsTheOthersDie) {
   begin({.nodes = 4});
   world().run_for(1s);
-  const size_t stays = leader();
+  stays = leader();
   replica(stays + 1).kill();
   for (const size_t i : {0, 1}) cluster().node_machine(i).kill();
   world().run_for(7s);
@@ -243,40 +281,46 @@ TEST_P(LostZone, OneAlsoAdmitsNodesThatWereDroppedAndReturnAsTheOthersDie) {
 
 // They would bear witness for the log of their own zone, once the third replica has a new disk.
 TEST_P(LostZone, ButNotWhileTheOthersMayOnlyHang) {
-  begin({.nodes = 4});
-  world().run_for(1s);
-  const size_t stays = leader();
-  const std::array returning{&replica(stays + 1), &cluster().node_machine(0), &cluster().node_machine(1)};
-  const std::array hanging{&replica(stays + 2), &cluster().node_machine(2), &cluster().node_machine(3)};
-  for (sim::Machine* machine : returning) machine->kill();
-  world().run_for(7s);
-  for (sim::Machine* machine : hanging) {
-    machine->pause();
-    world().network().reset_all(machine->name());
-  }
-  for (sim::Machine* machine : returning) machine->start();
-  world().run_for(3s);
+  return_as_others_hang(3);
   recover().IgnoreError();  // it gives the log a leader
+  EXPECT_THAT(service().status().message(), HasSubstr("nothing serves"));
   EXPECT_THAT(recover().message(), HasSubstr("may only hang"));
+  EXPECT_THAT(cluster().command(ChangeReplica{cluster().addresses()[(stays + 2) % 3], false}).message(),
+              HasSubstr("nothing was changed"));
   EXPECT_FALSE(cluster().settles_within(5s));
+  swap_zones_beside_a_new_disk();
+  EXPECT_TRUE(cluster().settles_within(15s)) << report();
+}
 
-  if (GetParam() % 2 == 0) {
-    // The way out that the refusal names. The command itself also waits for most nodes to checkpoint the change.
-    cluster().command(ChangeReplica{cluster().addresses()[(stays + 2) % 3], false}).IgnoreError();
-    EXPECT_TRUE(cluster().settles_within(5s)) << report();
-    for (const View gone : {"node2:7000", "node3:7000"})
-      EXPECT_EQ(cluster().command(RemoveNode{Bytes(gone)}), Status());
+TEST_P(LostZone, UnlessTheOperatorSaysThatTheyHaveEnded) {
+  return_as_others_hang(GetParam() % 2 == 0 ? 5 : 3);
+  EXPECT_EQ(cluster().recover(true), Status());
+  EXPECT_EQ(service().value_or(""), "The cluster goes on.");
+  ASSERT_TRUE(cluster().settles_within(5s)) << report();
+  if (GetParam() % 4 < 2) {
+    for (sim::Machine* machine : hanging) machine->power_off();
+    swap_zones_beside_a_new_disk();
+    EXPECT_FALSE(cluster().settles_within(15s));
     return;
   }
-  for (sim::Machine* machine : returning) machine->kill();
-  replica(stays).kill();
-  replica(stays).disk().wipe();
-  replica(stays).start();
-  for (sim::Machine* machine : hanging) {
-    world().network().reset_all(machine->name());
-    machine->resume();
+  for (const View gone : {"node2:7000", "node3:7000"}) EXPECT_EQ(cluster().command(RemoveNode{Bytes(gone)}), Status());
+  for (size_t i = 2; i < cluster().replicas(); i += 2) {
+    const raft::Address gone = cluster().addresses()[(stays + i) % cluster().replicas()];
+    EXPECT_EQ(cluster().command(ChangeReplica{gone, false}), Status());
   }
-  EXPECT_TRUE(cluster().settles_within(15s)) << report();
+}
+
+TEST_P(LostZone, TheRemovalOfAReplicaAdmitsNobodyUntilANodeHasSeenIt) {
+  drop_one_and_hang_another(3);
+  replica(stays + 1).start();
+  world().run_for(3s);
+  recover().IgnoreError();
+  cluster().command(ChangeReplica{cluster().addresses()[(stays + 2) % 3], false}).IgnoreError();
+  ASSERT_EQ(cluster().standing(stays)->replicas.size(), 2);
+  for (sim::Machine* machine : returning) machine->start();
+  EXPECT_FALSE(cluster().settles_within(5s));
+  EXPECT_EQ(cluster().recover(true), Status());
+  EXPECT_TRUE(cluster().settles_within(5s)) << report();
 }
 
 TEST_P(LostZone, NoOrderMakesAnEmptyDiskCount) {

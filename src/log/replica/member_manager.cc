@@ -120,6 +120,9 @@ raft::Confirmation MemberManager::vouch_for(raft::Confirmation confirmed) {
 }
 
 void MemberManager::work() {
+  // The first commit may need a replica that waits for this (raft::Leader::stream).
+  if (!leader().established() && core_.log().recovery_ordered_at() > 0)
+    leader().set_checkpointed(checkpointed_by_quorum());
   if (!leader().established() || leader().handing_over()) return;
   if (now() >= review_at_) {
     // Nobody was absent while this replica was paused, or its clock jumped.
@@ -128,7 +131,7 @@ void MemberManager::work() {
       unheard_since_.clear();
     }
     review_at_ = now() + kReviewInterval;
-    core_.set_shown(leader().stored_everywhere());
+    core_.set_shown(stored_everywhere());
     note_holders();
     find_trimmable();
     note_silences();
@@ -166,11 +169,33 @@ void MemberManager::vouch_for_restarts(std::span<const feed::Incarnation> ended)
   }
 }
 
+bool MemberManager::all_nodes_wait() const {
+  return unadmitted_ != UINT64_MAX && std::ranges::none_of(core_.log().latest().seats, [&](const auto& seat) {
+           return seat.second.may_serve() && census_.recent(seat.second, now()) != nullptr;
+         });
+}
+
+// The members would then still bear witness for the set of replicas that it was in.
+bool MemberManager::a_replica_left_unseen() const {
+  const raft::Log& log = core_.log();
+  const raft::State& state = core_.state();
+  const Position change = log.replicas_changed_at();
+  const auto has_change = [&](const raft::Copy& copy) { return copy.last.position >= change && log.holds(copy.last); };
+  return change > std::max(state.shown, state.trimmable) &&
+         std::ranges::any_of(log.latest().seats | std::views::values, &raft::Seat::admitted) &&
+         std::ranges::none_of(state.copies | std::views::values, has_change) &&
+         log.membership_at(change - 1).replicas.size() > log.latest().replicas.size();
+}
+
+Position MemberManager::stored_everywhere() const {
+  return a_replica_left_unseen() ? 0 : core_.leader()->stored_everywhere();
+}
+
 // A recovery needs at least one witness that has joined, and so it cannot overlook the very first members.
 void MemberManager::admit() {
   if (unadmitted_ == UINT64_MAX) return;
   const Position through = core_.log().has_admitted()
-                               ? std::max({core_.state().shown, leader().stored_everywhere(), last_vouched_start_})
+                               ? std::max({core_.state().shown, stored_everywhere(), last_vouched_start_})
                                : core_.log().commit();
   if (through < unadmitted_) return;
   leader().append(raft::Admit{through});
@@ -196,15 +221,19 @@ void MemberManager::note_holders() {
   newcomers_round_.reset();
 }
 
-void MemberManager::find_trimmable() {
-  if (!core_.log().controls_settled()) return;  // the majority is one of committed members
-  if (now() < trimming_paused_until_ || base_is_exposed_) return;
+Position MemberManager::checkpointed_by_quorum() const {
   const raft::Crew crew(core_.log());
   std::vector<Position> checkpoints;
   for (const auto& [address, checkpoint] : checkpoints_on_distinct_disks(crew)) checkpoints.push_back(checkpoint);
-  if (checkpoints.size() < crew.quorum()) return;
+  if (checkpoints.size() < crew.quorum()) return 0;
   std::ranges::sort(checkpoints, std::greater{});
-  core_.set_trimmable(checkpoints[crew.quorum() - 1]);
+  return checkpoints[crew.quorum() - 1];
+}
+
+void MemberManager::find_trimmable() {
+  if (!core_.log().controls_settled()) return;  // the majority is one of committed members
+  if (now() < trimming_paused_until_ || base_is_exposed_) return;
+  core_.set_trimmable(checkpointed_by_quorum());
 }
 
 // Writes wait meanwhile, or they would be acknowledged though only a minority of the nodes could ever apply them.
@@ -275,7 +304,7 @@ Status MemberManager::check_removal(View address, Instant heard_since) {
       fmt::format(
           "without {}, {} running node(s) would hold the data that the log has trimmed, and at least {} should{}",
           address, copies, needed,
-          dropped.empty() ? ""
+          dropped.empty() ? (staying < kCopiesMin ? ". To leave fewer, add --force" : "")
                           : fmt::format(". If they are gone for good, first remove {}", fmt::join(dropped, ", "))));
 }
 

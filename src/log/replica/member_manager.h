@@ -26,6 +26,9 @@ class MemberManager {
   // once one is known to have ended.
   bool a_witness_has_ended(std::span<const feed::Incarnation> ended) const;
   void vouch_for_restarts(std::span<const feed::Incarnation> ended);
+  bool all_nodes_wait() const;  // to be admitted, as far as they are in touch
+  // What every replica has, and so any recovery keeps. One that was removed counts until a data node has seen that.
+  Position stored_everywhere() const;
   void work();
   const feed::Outlook& outlook() const { return outlook_; }
   size_t leader_fanout() const;
@@ -47,6 +50,7 @@ class MemberManager {
   const feed::Vitals* believed(const raft::Seat& seat) const;
   bool has_held_copy(const raft::Seat& seat) const;
   std::map<View, Position> checkpoints_on_distinct_disks(const raft::Crew& crew) const;
+  bool a_replica_left_unseen() const;
   void admit();
   void note_holders();
   Duration silence_of(const raft::Seat& seat) const;
@@ -58,6 +62,7 @@ class MemberManager {
   void muster_crew();
   bool a_replica_is_lost() const;
   void drop_absent();
+  Position checkpointed_by_quorum() const;
   void find_trimmable();
   void watch_base();
   void watch_space();

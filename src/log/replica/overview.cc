@@ -73,7 +73,7 @@ std::vector<raft::Address> Overview::nodes_to_ask() const {
 
 void Overview::take_rates_from(const Overview& earlier, Duration elapsed) {
   if (leader_ == nullptr || earlier.leader_ == nullptr || leader_->term != earlier.leader_->term) return;
-  const auto rate = [&](uint64_t Counters::* counter) {
+  const auto rate = [&](uint64_t Counters::*counter) {
     return static_cast<double>(leader_->counters.*counter - earlier.leader_->counters.*counter) /
            std::chrono::duration<double>(elapsed).count();
   };
@@ -260,7 +260,9 @@ void Overview::explain_nodes(std::vector<Bytes>& problems) const {
        "for good run `lockstep remove-node`.");
   note(unadmitted,
        fmt::format("waiting to be admitted, which takes a running data node or else every replica.{}",
-                   leader_ != nullptr ? " For members whose machines have restarted, see `lockstep recover`." : ""));
+                   leader_ != nullptr
+                       ? " For members that were dropped or whose machines have restarted, see `lockstep recover`."
+                       : ""));
   note(by_state["unreachable"], leader_ != nullptr
                                     ? "not heard from. Restart, or if gone for good run `lockstep remove-node`."
                                     : "not heard from.");

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "log/replica/census.h"
 #include "log/replica/roll_call.h"
 
 namespace lockstep::log {
@@ -12,23 +13,42 @@ namespace {
 constexpr Duration kPatience = 3s;
 // A node that hangs seems in touch for a while, and a candidate that counted on it then waits for it in vain.
 constexpr Duration kCampaignsEndWithin = 10s;
+constexpr Duration kNodesServeWithin = 10s;
 
 constexpr View kNodesCondition =
     "Data nodes that have restarted must be on the directories on which they last ran, not on copies whose originals "
     "may still be running.\n";
 
+bool is_heard(const NodeStanding& node) { return node.vitals && node.silent_ms < Census::kUnreachableAfter / 1ms; }
+
 // It calls the members that this replica does not hear, and says what is known of them so far.
-Recover order_for(const Standing& replica, RollCall& roll_call) {
+RecoveryPlan plan_for(const raft::Address& address, const Standing& replica, Bytes account, RollCall& roll_call,
+                      bool absent_ended) {
+  std::vector<feed::Incarnation> ended;
+  std::vector<View> names;
   for (const NodeStanding& node : replica.nodes) {
-    if (std::ranges::count(replica.waiters, node.member.peer_address, &Waiter::address) == 0)
-      roll_call.call(node.member, replica.cluster);
+    if (std::ranges::count(replica.waiters, node.member.peer_address, &Waiter::address) > 0) continue;
+    roll_call.call(node.member, replica.cluster);
+    const RollCall::Response response = roll_call.response_of(node.member.peer_address);
+    const bool is_absent = response == RollCall::Response::kNone && !is_heard(node);
+    if (response == RollCall::Response::kRefusal || (absent_ended && is_absent)) {
+      ended.push_back(node.member.incarnation);
+      names.push_back(node.member.peer_address);
+    }
   }
+  account += kNodesCondition;
   Recover order{replica.cluster, replica.term};
-  if (replica.dialect >= 3) order.ended = roll_call.ended();
-  return order;
+  if (replica.dialect >= 3 && !ended.empty()) {
+    order.ended = std::move(ended);
+    account += fmt::format(
+        "These data nodes are taken to have ended: {}. If they are only paused, cut off or behind a firewall, writes "
+        "made from now on can be lost.\n",
+        fmt::join(names, ", "));
+  }
+  return {address, std::move(order), std::move(account)};
 }
 
-Result<RecoveryPlan> plan_admission(const Standing& leader, RollCall& roll_call) {
+Result<RecoveryPlan> plan_admission(const Standing& leader, RollCall& roll_call, bool absent_ended) {
   std::vector<raft::Address> waiting;
   for (const NodeStanding& node : leader.nodes) {
     const bool has_copy = std::ranges::any_of(leader.waiters, [&](const Waiter& waiter) {
@@ -37,9 +57,10 @@ Result<RecoveryPlan> plan_admission(const Standing& leader, RollCall& roll_call)
     if (!node.admitted && (node.holder || has_copy)) waiting.push_back(node.member.peer_address);
   }
   if (waiting.empty()) return failure("the log has a leader, so there is nothing to recover");
-  return RecoveryPlan{leader.address, order_for(leader, roll_call),
-                      fmt::format("These data nodes are admitted without the absent replicas: {}.\n{}",
-                                  fmt::join(waiting, ", "), kNodesCondition)};
+  return plan_for(
+      leader.address, leader,
+      fmt::format("These data nodes are to be admitted without the absent replicas: {}.\n", fmt::join(waiting, ", ")),
+      roll_call, absent_ended);
 }
 
 // One that has entries which `best` lacks. It may be in touch only with another replica.
@@ -54,8 +75,8 @@ std::optional<raft::Address> node_ahead_of(const Standing& best, const Survey& s
   return roll_call.node_ahead_of(best.last);
 }
 
-Result<RecoveryPlan> plan_from(const Survey& survey, RollCall& roll_call) {
-  if (const Standing* leader = leader_in(survey)) return plan_admission(*leader, roll_call);
+Result<RecoveryPlan> plan_from(const Survey& survey, RollCall& roll_call, bool absent_ended) {
+  if (const Standing* leader = leader_in(survey)) return plan_admission(*leader, roll_call, absent_ended);
   const Survey::value_type* chosen = nullptr;
   for (const auto& asked : survey) {
     const Result<Standing>& standing = asked.second;
@@ -79,12 +100,13 @@ Result<RecoveryPlan> plan_from(const Survey& survey, RollCall& roll_call) {
         "see `lockstep rebuild --help`",
         *ahead, fmt::join(best.awaited->replicas, ", "));
   }
-  return RecoveryPlan{
-      chosen->first, order_for(best, roll_call),
+  return plan_for(
+      chosen->first, best,
       fmt::format("The log of {} goes on from position {}, without {}.\n"
                   "Nothing is lost if each running replica is on the directory on which it last ran. If one was put "
-                  "back from a snapshot or a copy, writes that only absent members have are lost.\n{}",
-                  best.address, best.last.position, fmt::join(best.awaited->replicas, ", "), kNodesCondition)};
+                  "back from a snapshot or a copy, writes that only absent members have are lost.\n",
+                  best.address, best.last.position, fmt::join(best.awaited->replicas, ", ")),
+      roll_call, absent_ended);
 }
 
 // Neither a candidate nor its voters say whom they await.
@@ -95,14 +117,30 @@ bool shows_campaign(const Survey& survey) {
   });
 }
 
+bool has_serving_node(const Standing& leader) {
+  return std::ranges::any_of(leader.nodes, [](const NodeStanding& node) {
+    return node.admitted && is_heard(node) && node.vitals->report.state == feed::NodeState::kServing;
+  });
+}
+
+Result<Bytes> state_of_service(const Standing& leader) {
+  if (has_serving_node(leader)) return "The cluster goes on.";
+  if (std::ranges::any_of(leader.nodes, [](const NodeStanding& node) { return node.admitted && is_heard(node); }))
+    return "The log goes on, but the data nodes are still catching up; see `lockstep status`.";
+  if (std::ranges::all_of(leader.nodes, &NodeStanding::admitted))
+    return "The log goes on, but no data node is in touch; see `lockstep status`.";
+  return failure("the log has a leader, but no data node is admitted, so nothing serves: {}",
+                 leader.dialect >= 3 ? kAbsentNodesMayHang : "start the absent replicas, or upgrade the running ones");
+}
+
 }  // namespace
 
-void plan_recovery(io::Loop& loop, Admin& admin, Callback<void(Result<RecoveryPlan>)> done) {
+void plan_recovery(io::Loop& loop, Admin& admin, bool absent_ended, Callback<void(Result<RecoveryPlan>)> done) {
   admin.beware_of_strangers();
-  auto judge = [&loop, roll_call = std::make_shared<RollCall>(loop, admin.endpoint()),
+  auto judge = [&loop, absent_ended, roll_call = std::make_shared<RollCall>(loop, admin.endpoint()),
                 give_up_at = loop.now() + kPatience, settled_at = Instant::max(),
                 done = std::move(done)](const Survey& survey, bool last) mutable {
-    Result<RecoveryPlan> plan = plan_from(survey, *roll_call);
+    Result<RecoveryPlan> plan = plan_from(survey, *roll_call, absent_ended);
     // The replicas may only just have come within the nodes' reach.
     settled_at = plan.ok() ? std::min(settled_at, loop.now() + kNodesCallWithin) : Instant::max();
     if (plan.ok() && (roll_call->awaits_answers() || (leader_in(survey) == nullptr && loop.now() < settled_at)))
@@ -113,6 +151,15 @@ void plan_recovery(io::Loop& loop, Admin& admin, Callback<void(Result<RecoveryPl
     return true;
   };
   admin.survey_until(loop.now() + kCampaignsEndWithin, std::move(judge));
+}
+
+void await_service(io::Loop& loop, Admin& admin, Callback<void(Result<Bytes>)> done) {
+  admin.survey_until(loop.now() + kNodesServeWithin, [done = std::move(done)](const Survey& survey, bool last) mutable {
+    const Standing* leader = leader_in(survey);
+    if (!last && (leader == nullptr || !has_serving_node(*leader))) return false;
+    done(leader != nullptr ? state_of_service(*leader) : lack_of_leader(survey));
+    return true;
+  });
 }
 
 }  // namespace lockstep::log

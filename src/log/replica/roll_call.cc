@@ -14,7 +14,7 @@ bool is_refusal(const Status& cause) {
 }  // namespace
 
 void RollCall::call(const feed::Member& member, ClusterId cluster) {
-  const auto [callee, is_new] = callees_.try_emplace(member.peer_address, Callee{cluster, member.incarnation});
+  const auto [callee, is_new] = callees_.try_emplace(member.peer_address, Callee{cluster});
   if (!is_new) return;
   callee->second.call = std::make_unique<feed::ServiceCall>(loop_, endpoint_, member.peer_address,
                                                             static_cast<Listener&>(*this), wire::Service::kRing);
@@ -36,12 +36,13 @@ void RollCall::on_reply(feed::ServiceCall& call, feed::FromService reply, raft::
   Callee& callee = callees_.at(call.replica());
   if (const auto* node = std::get_if<feed::Caller>(&reply); node != nullptr && call.cluster() == callee.cluster)
     callee.last = node->claim();
+  callee.response = Response::kAnswer;
   callee.call.reset();
 }
 
 void RollCall::on_hung_up(feed::ServiceCall& call, const Status& cause) {
   Callee& callee = callees_.at(call.replica());
-  if (is_refusal(cause)) ended_.push_back(callee.incarnation);
+  if (is_refusal(cause)) callee.response = Response::kRefusal;
   callee.call.reset();
 }
 

@@ -16,14 +16,15 @@ class RollCall final : private feed::ServiceCall::Listener {
   bool awaits_answers() const;
 
   std::optional<raft::Address> node_ahead_of(raft::Stamp last) const;
-  const std::vector<feed::Incarnation>& ended() const { return ended_; }
+  enum class Response : uint8_t { kNone, kAnswer, kRefusal };
+  Response response_of(const raft::Address& callee) const { return callees_.at(callee).response; }
 
  private:
   struct Callee {
     ClusterId cluster = 0;
-    feed::Incarnation incarnation = 0;
     std::unique_ptr<feed::ServiceCall> call;  // until it has answered or failed
     raft::Stamp last;
+    Response response = Response::kNone;
   };
 
   void on_reply(feed::ServiceCall& call, feed::FromService reply, raft::Slice bulk) override;
@@ -32,7 +33,6 @@ class RollCall final : private feed::ServiceCall::Listener {
   io::Loop& loop_;
   wire::Endpoint& endpoint_;
   std::map<raft::Address, Callee> callees_;
-  std::vector<feed::Incarnation> ended_;
 };
 
 }  // namespace lockstep::log

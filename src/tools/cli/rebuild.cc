@@ -18,8 +18,9 @@ class Order : public Verb {
   }
 
  protected:
+  // `report` finds out what the order has achieved.
   template <typename Plan>
-  Result<int> give(auto make_plan, View success) {
+  Result<int> give(auto make_plan, auto report) {
     RETURN_IF_ERROR(process_.open());
     log::Admin admin(process_.env().loop, process_.endpoint(), process_.replicas());
     const auto plan =
@@ -30,7 +31,10 @@ class Order : public Verb {
     if (!confirmed_) return failure("nothing was changed; add --yes to go ahead");
     RETURN_IF_ERROR(
         process_.await<Status>([&](auto done) { admin.found(plan->replica, plan->order, std::move(done)); }));
-    fmt::print("{}\n", success);
+    const auto outcome =
+        process_.await<Result<Bytes>>([&](auto done) { report(process_.env().loop, admin, std::move(done)); });
+    if (!outcome.ok()) return outcome.status();
+    fmt::print("{}\n", *outcome);
     return 0;
   }
   bool confirmed() const { return confirmed_; }
@@ -42,7 +46,23 @@ class Order : public Verb {
 
 class Recover final : public Order {
  public:
-  Result<int> run() override { return give<log::RecoveryPlan>(log::plan_recovery, "The cluster goes on."); }
+  void declare(Flags& flags) override {
+    // Gains service from nodes that had been dropped (journal/recover-has-no-way-out.md). Off, as silence does not show
+    // that a node has ended. Turn it on once the absent machines are known to be off.
+    flags.toggle("--absent-ended", absent_ended_,
+                 "State that the data nodes which do not answer have ended, as when their machines are powered off. If "
+                 "they are only paused or cut off, later writes can be lost.");
+    Order::declare(flags);
+  }
+  Result<int> run() override {
+    const auto plan = [&](io::Loop& loop, log::Admin& admin, auto done) {
+      log::plan_recovery(loop, admin, absent_ended_, std::move(done));
+    };
+    return give<log::RecoveryPlan>(plan, log::await_service);
+  }
+
+ private:
+  bool absent_ended_ = false;
 };
 
 class Rebuild final : public Order {
@@ -51,7 +71,7 @@ class Rebuild final : public Order {
     const auto plan = [&](io::Loop& loop, log::Admin& admin, auto done) {
       log::plan_rebuild(loop, admin, confirmed(), std::move(done));
     };
-    return give<log::RebuildPlan>(plan, "The log is rebuilt.");
+    return give<log::RebuildPlan>(plan, [](io::Loop&, log::Admin&, auto done) { done(Bytes("The log is rebuilt.")); });
   }
 };
 

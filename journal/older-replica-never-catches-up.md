@@ -1,0 +1,13 @@
+# A replica of 0.4.0 that missed a `recover` could never make a majority
+
+Found by: a tester of the day's fixes (a model), on real processes. It came with [an earlier fix](older-replica-returns-after-the-order.md), and was in no release.
+
+**How it showed.** Long after a `recover`, the leader died and that replica returned. Two replicas and all nodes ran, and nothing served.
+
+**Cause.** It is sent the order only in a base, once the log is trimmable that far. A new epoch forgets what is trimmable, and a leader finds it again only after its first commit, which needed that replica.
+
+**Fix.** Until that commit, the leader goes by the checkpoints that the waiting nodes report, with the same quorum. It uses them for this base alone, and trims nothing.
+
+**What is left.** While too few nodes have checkpointed the order, as with two of four away, the replica still waits, and `status` does not say why. To send the base sooner would leave a replica without entries that the nodes of a later recovery may need.
+
+**Test.** `test_a_replica_of_0_4_0_that_missed_an_order_can_make_a_majority`.
