@@ -133,10 +133,8 @@ log::Survey LogCluster::survey() {
 }
 
 Status LogCluster::command(const log::AdminRequest& request) {
-  return administer<Status>([&](log::Admin& admin, auto done) {
-    admin.command(
-        request, [](View) {}, std::move(done));
-  });
+  return administer<Status>(
+      [&](log::Admin& admin, auto done) { admin.command(request, [](View) {}, std::move(done)); });
 }
 
 Status LogCluster::recover(bool absent_ended) {

@@ -73,7 +73,7 @@ std::vector<raft::Address> Overview::nodes_to_ask() const {
 
 void Overview::take_rates_from(const Overview& earlier, Duration elapsed) {
   if (leader_ == nullptr || earlier.leader_ == nullptr || leader_->term != earlier.leader_->term) return;
-  const auto rate = [&](uint64_t Counters::*counter) {
+  const auto rate = [&](uint64_t Counters::* counter) {
     return static_cast<double>(leader_->counters.*counter - earlier.leader_->counters.*counter) /
            std::chrono::duration<double>(elapsed).count();
   };

@@ -21,6 +21,15 @@ constexpr View kNodesCondition =
 
 bool is_heard(const NodeStanding& node) { return node.vitals && node.silent_ms < Census::kUnreachableAfter / 1ms; }
 
+bool a_node_needs_admission(const Standing& replica) {
+  const auto is_member = [&](const Waiter& waiter) {
+    return std::ranges::any_of(replica.nodes,
+                               [&](const NodeStanding& node) { return node.member.peer_address == waiter.address; });
+  };
+  return !std::ranges::all_of(replica.nodes, &NodeStanding::admitted) ||
+         !std::ranges::all_of(replica.waiters, is_member);
+}
+
 // It calls the members that this replica does not hear, and says what is known of them so far.
 RecoveryPlan plan_for(const raft::Address& address, const Standing& replica, Bytes account, RollCall& roll_call,
                       bool absent_ended) {
@@ -38,7 +47,7 @@ RecoveryPlan plan_for(const raft::Address& address, const Standing& replica, Byt
   }
   account += kNodesCondition;
   Recover order{replica.cluster, replica.term};
-  if (replica.dialect >= 3 && !ended.empty()) {
+  if (replica.dialect >= 3 && !ended.empty() && (absent_ended || a_node_needs_admission(replica))) {
     order.ended = std::move(ended);
     account += fmt::format(
         "These data nodes are taken to have ended: {}. If they are only paused, cut off or behind a firewall, writes "
