@@ -217,6 +217,21 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [After a skip, a script wrote to another field, and the restore exited with 0](skip-overlooks-other-fields.md)
 - [One kill of an export stopped the standby for as long as a leaderboard took to copy](standby-stalls-after-a-kill.md)
 - [`--flush` with a shard's file deleted a shard of which there was no sample](shard-guard-misses-unrecorded-keys.md)
+- [`changes --from` resumed in a restored cluster's other history](changes-resume-after-a-restore.md)
+- [A following backup reported itself fresh with a damaged file](damaged-backup-reports-itself-fresh.md)
+- [The steps for lost nodes failed while a replica was down](empty-node-frees-no-writes.md)
+- [With `--replace`, a key that had expired in the file deleted the live one](expired-key-replaces-a-live-one.md)
+- [An export guessed which commands had failed when their reply was lost](export-guesses-what-failed.md)
+- [An export kept the effect of an operation that the nodes skipped](export-resumes-past-a-skip.md)
+- [An export said "has every write" of a target that lacked keys](export-trusts-a-restarted-target.md)
+- [Getting back a few keys also brought back old functions](few-keys-roll-back-functions.md)
+- [A following import wrote on after another's `--flush`](follower-writes-after-a-flush.md)
+- [An import flushed the cluster for a file that could never fit](import-asks-a-loading-node.md)
+- [`--flush` still deleted a small shard that 0.5.0 or `--follow` had brought in](shard-guard-misses-small-shards.md)
+- [Shards that were imported side by side ended each other](shards-end-each-other.md)
+- [After a skip, a script wrote another value, and the restore exited with 0](skip-overlooks-other-values.md)
+- [A source's flush deleted a key that was no longer the source's](sources-flush-deletes-a-reused-name.md)
+- [Tools repeated secrets that were given in other forms](tools-repeat-secrets-in-other-forms.md)
 
 ### Client libraries and cluster mode
 
@@ -281,6 +296,13 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [A write of the Node.js wrapper overtakes those that were refused (open)](node-wrapper-is-overtaken.md)
 - [A node closed a watching connection, and its EXEC ran unguarded](watching-connection-is-closed.md)
 - [A malformed transaction left its watch behind](malformed-transaction-leaves-its-watch.md)
+- [A WATCH that succeeded made up for another that was refused](later-watch-hides-a-refused-one.md)
+- [An outage of the log left live watches behind](log-outage-leaves-watches-behind.md)
+- [Other keys' removals discarded a watch of an absent key](other-removals-discard-a-watch.md)
+- [Programs at one address used up each other's warning after MOVED](programs-use-up-each-others-warning.md)
+- [Sentinels and the slot map gave TRYAGAIN beside a large job](sentinels-wait-behind-a-long-write.md)
+- [The Python wrapper's pipeline lacked redis-py's attributes](wrappers-pipeline-lacks-attributes.md)
+- [The wrappers retried a script's own error](wrappers-retry-a-scripts-error.md)
 
 ### Upgrades
 
@@ -294,6 +316,7 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [The chart's way to grow a volume kept every member from starting](chart-sets-a-setting-twice.md)
 - [`helm upgrade` could take down a majority of the replicas](chart-upgrade-takes-down-a-majority.md)
 - [The chart wrote numbers as floats](chart-writes-numbers-as-floats.md)
+- [A node of 0.4.0 that missed the upgrade waits for ever](old-node-waits-for-ever.md)
 
 ### Scripts
 
@@ -402,6 +425,30 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [A rebuild's entry was earlier than a barrier](rebuild-goes-back-on-a-barrier.md)
 - [`recover` gave up during a campaign that could not be won](recover-gives-up-during-a-campaign.md)
 - [Keys expired early when a writer's machine stood still with the leader's](witness-stands-still-with-the-leader.md)
+- [Two clocks that were wrong in turn within an election made a majority](clocks-wrong-in-turn-in-an-election.md)
+- [A copy of a stopped node's directory took that node's place](copy-takes-a-stopped-nodes-place.md)
+- [A replica ended when it could not remove a trimmed segment](failed-unlink-ends-a-replica.md)
+- [Replicas that had lost power could not go back to 0.4.0](going-back-after-a-power-loss.md)
+- [A leader whose trimming hung went on leading](leader-with-a-hung-trim.md)
+- [A long log used up a replica's descriptors](long-log-uses-up-the-descriptors.md)
+- [Look-ups of one lost name kept members from dialling any](lost-name-server-blocks-all-dialling.md)
+- [A node kept a misrouted call that looked like one to an alias](misrouted-call-passes-for-an-alias.md)
+- [A missing list of the crew passed for an empty one](missing-crew-file.md)
+- [A replica of 0.4.0 that missed a `recover` could never make a majority](older-replica-never-catches-up.md)
+- [A replica of 0.4.0 that returned after `recover` let in a node with given-up writes](older-replica-returns-after-the-order.md)
+- [A node forgot its label or origin after one failed call](origin-ignores-disk-errors.md)
+- [A read error of 300 ms ended a replica](passing-read-error-stops-a-replica.md)
+- [Quick moves left a phantom member, or kept a recovery waiting](quick-moves-lose-the-trail.md)
+- [A rebuild revived a removal](rebuild-revives-a-removal.md)
+- [`recover` left no sound way out of a silent zone](recover-has-no-way-out.md)
+- [`recover` took a node's silence for evidence](recover-takes-silence-for-evidence.md)
+- [A recovery waited for a witness at an address that it had left](recovery-awaits-a-witness-that-has-moved.md)
+- [Far replicas split the vote twice](refused-vote-looks-like-a-dead-line.md)
+- [Between regions, a replica's clean restart gave clients errors](restart-of-a-far-replica-gives-errors.md)
+- [Losing the restored node during the first copy lost the writes since](restored-node-is-the-only-copy.md)
+- [A small replica kept out rebooted nodes that had also moved](small-replica-keeps-moved-nodes-out.md)
+- [A replica's own `--log` made another cluster's replicas pass for its former ones](strangers-own-list-vouches-for-it.md)
+- [A write that waited for room took the reserve, and the replica ended](waiting-write-takes-the-reserve.md)
 
 ### Users and settings
 
@@ -418,6 +465,7 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [ONCE took a weak hash for an identity](once-takes-a-weak-hash-for-an-identity.md)
 - [A user got NOPERM for a channel, and went on hearing it](revoked-subscriber-keeps-listening.md)
 - [MONITOR showed the password in a SENTINEL command](monitor-shows-sentinel-password.md)
+- [A certificate file that was cut short came into force](half-a-certificate-chain.md)
 
 ### Subscribers and client caches
 
@@ -437,6 +485,8 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [A tracking client was not told of the changes that its node had skipped](broadcast-misses-a-gap.md)
 - [A broadcast invalidation overtook an older reply](broadcast-overtakes-an-old-reply.md)
 - [UNSUBSCRIBE dropped messages that had been counted for the subscriber](unsubscribe-drops-messages.md)
+- [One subscriber's patterns got every PUBLISH refused](huge-patterns-stop-publishing.md)
+- [A restarted node's subscribers were counted twice](restarted-nodes-subscribers-count-twice.md)
 
 ### Pipelines, refusals and blocking commands
 
@@ -493,6 +543,24 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [A dead node's waiter slowed its key for good](dead-nodes-waiter-slows-its-key.md)
 - [A slow pipeline of large values was closed in its middle](pipeline-of-large-values-is-closed.md)
 - [An outage of over 8 s closed a pipeline of large values](long-outage-closes-a-pipeline.md)
+- [Stuck clients that a node had closed kept their places](closed-clients-keep-their-places.md)
+- [Sharing the window among costly pipelines: tried, and not kept](costly-pipelines-share-the-window.md)
+- [A crowd of large replies crawled through the spool](crowd-crawls-through-the-spool.md)
+- [A crowd of INFO took up to 18 s beside busy threads](crowd-of-info-holds-the-threads.md)
+- [A crowd of one wide script was refused if it drew](crowd-that-draws-is-refused.md)
+- [A long write stopped all reads if its node died](dead-sender-of-a-long-write.md)
+- [A node whose store could not write closed on running writes](failed-store-closes-on-writes.md)
+- [A hung disk held back replies that were still in memory](hung-spool-holds-replies.md)
+- [Pipelined large writes were refused one at a time](large-writes-are-refused-one-by-one.md)
+- [Writes were answered after 2 s at the end of a large job, and on a slow node](late-replies-on-a-busy-loop.md)
+- [A pipeline that paused, or had a packet for each command, was closed in its middle](paused-pipeline-is-closed.md)
+- [A node that was paused amid a large write put others' writes in doubt](paused-sender-holds-the-turn.md)
+- [SET, RENAME or FLUSHDB behind a push took a waiter's element](replacing-a-key-passes-a-waiter.md)
+- [Reruns of reads held up all writes](reruns-of-reads-hold-up-writes.md)
+- [A job that was sent again began anew each time](resent-job-begins-anew.md)
+- [A node that stopped dropped replies that were still being read](stopping-node-drops-a-slow-reader.md)
+- [A blocked XREAD missed an entry that was deleted at once](stream-reader-misses-a-deleted-entry.md)
+- [A watching connection was closed at a blocking pop, or at a repeated WATCH](watching-connection-is-closed-at-a-pop.md)
 
 ### Copies, disks and catching up
 
@@ -531,6 +599,12 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [A donor held its index twice, and passed `--memory`](snapshot-holds-the-index-twice.md)
 - [In a full and busy cluster, no node would be a donor](busy-donors-all-decline.md)
 - [One slow node made a large job stop all writes for three times as long](slow-node-holds-commits.md)
+- [An outgrown node ended because its donors were busy](busy-donors-end-an-outgrown-node.md)
+- [A node came back cold after a crash, or after two restarts](crash-forgets-hot-keys.md)
+- [A disputed directory brought back a tie that had been settled](disputed-directory-revives-a-tie.md)
+- [Any file that could not be opened ended its member at every start](file-that-cannot-be-opened.md)
+- [A node copied everything because its only neighbour was new](new-node-in-zone-forces-whole-copy.md)
+- [A salvage deleted sound tables after one failed call](salvage-deletes-sound-tables.md)
 
 ### Commands, cold data and memory
 
@@ -588,3 +662,10 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [One `ZUNIONSTORE` took its node past its memory](results-held-several-times.md)
 - [The promised union of a million members was too much work](union-of-a-million-is-refused.md)
 - [A node whose tables were all damaged went out of service twice](wide-damage-takes-two-repairs.md)
+- [Chains of scripts left a slower node behind](chains-leave-a-slow-node-behind.md)
+- [A pipelined DBSIZE got INDOUBT as keys expired](dbsize-in-doubt-as-keys-expire.md)
+- [Endless scripts of flushes or searches ran for too long](flushes-and-searches-cost-too-little.md)
+- [A slow MATCH held up its node](long-match-holds-up-the-node.md)
+- [A script on a huge board bounced for ever](preflight-is-charged-more-than-its-write.md)
+- [Scans passed absent keys for nothing](scans-pass-absent-keys.md)
+- [A read's snapshot was revoked before it could be read](snapshot-is-revoked-before-it-is-read.md)
