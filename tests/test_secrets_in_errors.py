@@ -31,6 +31,8 @@ def test_a_server_that_quotes_the_login(make_cluster, tmp_path):
         "status --log 127.0.0.1:1:{secret}",
         "status --log {secret}@127.0.0.1",
         "status --log 127.0.0.1:1 --secret-file {secret}",
+        "status --log 127.0.0.1:1 --secret-file /{secret}",
+        "import --check --from localhost,password={secret}",
         "import --check --from 127.0.0.1:1,password={secret}",
         "import --check --from {file} --from-password-file {secret}",
         "status --secret={secret}",
@@ -45,7 +47,15 @@ def test_a_secret_in_the_wrong_place(tmp_path, words):
     assert result.returncode != 0 and result.stderr and SECRET not in result.stdout + result.stderr
 
 
-def test_an_export_does_not_name_a_file_after_a_login(shared_cluster, tmp_path, monkeypatch):
+@pytest.mark.parametrize("form", ["ann:{1}@{0}", "{0}:{1}", "{0}/0?auth={1}", "{0};{1}", "localhost,password={1}"])
+def test_an_export_does_not_name_a_file_after_a_login(shared_cluster, tmp_path, monkeypatch, form):
     monkeypatch.chdir(tmp_path)
-    result = lockstep("export", *shared_cluster.admin_flags, "--to", f"ann:{SECRET}@{shared_cluster.nodes[0].address}")
+    result = lockstep(
+        "export", *shared_cluster.admin_flags, "--to", form.format(shared_cluster.nodes[0].address, SECRET)
+    )
     assert result.returncode == 2 and SECRET not in result.stdout + result.stderr + str(list(tmp_path.iterdir()))
+
+
+def test_a_name_with_a_time_of_day_is_a_file(shared_cluster, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    lockstep("export", *shared_cluster.admin_flags, "--to", "dump-2031-05-17T09:30:00+00:00.rdb", check=True)

@@ -5,9 +5,14 @@
 
 namespace lockstep {
 
-// Whether what was given for an address has the form of a URL or of `user:password@host`, and so must not be repeated.
+// As in `host,password=...`, which some clients take.
+inline bool has_password_option(View address) {
+  return address.find("password=") != View::npos || address.find("Password=") != View::npos;
+}
+
+// Whether what was given for an address has that form, or a URL's, or is `user:password@host`. It must not be repeated.
 inline bool may_hold_password(View address) {
-  return address.find("://") != View::npos || address.find('@') != View::npos;
+  return address.find("://") != View::npos || address.find('@') != View::npos || has_password_option(address);
 }
 
 // What may be shown of a faulty address. Some clients take a password behind the port, so it ends where that does.

@@ -3,6 +3,7 @@
 
 #include <absl/strings/str_split.h>
 
+#include "common/base/passwords.h"
 #include "common/io/address.h"
 #include "tools/cli/access.h"
 #include "tools/cli/following.h"
@@ -18,8 +19,13 @@ bool names_server(View target) {
   if (target.starts_with('/') || target.starts_with('.')) return false;
   const size_t at = target.rfind('@');
   if (at != View::npos && target.find(':') < at) return true;
+  if (has_password_option(target)) return true;
   target.remove_prefix(at + 1);
-  return io::Address::parse(target.substr(0, target.find(','))).ok();
+  const size_t colon = target.find(':', target.starts_with('[') ? target.find(']') : 0);
+  if (colon == View::npos) return false;
+  const size_t end = target.find_first_of(":,;/? ", colon + 1);
+  const bool is_time_of_day = end == colon + 3;  // as in dump-09:30:00.rdb
+  return !is_time_of_day && io::Address::parse(target.substr(0, end)).ok();
 }
 
 class Export final : public Verb {

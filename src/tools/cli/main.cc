@@ -118,6 +118,7 @@ class Program {
   }
 
   // What was given for a secret's file may be the secret itself, unless that file or its directory exists.
+  // The root does not count, since base64 can start with a slash.
   Bytes without_secrets(const Status& status) const {
     const View error = message_of(status);
     if (is_misuse(status)) return Bytes(error);
@@ -126,7 +127,8 @@ class Program {
       if (!flag.ends_with("password-file") && !flag.ends_with("secret-file") && !flag.ends_with("key-file")) continue;
       for (const std::filesystem::path path : option->results()) {
         std::error_code ignored;
-        if (!exists(path, ignored) && !exists(path.parent_path(), ignored) && error.find(path.native()) != View::npos)
+        const bool has_directory = path.parent_path().has_relative_path() && exists(path.parent_path(), ignored);
+        if (!exists(path, ignored) && !has_directory && error.find(path.native()) != View::npos)
           return fmt::format("{} takes the name of a file, and there is no such file", flag);
       }
     }
