@@ -14,6 +14,9 @@ The key was restored with its deadline, which had passed.
 
 Such a key is left out, by the cluster's clock. With `--follow` it is not, since the source may yet put off its deadline.
 
-## Test
+A second tester (a model) found that a hash whose fields had all expired still deleted the live key. Such fields are now left out too, and a hash with no others sends nothing. It is still counted among the imported keys.
+The first fix also [left half a key](import-keeps-half-a-key.md).
 
-`test_a_key_that_has_expired_in_the_file_replaces_nothing`.
+## Tests
+
+`test_a_key_that_has_expired_in_the_file_replaces_nothing` and `test_a_hash_whose_fields_have_expired_replaces_nothing`.

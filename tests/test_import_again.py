@@ -84,13 +84,49 @@ def saved_list(redis_server: RedisServer) -> Path:
     return redis_server.directory / "dump.rdb"
 
 
-def interrupt(cluster: Cluster, tmp_path: Path, *command: object) -> Relay:
-    """Runs an import until a piece of its list is on its way, and kills it."""
-    relay = Relay(cluster.nodes[0], b"EXTEND")
+def interrupt(cluster: Cluster, tmp_path: Path, *command: object, word: bytes = b"EXTEND") -> Relay:
+    """Runs an import until a piece of its key is on its way, and kills it."""
+    relay = Relay(cluster.nodes[0], word)
     with Process([*command, "--to", relay.address], tmp_path / "first.log") as first:
         wait_until(lambda: relay.kept)
         first.kill()
     return relay
+
+
+def large_value(kind: str, field_deadline: int = -1) -> bytes:
+    """As an RDB file has it, under the name `large`."""
+    count = 17 << 20 if kind == "string" else len(JOBS)
+    start = b"\5large\x80" + count.to_bytes(4, "big")
+    if kind != "timed hash":
+        return b"\0" + start + b"x" * count if kind == "string" else b"\1" + start + b"\1x" * count
+    deadline = field_deadline.to_bytes(8, "little", signed=True)
+    return b"\x16" + start + b"".join(b"\5%05d\1x%s" % (job, deadline) for job in JOBS)
+
+
+def file_of(tmp_path: Path, value: bytes, deadline: int) -> Path:
+    file = tmp_path / "large.rdb"
+    file.write_bytes(b"VALKEY080\xfe\0\xfc" + deadline.to_bytes(8, "little") + value + b"\xff" + bytes(8))
+    return file
+
+
+@pytest.mark.parametrize("kind", ["list", "string", "timed hash"])
+def test_no_part_of_a_key_outlives_its_deadline(make_cluster, tmp_path, kind):
+    cluster, deadline = make_cluster(logs=1, nodes=1), 1 << 42
+    expired = file_of(tmp_path, large_value(kind), 1)
+    lockstep("import", "--from", expired, "--to", addresses(cluster), check=True)
+    assert cluster.client()("EXISTS", "large") == 0
+    command = [PROGRAM, "import", "--from", file_of(tmp_path, large_value(kind), deadline)]
+    interrupt(cluster, tmp_path, *command, word=b"x" * 100 if kind == "string" else b"EXTEND").deliver()
+    assert cluster.client()("PEXPIRETIME", "large") == deadline
+
+
+def test_a_hash_whose_fields_have_expired_replaces_nothing(make_cluster, tmp_path):
+    cluster = make_cluster(logs=1, nodes=1)
+    cluster.client()("HSET", "large", "field", "live")
+    for field_deadline, length in (1, 1), (1 << 42, len(JOBS)):
+        file = file_of(tmp_path, large_value("timed hash", field_deadline), 1 << 42)
+        lockstep("import", "--from", file, "--to", addresses(cluster), "--replace", check=True)
+        assert cluster.client()("HLEN", "large") == length
 
 
 @pytest.mark.parametrize("again", ["same file", "other file", "server", "same name"])

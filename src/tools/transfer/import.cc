@@ -75,11 +75,12 @@ class Loader final : public rdb::FileSink {
   rdb::ValueSink& key(const rdb::Key& key) override {
     const bool is_rejected = inspector_.rejects(number_++);
     // The source no longer has such a key, so it replaces nothing. But a follower may yet hear of a later deadline.
-    if (options_.replace && !options_.follow && key.deadline && *key.deadline < lanes_[0].uploader.cluster_time())
-      return discard_;
+    const auto now =
+        options_.replace && !options_.follow ? std::optional(lanes_[0].uploader.cluster_time()) : std::nullopt;
+    if (now && key.deadline && *key.deadline < *now) return discard_;
     if (is_rejected) return leave_out(key);
     Pieces& pieces = lanes_[keys++ % kLanes].pieces;
-    pieces.key(key);
+    pieces.key(key, now);
     return pieces;
   }
   void unsupported(View /*what*/, bool /*of_key*/) override {}

@@ -35,14 +35,23 @@ Pieces::Pieces(const Limits& limits, Send send, SourceKeys* noted, Task after_ea
 Pieces::Pieces(Uploader& uploader, SourceKeys* noted, Task after_each)
     : Pieces(
           uploader.limits(),
-          [&uploader](int database, resp::Args args, size_t elements) { uploader.add(database, args, elements); },
+          [&uploader](int database, resp::Args args, size_t elements, Manner manner) {
+            if (manner == Manner::kTiedToLast) uploader.tie_next();
+            uploader.add(database, args, elements);
+            if (manner == Manner::kKeyMayBeGone) uploader.excuse_missing_key();
+          },
           noted, std::move(after_each)) {}
 
-void Pieces::send(std::initializer_list<View> args, size_t elements) {
-  send_(static_cast<int>(key_.database), resp::Args(args), elements);
+void Pieces::send(std::initializer_list<View> args, size_t elements, Manner manner) {
+  send_(static_cast<int>(key_.database), resp::Args(args), elements, manner);
 }
 
-void Pieces::key(const rdb::Key& key) {
+void Pieces::tie_deadline() {
+  if (key_.deadline) send({"PEXPIREAT", key_.name, IntegerText(*key_.deadline).view()}, 1, Manner::kTiedToLast);
+}
+
+void Pieces::key(const rdb::Key& key, std::optional<UnixMs> now) {
+  now_ = now;
   key_ = key;
   if (key_.deadline) key_.deadline = std::max<UnixMs>(*key_.deadline, 1);
 }
@@ -68,6 +77,7 @@ void Pieces::start(rdb::Type type, bool timed) {
 void Pieces::begin_piece() { timed_ ? writer_.begin_timed_hash() : writer_.begin(type_); }
 
 void Pieces::timed_field(View field, View value, UnixMs deadline) {
+  if (now_ && deadline != keyspace::kNoDeadline && deadline < *now_) return;
   make_room();
   elements_ += kElementsPerTimedField;
   writer_.timed_field(field, value, deadline);
@@ -82,20 +92,20 @@ void Pieces::element(View element, View detail) {
   if (element.size() > whole_string_bytes_max_) return send_long_string(element);
   const IntegerText deadline(key_.deadline.value_or(0));
   const std::array<View, 5> set = {"SET", key_.name, element, "PXAT", deadline.view()};
-  send_(static_cast<int>(key_.database), resp::Args(set).first(key_.deadline ? 5 : 3), 1);
+  send_(static_cast<int>(key_.database), resp::Args(set).first(key_.deadline ? 5 : 3), 1, Manner::kPlain);
 }
 
 // Its last byte gives it its length, so the empty stretches of a bitmap need not be sent.
 void Pieces::send_long_string(View value) {
   const auto send_part = [&](size_t offset, View part) {
     send({"SETRANGE", key_.name, IntegerText(static_cast<int64_t>(offset)).view(), part});
+    tie_deadline();
   };
   send({"DEL", key_.name});
   send_part(value.size() - 1, value.substr(value.size() - 1));
   for (size_t offset = 0; (offset = value.find_first_not_of('\0', offset)) != View::npos; offset += piece_bytes_) {
     send_part(offset, value.substr(offset, piece_bytes_));
   }
-  if (key_.deadline) send({"PEXPIREAT", key_.name, IntegerText(*key_.deadline).view()});
 }
 
 void Pieces::entry(streams::Id id, std::span<const View> strings) {
@@ -145,29 +155,30 @@ void Pieces::group(const rdb::Group& group) {
 
 void Pieces::make_room() {
   if (elements_ == 0 || (elements_ < piece_elements_ && writer_.bytes() < piece_bytes_)) return;
-  send_piece(false);
+  send_piece();
   begin_piece();
   totals_.length = 0;
   totals_written_ = false;
 }
 
-void Pieces::send_piece(bool last) {
+void Pieces::send_piece() {
   const IntegerText deadline(key_.deadline.value_or(0));
   close_entries();
   writer_.end();
   const Bytes payload = writer_.take_payload();
+  if (elements_ == 0 && timed_ && now_) return;
   // Valkey can have an empty hash, if it was copied when its fields had expired. Old releases of Redis saved others.
   if (elements_ == 0 && type_ != rdb::Type::kStream) return send({"DEL", key_.name});
   if (std::exchange(first_piece_, false)) {
-    send({"RESTORE", key_.name, last ? deadline.view() : "0", payload, "REPLACE", "ABSTTL"}, elements_);
+    send({"RESTORE", key_.name, deadline.view(), payload, "REPLACE", "ABSTTL"}, elements_);
   } else {
-    send({"LOCKSTEP", "EXTEND", key_.name, payload}, elements_);
-    if (last && key_.deadline) send({"PEXPIREAT", key_.name, deadline.view()});
+    send({"LOCKSTEP", "EXTEND", key_.name, payload}, elements_, key_.deadline ? Manner::kKeyMayBeGone : Manner::kPlain);
+    if (timed_) tie_deadline();  // only such a piece creates a key that is missing
   }
   elements_ = 0;
   after_each_();
 }
 
-void Pieces::end() { type_ == rdb::Type::kString ? after_each_() : send_piece(true); }
+void Pieces::end() { type_ == rdb::Type::kString ? after_each_() : send_piece(); }
 
 }  // namespace lockstep::transfer

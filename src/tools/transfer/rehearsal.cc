@@ -2,6 +2,7 @@
 
 #include "common/base/check.h"
 #include "common/base/logging.h"
+#include "node/commands/arguments.h"
 #include "node/machine/runner.h"
 
 namespace lockstep::transfer {
@@ -73,8 +74,11 @@ Rehearsal::Rehearsal(Errand& errand, const Limits& limits, Inspector& inspector,
       inspector_(inspector),
       stage_(std::make_unique<Stage>(errand.env(), limits)),
       pieces_(
-          limits, [this](int database, resp::Args args, size_t /*elements*/) { run(database, args); }, nullptr,
-          std::move(tick)) {}
+          limits,
+          [this](int database, resp::Args args, size_t /*elements*/, Pieces::Manner /*manner*/) {
+            run(database, args);
+          },
+          nullptr, std::move(tick)) {}
 
 Rehearsal::~Rehearsal() = default;
 
@@ -112,7 +116,7 @@ void Rehearsal::run(int database, resp::Args args) {
   size_.add(stage_->total());
   size_.subtract(before);
   ++commands_;
-  if (!error) return;
+  if (!error || (is_extension && key_->deadline && *error == commands::kNoSuchKey)) return;
   size_ = size_before_key_;
   key_ ? inspector_.reject_key(number, *key_, *error) : inspector_.reject_library(number, args.back(), *error);
 }

@@ -5,6 +5,7 @@
 #include "common/base/logging.h"
 #include "common/base/numbers.h"
 #include "common/io/address.h"
+#include "node/commands/arguments.h"
 #include "node/data/keyspace/catalog.h"
 #include "node/machine/once.h"
 #include "tools/transfer/effect.h"
@@ -347,6 +348,7 @@ void Uploader::settle(Commands commands, Attempt attempt) {
 }
 
 void Uploader::report(const Command& command, const resp::Value& reply) {
+  if (command.may_miss_key && reply.text == commands::kNoSuchKey) return;
   if (reply.type != resp::Type::kError && !command.watched) return;
   const std::vector<View> args = arguments_of(command.encoded);
   if (report_) return report_(command.database, args, reply);

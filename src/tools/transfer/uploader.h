@@ -52,6 +52,7 @@ class Uploader {
     next_bond_ = Bond::kNone;
   }
   void tie_next() { next_bond_ = Bond::kTied; }  // to the last command: both are applied at once, or both fail
+  void excuse_missing_key() { gathered_.back().may_miss_key = true; }  // is no failure of the command just added
 
   const Limits& limits() const { return limits_; }  // as they were at the start
   UnixMs cluster_time() const { return errand_.env().loop.wall_ms() - clock_error_; }
@@ -70,6 +71,7 @@ class Uploader {
     int database;
     bool watched;
     Bytes encoded;
+    bool may_miss_key = false;
   };
   using Commands = std::span<const Command>;
   struct Attempt {
