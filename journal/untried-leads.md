@@ -58,7 +58,6 @@ These earlier sightings, which were never explained, **did not reproduce** on 0.
 ## Tools
 
 - 0.5.0's export ignores the bookmark's new words, so going back in the middle of a staged write would add the rest to the old value. Going forward in the middle of a write asks for 0.5.0, which may be unable to follow an upgraded cluster.
-- *Seen:* `restore --time` refuses a time that a following backup covered, if the log was idle from before then until the backup ended. `check_range` goes by the last entry's time.
 - A full standby may have no room for a key that is staged again after a kill.
 - *Seen once:* `changes --memory 64mb` peaked at 117 MB, and took 87 s in place of 21, on a larger node's scripts. It also makes a checkpoint for each entry that restores a trimmed stream with pending entries.
 - *0.5.0:* `import --follow` has 256 KB in flight, so between regions it takes under 2 MB/s. It repairs keys in doubt only when it is level, which behind a busy source is never.

@@ -176,6 +176,26 @@ def test_going_back_to_just_before_a_mistake(cluster, restore, tmp_path):
     assert steps() == [b"too late"]
 
 
+def test_a_time_after_the_last_write_can_be_restored(cluster, tmp_path):
+    backup, node = tmp_path / "backup", tmp_path / "node"
+    command = ["restore", "--from", backup, "--dir", node, "--rdb", tmp_path / "dump.rdb", "--time"]
+
+    def is_restored_with_no_later_entry():  # the cluster itself writes one now and then
+        shutil.rmtree(node, ignore_errors=True)
+        time.sleep(0.5)
+        moment = datetime.now(timezone.utc).isoformat()
+        position = wait_until(lambda: re.search(r"restored position (\d+)", lockstep(*command, moment).stdout))[1]
+        return f" to {position} (" in refusal(*command, "2200-01-01T00:00:00Z")
+
+    with following(cluster, backup) as follower:
+        wait_until(lambda: "following" in follower.output())
+        cluster.client()("SET", "gold", "plenty")
+        wait_until(is_restored_with_no_later_entry)
+        follower.kill()
+    assert b"plenty" in (tmp_path / "dump.rdb").read_bytes()
+    assert "outside the backup" in refusal(*command, datetime.now(timezone.utc).isoformat())
+
+
 def test_a_subcommand_is_found_as_it_is_typed(shared_cluster, client, tmp_path):
     for command in (("PING",), ("FUNCTION", "FLUSH")):
         client(*command)

@@ -26,6 +26,7 @@ Archive::Archive(io::Disk& disk, Bytes directory) : disk_(disk), directory_(std:
     fail("{} was written by a newer release than this program: upgrade it", directory_);
   }
   contents_ = *contents;
+  idle_ = deserialize<Idle>(io::read_sealed(disk, directory_, Idle::kFileName).value_or("")).value_or(Idle());
 }
 
 Archive Archive::open_whole(io::Disk& disk, const Bytes& directory) {
@@ -68,7 +69,16 @@ bool Archive::whole() const { return !contents_.checkpoint.empty(); }
 
 Archive::End Archive::end() const {
   const machine::Checkpoint first = snapshot();
-  return contents_.last > first.position ? End{contents_.last, contents_.last_time} : End{first.position, first.time};
+  End end =
+      contents_.last > first.position ? End{contents_.last, contents_.last_time} : End{first.position, first.time};
+  if (idle_.after <= end.position) end.time = std::max(end.time, idle_.until);
+  return end;
+}
+
+void Archive::note_idle(Idle idle) {
+  if (idle.until <= end().time) return;
+  must(io::write_sealed(disk_, directory_, Idle::kFileName, serialize(idle)));
+  idle_ = idle;
 }
 
 raft::Stamp Archive::last_stamp() const {

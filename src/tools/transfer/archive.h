@@ -25,6 +25,15 @@ struct Contents {
   FIELDS(format, cluster, checkpoint, log, last, last_time)
 };
 
+// An idle log writes nothing, so its entries do not show how long the data stayed as it was.
+struct Idle {
+  static constexpr View kFileName = "idle";
+
+  Position after = 0;
+  UnixMs until = 0;
+  FIELDS(after, until)
+};
+
 class Archive {
  public:
   Archive(io::Disk& disk, Bytes directory);                           // reads the contents, if it is a backup
@@ -38,7 +47,7 @@ class Archive {
   void check_presence(std::span<const Bytes> snapshot_files) const;  // of those and the log's; it is quick
   struct End {
     Position position = 0;
-    UnixMs time = 0;
+    UnixMs time = 0;  // up to which it has every entry
   };
   End end() const;                 // of the log, or of the snapshot if that is later
   raft::Stamp last_stamp() const;  // of the entry there; reads the log's last file
@@ -47,7 +56,8 @@ class Archive {
   void begin(ClusterId cluster, Position after);  // forgets any log
   void append(const feed::Entry& entry);
   void set_snapshot(const machine::Checkpoint& checkpoint) { contents_.checkpoint = checkpoint.encode(); }
-  void commit();  // makes all of that durable
+  void commit();              // makes all of that durable
+  void note_idle(Idle idle);  // once that position has been committed
 
   // The entries after the snapshot, in order, until `visit` returns false. Safe beside a process that appends.
   void replay(Visitor<bool(feed::Entry entry)> visit) const;
@@ -60,6 +70,7 @@ class Archive {
   io::Disk& disk_;
   Bytes directory_;
   Contents contents_;
+  Idle idle_;
   std::unique_ptr<io::File> file_;  // the last of the log, once this process has written to it
   Bytes block_;
   Position block_first_ = 0;

@@ -51,13 +51,14 @@ class Recorder final : private LogTail::Owner {
   void report(Origin& origin) {
     if (std::exchange(is_reporting_, true)) return;
     reporter_.emplace(errand_.env().loop, origin.endpoint, origin.replicas);
-    if (goal_ && archive_.contents().last >= goal_->commit)
+    if (goal_ && archive_.contents().last >= goal_->commit) {
+      note_idle(*goal_);
       reporter_->tell_of_backup(std::exchange(goal_, std::nullopt)->time);
+    }
     reporter_->survey([this](const log::Survey& survey) {
       is_reporting_ = false;
       const log::Standing* leader = log::leader_in(survey);
-      if (leader != nullptr && log::is_followed(*leader, survey) && !goal_)
-        goal_ = {leader->cluster, leader->last.position, leader->wall_time};
+      if (leader != nullptr && log::is_followed(*leader, survey) && !goal_) goal_ = Origin::Head::of(*leader, survey);
     });
   }
 
@@ -71,12 +72,17 @@ class Recorder final : private LogTail::Owner {
     for (int tries = 0; tries < kHeadTriesMax; ++tries) {
       const Origin::Head head = origin.head();
       reach(std::max(head.commit, archive_.snapshot().position));
-      if (tail_.expect({head.term, head.commit})) return;
+      if (tail_.expect({head.term, head.commit})) return note_idle(head);
     }
     must(lost_history());
   }
 
  private:
+  void note_idle(const Origin::Head& head) {
+    if (tail_.read() >= head.commit && tail_.expect({head.term, head.commit}))
+      archive_.note_idle({head.commit, head.idle_until});
+  }
+
   Status take(feed::Entry entry) override {
     try {
       if (entry.position > archive_.contents().last) archive_.append(entry);

@@ -3,6 +3,7 @@
 #include "common/base/logging.h"
 #include "common/base/size.h"
 #include "log/feed/backfill.h"
+#include "log/raft/reckoning.h"
 #include "node/storage/catchup/legacy/fetch.h"
 #include "node/storage/catchup/range_fetch.h"
 
@@ -57,6 +58,21 @@ const log::Standing* Origin::learn_from(const log::Survey& survey) {
   return leader;
 }
 
+// The next leader starts above the log time that a majority knows, or above their clocks if they have restarted.
+Origin::Head Origin::Head::of(const log::Standing& leader, const log::Survey& survey) {
+  UnixMs known = 0;
+  for (const auto& [address, standing] : survey) {
+    if (!standing.ok()) continue;
+    const UnixMs time = std::min(standing->log_time, leader.log_time);
+    log::Survey knowing = survey;
+    std::erase_if(knowing, [&](const auto& answer) { return !answer.second.ok() || answer.second->log_time < time; });
+    if (log::is_followed(leader, knowing)) known = std::max(known, time);
+  }
+  return {leader.cluster,  leader.last.position, leader.wall_time,
+          leader.first,    leader.log_bytes,     leader.retain_bytes,
+          leader.rebuilds, leader.last.term,     known - (raft::kTimeLeadMax / 1ms) - 1};
+}
+
 Origin::Head Origin::head() {
   for (const Instant deadline = errand.now() + kLeaderPatience;; errand.sleep(100ms)) {
     log::Admin admin(errand.env().loop, endpoint, replicas);
@@ -65,8 +81,7 @@ Origin::Head Origin::head() {
     // A new leader may not know yet how much is committed, but all of that is in its log.
     if (const log::Standing* leader = learn_from(survey); leader != nullptr && log::is_followed(*leader, survey)) {
       endpoint.set_cluster(cluster = leader->cluster);
-      return {cluster,           leader->last.position, leader->wall_time, leader->first,
-              leader->log_bytes, leader->retain_bytes,  leader->rebuilds,  leader->last.term};
+      return Head::of(*leader, survey);
     }
     for (const auto& [address, standing] : survey) {
       if (absl::IsPermissionDenied(standing.status())) must(standing.status());

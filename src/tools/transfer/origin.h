@@ -23,6 +23,9 @@ struct Origin {
     uint64_t retain_bytes = 0;
     std::vector<raft::Stamp> rebuilds;  // see raft::Membership
     raft::Term term;                    // of the entry at `commit`, which a later leader may yet replace
+    UnixMs idle_until = 0;              // every entry past that one has a later log time
+
+    static Head of(const log::Standing& leader, const log::Survey& survey);  // which a majority follows
   };
   Head head();
   void tell_of_backup(UnixMs backed_up_to) const;              // see log::Inquire
