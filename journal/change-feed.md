@@ -25,6 +25,9 @@ would later truncate, so the machine is closed for a save. That costs its cache.
 
 A position from before a directory's first run cannot be served once the log has been trimmed. A backup's snapshot could stand in; that is not built.
 
+Without some older copy it cannot be done. We ran `INCR a` and `DEL a` on two clusters, where `a` had been 1 and 7. The requests and the data afterwards were the same, but the feeds rightly gave `SET a 2` and `SET a 8`.
+So nodes would have to keep a copy as old as the log's first entry, out of the disk that now holds data. That was not tried.
+
 ## Exactly once, into any server
 
 Each transaction sets a bookmark key that it has watched. A killed export's last transaction may still be in the target's socket, and the new export's write to the key discards it. The same settles a lost reply, and
@@ -42,6 +45,10 @@ Each transaction sets a bookmark key that it has watched. A killed export's last
 
 The bookmark has the last position at which no key was in doubt, so a resumed export finds them again. `HINCRBY` on a hash with field deadlines is judged by the hash's first deadline, since looking up the field's own is charged.
 Such a hash may be sent more often than it need be. Repairs take at most a fifth of the time.
+
+A standby still lacks such a key until it is sent again, so we later tried the first option, for keys' deadlines. Two keys were set to expire in 3 s, the export was killed, and one of them was made to persist.
+After 4 s the standby had neither key. With no deadlines sent, it had both, for ever, as it would every lock and session once its first region is lost. That was not kept.
+The standby had received the same for both keys, so no rule there can be right for both. Putting off each deadline by a margin would serve expired keys all the time, and help only for delays within it.
 
 ## Figures
 

@@ -15,3 +15,20 @@ Tests: `test_readers_see_the_sources_transactions_whole` and `test_a_transaction
 Cost: a large transaction holds up the cluster's other writes, as it did the source's. A script of 170,000 `SET`s took 0.75 s and 0.82 s whole, against 0.31 s in parts.
 
 What stays: a key that expired here before its write arrived is wrong until it has been fetched, and so is a transaction that had it.
+
+## An attempt to hide wrong values
+
+The import runs a `SORT ... STORE` here, and then fetches its result. We tried keeping one transaction open from such a command until the fetched value has been added to it.
+The source repeated a `SORT` whose `GET` pattern met a key that only the cluster had, while one client read the result there for 4 s. Each figure is of one run.
+
+| the source's load | wrong reads, as it is | with the open transaction |
+| --- | --- | --- |
+| one every 10 ms | 2,369 of 93,752 | 0 of 101,740 |
+| one after another | 15,187 of 29,009 | 0 of 31,379 |
+| 200 KB of other writes after each, and the import paused for 0.7 s | 30,399 of 31,022, at most 0.95 s behind | 25,224 of 32,601, at most 2.6 s behind |
+
+A source gives only a key's present value. So the transaction has to span the import's whole backlog, and is parted once that passes the cluster's limits.
+It was not kept: it also replaces keys before the earlier commands' probes have been judged, so a doubt may fail to spread to a key that was copied from them. A brief wrong value could then become a lasting one.
+It is worth trying again with that order mended. Then give the open test such a pattern too: its plain `SORT` gives the right value, and it fails only because the key is written twice.
+
+Nothing was tried for a transaction that is past the cluster's limits.
