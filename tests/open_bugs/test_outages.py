@@ -2,8 +2,9 @@
 
 import time
 
-from harness import wait_until
+from harness import lockstep, wait_until
 from harness.clocks import WrongClocks
+from harness.releases import release, set_program
 
 from . import expect, open_bug
 from .clients import ask, takes_writes, within
@@ -23,3 +24,19 @@ def test_writes_go_on_after_a_clock_jumps_while_a_replica_is_away(make_cluster):
     clocks.set_error(wrong.directory, 60)
     time.sleep(3)
     expect(within(15, lambda: takes_writes(cluster)), ask(cluster.nodes[0], "SET", "probe", 1))
+
+
+@open_bug("A replica of 0.4.0 that missed a `recover` does not catch up while half of the nodes are away")
+def test_an_older_replica_catches_up_beside_half_of_the_nodes(make_cluster):
+    cluster = make_cluster(nodes=2)
+    for member in (cluster.logs[1], cluster.logs[2], cluster.nodes[1]):
+        member.kill()
+    cluster.logs[1].start()
+    wait_until(lambda: "run `lockstep recover`" in lockstep("status", *cluster.admin_flags).stdout)
+    lockstep("recover", "--yes", *cluster.admin_flags, check=True)
+    set_program(release("0.4.0"), cluster.logs[2])
+    cluster.logs[2].start()
+    votes = within(15, lambda: {log["state"] for log in cluster.status()["logs"]} == {"leader", "follower"})
+    report = lockstep("status", *cluster.admin_flags).stdout
+    assert votes or "upgrade it" in report
+    expect(votes, report)

@@ -189,6 +189,12 @@ void Overview::explain_replicas(std::vector<Bytes>& problems) const {
     } else if (!member) {
       problems.push_back(
           fmt::format("{} is no replica of this cluster. Stop it, or run `lockstep replica add`.", address));
+    } else if (best_ != nullptr && standing->dialect < 2 && !best_->rebuilds.empty() &&
+               standing->last < best_->rebuilds.back()) {
+      problems.push_back(fmt::format(
+          "Replica {} runs release 0.4.0 and has missed an operator's order, so it may not catch up until most data "
+          "nodes have checkpointed. If this lasts, upgrade it.",
+          address));
     } else if (leader_ != nullptr && !standing->trusted) {
       problems.push_back(fmt::format("Replica {} is catching up, at position {}, and does not vote yet.", address,
                                      standing->last.position));
