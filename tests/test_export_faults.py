@@ -461,3 +461,19 @@ def test_an_export_goes_on_only_if_it_had_not_run_the_operation(make_cluster, re
             wait_until(lambda: "following" in export.output() or not export.running)
             assert (export.stop() if export.running else export.wait()) == (0 if end == "stopped before" else 1)
             assert target("EXISTS", "board") or "skipped" in export.output()
+
+
+def test_a_failed_write_is_made_up_for_after_a_reset_and_a_readers_transactions(make_cluster, redis_server, tmp_path):
+    cluster, target = make_cluster(logs=1, nodes=1), redis_server.client()
+    target("CONFIG", "SET", "proto-max-bulk-len", "1mb")
+    cluster.client()("SET", "save", "x")
+    with exporter(cluster, redis_server.address, tmp_path) as export:
+        await_output(export, "following")
+        cluster.client()("SETRANGE", "save", 2_000_000, "y")
+        assert export.wait() == 1
+    target.pipeline([("CONFIG", "SET", "proto-max-bulk-len", "512mb"), ("CONFIG", "RESETSTAT")])
+    target.pipeline([("MULTI",), ("GET", "save"), ("EXEC",)] * 100)
+    with exporter(cluster, redis_server.address, tmp_path, "again") as export:
+        await_output(export, "following")
+        finish(export)
+    assert target("STRLEN", "save") == 2_000_001

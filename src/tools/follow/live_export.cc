@@ -42,7 +42,7 @@ struct Progress {
   Bytes note() const {
     return fmt::format("{} {} {} {} {} {} {} {} {} {} {} {} {}", exact, entry.position, entry.term.epoch,
                        entry.term.round, version, commands_of_next, staged_in, vitals.evicted_keys, vitals.run,
-                       int{vitals.may_evict}, vitals.transactions, vitals.failed_writes, skips);
+                       int{vitals.may_evict}, vitals.sets, vitals.failed_writes, skips);
   }
   static std::optional<Progress> parse(const Bytes& note) {
     Progress read;
@@ -51,8 +51,7 @@ struct Progress {
         read.commands_of_next;
     const bool is_of_first_format = in.eof();
     if (!is_of_first_format) in >> read.staged_in >> read.vitals.evicted_keys;
-    if (!in.eof())
-      in >> read.vitals.run >> read.vitals.may_evict >> read.vitals.transactions >> read.vitals.failed_writes;
+    if (!in.eof()) in >> read.vitals.run >> read.vitals.may_evict >> read.vitals.sets >> read.vitals.failed_writes;
     if (!in.eof()) in >> read.skips;
     if (is_of_first_format && read.commands_of_next > 0)  // it counted a write's commands another way
       fail("an export of release 0.5.0 stopped in the middle of a write. Let that release send the rest of it first");

@@ -18,7 +18,7 @@ Vitals Vitals::in(View info) {
       .evicted_keys = parse_integer(info_field(info, "evicted_keys")).value_or(0),
       .run = run_id.empty() ? 0 : hash64(run_id),
       .may_evict = info_field(info, "maxmemory") != "0" && info_field(info, "maxmemory_policy") != "noeviction",
-      .transactions = number_in(info_field(info, "cmdstat_exec"), "calls")};
+      .sets = number_in(info_field(info, "cmdstat_set"), "calls")};
   for (const auto part : info | std::views::split('\n')) {
     const View line(part.begin(), part.end());
     if (!line.starts_with(kPrefix)) continue;
@@ -31,7 +31,7 @@ Vitals Vitals::in(View info) {
 }
 
 bool Vitals::counts_anew_since(const Vitals& earlier) const {
-  return earlier.run != 0 && (run != earlier.run || transactions < earlier.transactions);
+  return earlier.run != 0 && (run != earlier.run || sets < earlier.sets);
 }
 
 bool Vitals::has_evicted_since(const Vitals& earlier) const {
@@ -39,7 +39,10 @@ bool Vitals::has_evicted_since(const Vitals& earlier) const {
 }
 
 Failures Vitals::failures_since(const Vitals& earlier) const {
-  if (earlier.run == 0 || earlier.transactions == 0 || counts_anew_since(earlier)) return Failures::kAtLimits;
+  // The transaction in doubt and the one that settled it. After a reset, the latter alone can restore a low count.
+  constexpr int64_t kSetsSinceMin = 2;
+  if (earlier.run == 0 || run != earlier.run || earlier.sets == 0 || sets < earlier.sets + kSetsSinceMin)
+    return Failures::kAtLimits;
   return failed_writes == earlier.failed_writes ? Failures::kNone : Failures::kAny;
 }
 

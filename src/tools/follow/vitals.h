@@ -24,7 +24,7 @@ struct Vitals {
   int64_t evicted_keys = -1;
   uint64_t run = 0;  // a hash of the process's id, or 0 if that is not known
   bool may_evict = false;
-  int64_t transactions = 0;
+  int64_t sets = 0;  // calls of SET, which each transaction of an export makes for its bookmark, and no reader does
   int64_t failed_writes = 0;
 };
 
