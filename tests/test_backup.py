@@ -695,6 +695,19 @@ def test_a_following_backup_that_was_damaged_is_no_success(make_cluster, tmp_pat
         assert "can restore" not in follower.output()
 
 
+def test_a_following_backup_outlasts_one_bad_read(make_cluster, tmp_path):
+    cluster, backup = make_cluster(logs=1, nodes=1), tmp_path / "backup"
+    cluster.client()("SET", "gold", 1)
+    with following(cluster, backup) as follower:
+        wait_until(lambda: "following" in follower.output())
+        path = max(backup.rglob("*.table"))
+        saved = path.read_bytes()
+        path.write_bytes(bytes([saved[0] ^ 1]) + saved[1:])
+        wait_until(lambda: "checking it again" in follower.output() or not follower.running)
+        path.write_bytes(saved)
+        assert follower.running and follower.stop() == 0, follower.output()
+
+
 def test_a_first_backup_whose_log_file_could_not_grow_can_be_run_again(make_cluster, tmp_path):
     cluster, backup = make_cluster(logs=1, nodes=1), tmp_path / "backup"
     cluster.client()("SET", "gold", 1)

@@ -11,8 +11,9 @@ namespace {
 
 constexpr Duration kBetweenCommits = 500ms;
 constexpr Duration kBetweenChecksMin = 2s;
-constexpr int kRestPerCheck = 20;  // so that reading the backup again takes little of its disk's time
-constexpr int kHeadTriesMax = 5;   // an election may replace the last entry
+constexpr int kRestPerCheck = 20;     // so that reading the backup again takes little of its disk's time
+constexpr Duration kRecheckFor = 5s;  // a disk may fail reads for a moment
+constexpr int kHeadTriesMax = 5;      // an election may replace the last entry
 
 Status lost_history() {
   return failure(
@@ -131,8 +132,9 @@ class Check {
   Check& operator=(const Check&) = delete;
   ~Check() { is_wanted_ = false; }
 
+  bool has_failed() const { return next_due_ && !damage_.ok(); }
   bool has_passed() const {  // fails if it has found damage
-    if (next_due_ && !damage_.ok()) fail("{}. Start a new backup in another directory", message_of(damage_));
+    if (has_failed()) fail("{}. Start a new backup in another directory", message_of(damage_));
     return next_due_.has_value();
   }
   Instant next_due() const { return next_due_.value_or(Instant::max()); }
@@ -173,11 +175,18 @@ void follow_log(Origin& origin, const Bytes& directory, const Archive& archive, 
   errand.stop_gently();
   log_info("following the log; the backup has {}", archive.describe());
   std::optional<Check> reading(std::in_place, errand, directory);
+  std::optional<Instant> failing_since;
   while (!errand.asked_to_stop()) {
     recorder.record_for(kBetweenCommits);
     archive.check_presence(snapshot_files);
-    if (reading->has_passed() && errand.now() >= reading->next_due()) reading.emplace(errand, directory);
-    recorder.report(origin);
+    if (reading->has_failed() && !failing_since) {
+      log_warning("the backup could not be read back whole; checking it again");
+      failing_since = errand.now();
+    }
+    if (reading->has_failed() && errand.now() - *failing_since < kRecheckFor) reading.emplace(errand, directory);
+    if (reading->has_passed()) failing_since.reset();
+    if (errand.now() >= reading->next_due()) reading.emplace(errand, directory);
+    if (!failing_since) recorder.report(origin);
   }
   // The log may be down, and then this is the last word on how far the backup reaches.
   log_info("stopping once the latest writes are copied; the backup has {}", archive.describe());
