@@ -9,4 +9,4 @@ Never to close it would tie every program that forgets `UNWATCH` after an error 
 
 **Tests.** `LostLog.DoesNotCloseAWatchingClientAtABlockingPop` and `MovesAWatchingClientOnlyOnceItBeginsAgain`.
 
-**Cost.** A program that has forgotten `UNWATCH`, and retries one other `WATCH` without end, stays at its node.
+**Cost.** A program that has forgotten `UNWATCH`, and retries one other `WATCH` without end, stayed at its node, until [a later fix](watch-ties-a-worker-to-its-node.md).

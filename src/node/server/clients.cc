@@ -14,7 +14,7 @@ constexpr Duration kDrainServing = 1s;
 constexpr Duration kDrainMax = kDrainServing + kWriteReplyMax + 500ms;
 // And the node ends at this one, unless a client is reading the replies to its writes, with no longer pause than that.
 constexpr Duration kDeliveryMax = 8s;
-constexpr Duration kReadingPauseMax = 4s;
+constexpr Duration kReadingPauseMax = 20s;  // TCP shows a steady reader's progress in steps of 100 KB or more
 
 // What it is sent without asking was allowed by the rights that it had then.
 bool may_keep_receiving(const Session& session, const PubSub& pubsub) {
@@ -174,7 +174,8 @@ void Clients::remove(Connection& connection) {
   end_pushes(connection);
   closed_output_bytes_ += connection.socket().sent();
   std::unique_ptr<io::Socket> socket = connection.release_socket();
-  const bool has_written = connection.has_ever_written();
+  const bool is_given_up = draining() && socket && socket->unsent() > 0;  // so the stop does not wait for it again
+  const bool has_written = connection.has_ever_written() && !is_given_up;
   by_id_.erase(connection.session().id);
   connections_.erase(connection.session().id);
   if (socket) farewells_.add(std::move(socket), has_written);

@@ -255,6 +255,18 @@ TEST_F(Memory, AStoppingNodeWaitsForAsLongAsRepliesToWritesAreBeingRead) {
   EXPECT_TRUE(front_.world.run_until([&] { return has_stopped; }, 8s)) << "the other never reads";
 }
 
+TEST_F(Memory, AStoppingNodeWaitsForASlowReadersWindowToOpen) {
+  constexpr size_t kJobs = 10;
+  for (size_t job = 0; job < kJobs; ++job) front_.data({"RPUSH", "jobs", Bytes(200 * kKiB, 'j')});
+  Client& worker = *crowd(1, repeated("LPOP jobs", kJobs))[0];
+  worker.stop_reading();
+  front_.world.run_for(100ms);
+  front_.node().drain([] {});
+  front_.world.run_for(15s);
+  worker.stop_reading(false);
+  EXPECT_TRUE(front_.world.run_until([&] { return worker.replies.size() == kJobs; }, 1s));
+}
+
 TEST(ClosedConnection, ThatIsStuckGivesUpItsPlace) {
   for (const bool writes : {false, true}) {
     testing::Front front(1, {.connections_max = 1});

@@ -141,7 +141,11 @@ class BlockingJob final : public Job {
   }
 
   // After a close, a library would send the writes ahead of it again, or go on to EXEC where nothing is watched.
-  bool may_close() const { return (blocks() || !connection_.follows_write()) && !connection_.session().is_watching(); }
+  // But no watch outlasts a node that stops.
+  bool may_close() const {
+    const bool keeps_watch = connection_.session().is_watching() && !connection_.clients().draining();
+    return (blocks() || !connection_.follows_write()) && !keeps_watch;
+  }
 
   Flow close() {
     connection_.close();

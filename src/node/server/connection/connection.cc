@@ -323,6 +323,11 @@ void Connection::sweep(Instant now, Duration period, bool serving) {
   if (sweeps_to_await_reset_ > 0) --sweeps_to_await_reset_;
   replies_.sample();
   if (socket_->sent() != sent_at_sweep_) sent_at_ = now;
+  // The kernel takes more only once a good part of its buffer has left, which may be megabytes.
+  if (clients().draining()) {
+    const size_t undelivered = socket_->undelivered();
+    if (undelivered < std::exchange(undelivered_at_sweep_, undelivered)) sent_at_ = now;
+  }
   sample_progress();
   // No reply could reach a client that has yet to read the earlier ones, so that time does not count.
   if (replies_.is_unread() || waits_for() == Wait::kDrain) excuse(std::min(period, 2 * kSweepPeriod));

@@ -98,6 +98,7 @@ class Connection final : public WaitHook,
   ReplyBuffer replies_;
   BufferAccount account_;
   uint64_t sent_at_sweep_ = 0;
+  size_t undelivered_at_sweep_ = 0;
   Instant sent_at_;           // the last sweep on the loop at which more had been sent
   uint8_t still_sweeps_ = 0;  // in a row, at which nothing more had been sent or something could not be
   uint8_t sweeps_to_await_reset_ = 0;

@@ -220,17 +220,23 @@ Flow Pipeline::refuse(Refusal cause, View text) {
     home_->note_write();  // which keeps up the sweeps that time its close
     return wait(Wait::kProgress);
   }
+  if (first_.bytes > 0 && inbox_.received() > end_of_first() && has_waited(kWriteWaitMax))
+    refusals_.on_timeout_ahead_of_input(is_routed(session_.port), home_->loop.now());
   // Some libraries ask a sentinel or the map for another node only when they lose their connection. But on a new one,
   // they would go on with a transaction that has lost its WATCH, unless they are just beginning it again.
   // A program that has no watch, and sends other commands seconds after its WATCH was refused, has given it up.
+  // One that still tries to watch or block seconds after an error may have skipped UNWATCH, and has to move as well.
+  // Its watch is left behind.
   Transaction* transaction = session_.transaction.get();
   bool can_move = refusals_.bars_writes();
   if (cause != Refusal::kTryAgain && transaction != nullptr && (transaction->bound || transaction->lacks_watch())) {
     if (!transaction->refused_at) transaction->refused_at = now();
-    can_move =
-        (transaction->was_turned_down && session_.last_command->name == "watch" &&
-         !transaction->repeats_further_watch()) ||
-        (can_move && !transaction->bound && !transaction->open && now() - *transaction->refused_at >= kGivenUpAfter);
+    const bool is_given_up = !transaction->open && now() - *transaction->refused_at >= kGivenUpAfter;
+    if (transaction->was_turned_down && session_.last_command->name == "watch") {
+      can_move = is_given_up || !transaction->repeats_further_watch();
+    } else {
+      can_move = is_given_up && (transaction->bound ? session_.last_command->has(commands::kBlocking) : can_move);
+    }
   }
   if (cause != Refusal::kTryAgain && is_routed(session_.port) && can_move && !refusals_.covering(inbox_.offset()) &&
       refusals_.may_close(clients_.sweeps()) && unanswered_.empty() &&

@@ -67,10 +67,7 @@ void Refusals::on_input(const Input& input, Instant now) {
       refused_until_ = *input.continues;  // or each refusal would take in the head of the next request, without end
     }
   }
-  if (std::exchange(burst_.is_listened_to, false)) {
-    burst_.sequel = Sequel::kToRefusal;
-    if (!overheard_at_) overheard_at_ = streamed_at_ = now;
-  }
+  if (burst_.is_listened_to) overhear(now);
   ++burst_.arrivals;
   active_at_ = now;
   more_expected_ = input.filled_buffer;
@@ -100,11 +97,25 @@ Refusals::Sequel Refusals::sequel_of_burst(const Input& next, Instant now) {
   return Sequel::kToRefusal;
 }
 
+bool Refusals::is_worth_listening(bool may_move) const {
+  return !invited_resend_ && burst_.writes == 0 && burst_.sequel == Sequel::kNone && writes_seen_at_ &&
+         burst_.began - *writes_seen_at_ < kPauseMax &&
+         !(may_move && overheard_at_ && burst_.began - *overheard_at_ >= kListeningMax);
+}
+
+void Refusals::overhear(Instant now) {
+  burst_.is_listened_to = false;
+  burst_.sequel = Sequel::kToRefusal;
+  if (!overheard_at_) overheard_at_ = streamed_at_ = now;
+}
+
 bool Refusals::listens(bool may_move, Instant now) {
-  burst_.is_listened_to = !invited_resend_ && burst_.writes == 0 && burst_.sequel == Sequel::kNone && writes_seen_at_ &&
-                          burst_.began - *writes_seen_at_ < kPauseMax &&
-                          !(may_move && overheard_at_ && burst_.began - *overheard_at_ >= kListeningMax);
+  burst_.is_listened_to = is_worth_listening(may_move);
   return burst_.is_listened_to && now - active_at_ < kGapMax;
+}
+
+void Refusals::on_timeout_ahead_of_input(bool may_move, Instant now) {
+  if (burst_.arrivals > 1 && is_worth_listening(may_move)) overhear(now);
 }
 
 void Refusals::on_write_logged(uint64_t sweeps) {

@@ -34,6 +34,8 @@ class Refusals {
   void keep_order(bool is_ordered) { is_ordered_ = is_ordered; }
   Bytes marked(View error) const;  // on such a connection, so that no script's own error passes for the node's
   bool listens(bool may_move, Instant now);  // if so, ask again later, and do not `refuse` yet
+  // A request is about to be refused after a long wait, with more behind it. That wait was as good as listening.
+  void on_timeout_ahead_of_input(bool may_move, Instant now);
 
   // What a library may be led to send again.
   enum class Resend : uint8_t {
@@ -69,6 +71,8 @@ class Refusals {
   };
 
   Sequel sequel_of_burst(const Input& next, Instant now);
+  bool is_worth_listening(bool may_move) const;
+  void overhear(Instant now);  // its client has sent more without waiting
 
   machine::Refusal cause_ = machine::Refusal::kTryAgain;
   bool invited_resend_ = false;

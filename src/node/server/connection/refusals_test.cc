@@ -102,6 +102,19 @@ TEST_F(LostLog, DoesNotCloseAPipelineWithAPacketForEachCommand) {
   EXPECT_THAT(client_.replies.back(), StartsWith("-NOTRUN"));
 }
 
+TEST_F(LostLog, DoesNotCloseAPipelineWhoseReadTimesOutBeforeTheOutageIsKnown) {
+  const std::vector<Bytes> packets{"*2\r\n$3\r\nGET\r\n$1\r\nn\r\n", kIncrement};
+  send_for(100ms, packets);
+  front_.stall_log();
+  send_for(kWriteWaitMax + 20ms, packets);
+  set_cut_off(true);
+  send_for(2s, packets);
+  front_.world.run_for(1s);
+  EXPECT_FALSE(client_.closed);
+  EXPECT_THAT(client_.replies,
+              ::testing::Each(::testing::AnyOf(StartsWith("-NOTRUN"), StartsWith("-INDOUBT"), Not(StartsWith("-")))));
+}
+
 TEST_F(LostLog, DoesNotCloseAPipelineThatPausesForASecond) {
   send_for(100ms, {increments(40)});
   set_cut_off(true);
@@ -142,6 +155,34 @@ TEST_F(LostLog, MovesAWatchingClientOnlyOnceItBeginsAgain) {
   for (int count = 0; count < 3; ++count) EXPECT_THAT(client_("WATCH hat"), StartsWith("-NOTRUN"));
   client_("WATCH gold");
   EXPECT_TRUE(client_.closed);
+}
+
+TEST_F(LostLog, MovesAWatchingClientThatRetriesAPopOrAWatchForSeconds) {
+  for (const Port port : {Port::kStrict, Port::kPlain}) {
+    for (const View retried : {"BLPOP jobs 1", "WATCH hat"}) {
+      testing::Front::Client& client = front_.connect(0, port);
+      set_cut_off(false);
+      front_.world.run_for(1s);
+      EXPECT_EQ(client("WATCH gold"), "OK");
+      set_cut_off(true);
+      for (int second = 0; second < 3; ++second, front_.world.run_for(1100ms))
+        EXPECT_THAT(client(retried), StartsWith("-NOTRUN"));
+      client(retried);
+      EXPECT_EQ(client.closed, port == Port::kStrict) << retried;
+    }
+  }
+}
+
+TEST(StoppingNode, ClosesAWaiterThatIsWatching) {
+  testing::Front front;
+  testing::Front::Client& client = front.connect();
+  EXPECT_EQ(client("WATCH gold"), "OK");
+  EXPECT_EQ(client.receive(client.send("BLPOP jobs 0"), 100ms), "");
+  const size_t replies = client.replies.size();
+  front.node().drain([] {});
+  front.world.run_for(500ms);
+  EXPECT_TRUE(client.closed);
+  EXPECT_EQ(client.replies.size(), replies);
 }
 
 TEST_F(LostLog, LetsNoWatchMakeUpForAnotherThatWasRefused) {
