@@ -8,4 +8,4 @@
 
 **Cost.** A search reaches the work limit with a fifth as many places: about 4 million in 256 MB.
 
-**Tests.** `Cost.OfFlushallCountsTheDatabases` and `Cost.OfASearchCountsThePlacesThatItTests`. In the tester's case, writes go on 0.2 s after the script's error.
+**Tests.** `UnchargedWork.OfEndlessFlushesDoesNotGrowWithTheDatabasesInUse`, `Cost.OfFlushallCountsTheDatabases` and `Cost.OfASearchCountsThePlacesThatItTests`. In the tester's case, writes go on 0.2 s after the script's error.

@@ -11,4 +11,6 @@ That alone still took 3 to 7.8 s, since each piece waited for a time slice among
 
 **Cost.** A large write is refused 0.3 s sooner. Tens of megabytes behind it still take too long to read. On a multiplexed connection, a write that was sent just behind a refused one can be refused without having waited.
 
-**Tests.** `Memory.PipelinedUploadsThatGetNoMemoryAreRefusedTogether`, which replaces a test of real processes, and the case `stressed/large-writes-are-refused-one-by-one`.
+**What stays.** On three cores of a very busy machine, one reply still took 3.3 s. So the test of real processes may fail.
+
+**Tests.** `test_a_pipeline_of_large_writes_is_answered_in_time`, and the case `stressed/large-writes-are-refused-one-by-one`. `Memory.PipelinedUploadsThatGetNoMemoryAreRefusedTogether` checks the replies, but passes without the fix too.

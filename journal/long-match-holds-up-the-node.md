@@ -8,4 +8,4 @@
 
 A match that ran out of its write's *allowance* was not charged, so it could pass for one that had run out of the work limit. From behaviour 5 it is charged, and bounces. That was found by reading.
 
-**Test.** `Admitted.ALongMatchPausesAndIsGivenALargerAllowance`. In the tester's case the other client now waits 0.1 s.
+**Tests.** `Admitted.WritesGoOnInTheMiddleOfAClientsLongMatch` and `Admitted.ALongMatchPausesAndIsGivenALargerAllowance`. In the tester's case the other client now waits 0.1 s.

@@ -8,4 +8,4 @@
 
 **Not taken.** Letting a script meet any records once it has left its plan twice. That would end every such loop, but a script could then walk a cold chain in the log, and one client's refusal would become everybody's outage.
 
-**Test.** `Glance.IsListedOnceInAFootprintAndStillCostsNothing`. The tester's case now ends after one bounce.
+**Tests.** `Admitted.AScriptOnAHugeBoardComesToAnEnd` and `Glance.IsListedOnceInAFootprintAndStillCostsNothing`. The tester's case now ends after one bounce.

@@ -46,6 +46,7 @@ class Front {
     uint64_t request_barrier() override;
     Position applied() const override { return front_.position_; }
     Position shown() const override { return front_.position_; }
+    Position vouched_by(feed::Incarnation /*node*/) const override { return vouched ? vouched() : 0; }
     void digest(std::optional<Position> at, std::weak_ptr<void> asker, Callback<void(Result<Digest>)> done) override;
     Duration expiry_lag() const override { return sweeps_behind; }
     bool has_served() const override { return served; }
@@ -82,6 +83,7 @@ class Front {
     bool overloaded = false;
     size_t crowded_from = UINT32_MAX;         // requests in the log
     uint64_t unreachable_after = UINT64_MAX;  // the log is, once so many have been submitted
+    std::function<Position()> vouched;
     bool hears_notes = true;
     bool tells_before_apply = true;
     bool confirms = true;                // trials, if nothing has been written since

@@ -6,6 +6,9 @@ import time
 from functools import partial
 
 from harness.faulty_machine import give_faults
+from contextlib import suppress
+
+from harness import PROGRAM, Process, encode, lockstep
 
 from . import expect, open_bug
 from .clients import insist, repeating, within
@@ -30,3 +33,28 @@ def test_a_crowd_of_large_reads_is_answered_in_time(make_cluster):
     with repeating(*(partial(fetch, node.client(timeout=120)) for _ in range(200))):
         within(90, lambda: max(waits) > limit)
     expect(max(waits) <= limit, f"the longest wait was {max(waits):.1f} s")
+
+
+@open_bug("Under overload on busy cores, the last of some pipelined large writes is answered late", rare=True)
+def test_a_pipeline_of_large_writes_is_answered_in_time(make_cluster, tmp_path):
+    (node,) = make_cluster(logs=1, nodes=1, log_flags=["--retain", "512mb"]).nodes
+    bench = ["bench", "run", "--nodes", node.address, "--only", "custom", "--threads", 1]
+    lockstep(*bench, "--operations", 1000, "--connections", 4, "--write", "SET save:{next} {bytes:450000}", check=True)
+    mix = ["--read", "GET save:{any:1000}", "--write", "SET save:{any:1000} {bytes:450000}", "--write-share", 0.4]
+    crowd = [PROGRAM, *bench, *mix, "--connections", 300, "--pipeline", 4, "--seconds", 30]
+    waits = []
+
+    def write():
+        with suppress(ConnectionError), node.client() as client:  # it may be closed after a refusal
+            client.socket.sendall(encode("SET", "own", bytes(450_000)) * 6)
+            headway = time.monotonic()
+            for _ in range(6):
+                reply = client.read()
+                waits.append(time.monotonic() - headway)
+                if reply == "OK":
+                    headway = time.monotonic()
+        time.sleep(0.1)
+
+    with Process(crowd, tmp_path / "crowd.log"), repeating(*[write] * 8):
+        time.sleep(15)
+    expect(max(waits) < 2.5, f"the longest wait was {max(waits):.1f} s")

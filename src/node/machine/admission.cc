@@ -297,7 +297,7 @@ void Admission::plan_first(Queue& queue) {
   queue.cost = found.units + found.disk_units;
   const uint64_t units = std::max(found.units, found.disk_units);
   // Only in a turn are records read ahead as the write runs. Else the log would wait for each that could not be kept.
-  const bool is_bulky = found.records > Links::kPendingMax &&
+  const bool is_bulky = may_meet_cold_records() && found.records > Links::kPendingMax &&
                         found.bytes > std::min(kPrepareLimit.bytes, preflighter_.ground().cache.work_bytes());
   const bool heavy = is_bulky || found.records > Allowances::kOrdinaryRecords || units > Allowances::kOrdinaryUnits ||
                      found.footprint.size() > kLoggedFootprintBytesMax;

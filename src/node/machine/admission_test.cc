@@ -1,5 +1,5 @@
 // Scripts on cold data, sent through admission on a disk that takes 5 ms.
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include <set>
 
@@ -115,6 +115,109 @@ TEST_F(Admitted, ALongMatchPausesAndIsGivenALargerAllowance) {
   const testing::Parsed parsed({scan});
   DryRun(rig.machine->ground(), [] {}).run(runner, &parsed.request, {});
   EXPECT_GT(pauses, 100);
+}
+
+TEST_F(Admitted, WritesGoOnInTheMiddleOfAClientsLongMatch) {
+  world.run_for(100ms);
+  bystanders_wait_for(send({{"SADD", "texts", Bytes(30'000, 'a')}}));
+  const testing::Parsed scan({{"SSCAN", "texts", "0", "MATCH", "*" + Bytes(1000, 'a') + "b*"}});
+  world.machines().front().loop().processor().set_costs({.look = 100us});
+  Bytes out;
+  resp::Reply reply(out, resp::Protocol::kResp2);
+  Backend::Waiter waiter{.wake = [](void*) {}};
+  Outcome outcome;
+  int writes = 0;
+  for (; rig.machine->read(scan.request, 0, reply, waiter, outcome) == Backend::Read::kCold; ++writes) {
+    const uint64_t write = send({{"INCR", "bystander"}});
+    ASSERT_TRUE(world.run_until([&] { return replies.contains(write); }, 20ms));
+    ASSERT_LT(world.now(), 10s);
+  }
+  EXPECT_EQ(resp::describe(out), R"(["0", []])");
+  EXPECT_GT(writes, 10);
+}
+
+TEST_F(Admitted, AQuickScriptOverManyLargeHotKeysNeedsNoTurn) {
+  rig.outbox.add(testing::Parsed({{"EVAL", "for i = 1, 1000 do redis.call('SETBIT', i, 120000, 1) end", "0"}}).request,
+                 0);
+  ASSERT_TRUE(world.run_until([&] { return replies.contains(0); }, 10s));
+  for (int call = 0; call < 3; ++call) {
+    const uint64_t job = send(
+        {{"EVAL", "for i = 1, 1000 do redis.call('GETBIT', i, 120000) end return redis.call('INCR', 'calls')", "0"}});
+    bystanders_wait_for(job);
+    EXPECT_EQ(replies[job], std::to_string(call + 1));
+  }
+  EXPECT_EQ(rig.machine->admission().counters().heavy_writes, 0);
+}
+
+#if COSTS_ARE_REAL
+// Simulated time does not pass for work that is not charged, so these go by the processor's.
+class UnchargedWork : public Admitted {
+ protected:
+  UnchargedWork() { world.run_for(100ms); }
+
+  // In microseconds, of a write that is behind the script in the log.
+  double bystanders_wait_behind(const Bytes& script, View reply = "nil") {
+    const double start = testing::processor_microseconds();
+    rig.outbox.add(testing::Parsed({{"EVAL", script, "0"}}).request, ++tickets);
+    rig.outbox.add(testing::Parsed({{"SET", "bystander", "1"}}).request, ++tickets);
+    EXPECT_TRUE(world.run_until([&] { return replies.contains(tickets); }, 60s));
+    EXPECT_THAT(replies[tickets - 1], ::testing::HasSubstr(reply));
+    EXPECT_EQ(replies[tickets], "OK");
+    return testing::processor_microseconds() - start;
+  }
+};
+
+TEST_F(UnchargedWork, OfScansAmongAMillionAbsentKeysHoldsUpNobody) {
+  const Bytes scans = "for user = 1, 300 do redis.call('KEYS', 'user:' .. user .. ':*') end";
+  bystanders_wait_behind("for i = 1, 1000 do redis.call('SET', 'live' .. i, 1) end");
+  const double usual = bystanders_wait_behind(scans);
+  for (int book = 0; book < 20; ++book)
+    bystanders_wait_behind(fmt::format("for page = 1, 50000 do redis.call('DEL', '{}:' .. page) end", book));
+  bystanders_wait_behind("redis.call('KEYS', '*')");
+  EXPECT_LT(bystanders_wait_behind(scans), 30 * usual);  // each live key shares its stretch with 15 absent ones
+}
+
+TEST_F(UnchargedWork, OfEndlessFlushesDoesNotGrowWithTheDatabasesInUse) {
+  keyspace::Catalog& catalog = rig.machine->ground().state.catalog;
+  catalog.settings.databases = 256;
+  catalog.add_databases();
+  const Bytes flushes = "while true do redis.call('FLUSHALL') end";
+  const double usual = bystanders_wait_behind(flushes, "too much work");
+  bystanders_wait_behind("for i = 0, 255 do redis.call('SELECT', i) redis.call('SET', 'session', 1, 'EX', 3600) end");
+  EXPECT_LT(bystanders_wait_behind(flushes, "too much work"), 4 * usual);
+}
+#endif
+
+// In so little memory the board is buffered, and the script comes near the work limit.
+TEST_F(Admitted, AScriptOnAHugeBoardComesToAnEnd) {
+  world.run_for(100ms);
+  rig.machine->ground().state.catalog.capacity.fit_memory(64 * kMiB);
+  const Bytes add = "for i = ARGV[1], ARGV[1] + 2499 do redis.call('ZADD', 'board', math.random(), 'player:' .. i) end";
+  for (int first = 0; first < 600'000; first += 2500) {
+    rig.outbox.add(testing::Parsed({{"EVAL", add, "0", std::to_string(first)}}).request, ++tickets);
+    ASSERT_TRUE(world.run_until([&] { return replies.contains(tickets); }, 10s));
+  }
+  ASSERT_EQ(rig.read("ZCARD board"), "600000");
+  bystanders_wait_for(send({{"EVAL", "for i = 1, 1000 do redis.call('SET', 'match:' .. i, 0) end", "0"}}));
+  for (int filler = 0; filler < 30; ++filler)
+    bystanders_wait_for(send({{"SET", std::to_string(filler), Bytes(kMiB, 'x')}}));
+  const Bytes script = R"(
+    for match = 1, 1000 do
+      local scores = {}
+      for place = 1, 20 do
+        table.insert(scores, place)
+        table.insert(scores, 'guest:' .. match .. ':' .. place)
+      end
+      redis.call('ZADD', 'board', 'XX', unpack(scores))
+      redis.call('INCR', 'match:' .. match)
+    end)";
+  const uint64_t bounces = rig.machine->admission().counters().bounces;
+  const uint64_t job = send({{"EVAL", script, "0"}});
+  world.run_until([&] { return replies.contains(job) || rig.machine->admission().counters().bounces > bounces + 5; },
+                  30s);
+  ASSERT_TRUE(replies.contains(job));
+  EXPECT_EQ(replies[job], "nil");
+  EXPECT_EQ(rig.read("GET match:1000"), R"("1")");
 }
 
 // The lease ends by the clock, and so between any two looks at it.

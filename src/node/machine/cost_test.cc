@@ -332,6 +332,20 @@ TEST(Cost, OfAScanCountsTheKeysThatItsScriptHasErased) {
   EXPECT_GT(units_with("10"), units_with("0") + 10'000);
 }
 
+TEST(Cost, OfAScanLeavesOutWhatWasErasedElsewhere) {
+  testing::Session redis;
+  redis.catalog.behaviour = kBehaviourVersion;
+  redis("SET only 1");
+  const View script =
+      "redis.call('SELECT', 1) for i = 1, ARGV[1] do redis.call('SET', i, 1) redis.call('DEL', i) end "
+      "redis.call('SELECT', 0) for i = 1, ARGV[2] do redis.call('KEYS', '*') end";
+  const auto units_with = [&](View erased, View scans) {
+    EXPECT_EQ(redis({"EVAL", script, "0", erased, scans}), "nil");
+    return redis.units();
+  };
+  EXPECT_LT(units_with("8000", "10"), units_with("8000", "0") + units_with("0", "10") + 1000);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, Costs, ::testing::Range(0, testing::from_environment("COST_SEEDS", kShapes.size())));
 
 }  // namespace

@@ -115,7 +115,15 @@ TEST_F(Memory, PipelinedUploadsThatGetNoMemoryAreRefusedTogether) {
   Client& writer = front_.connect();
   for (int write = 0; write < 6; ++write) writer.send_raw(request);
   keep_memory_short_for(2s);
-  EXPECT_EQ(writer.replies.size(), 6);
+  ASSERT_EQ(writer.replies.size(), 6);
+  EXPECT_THAT(writer.replies, ::testing::Each(StartsWith("-TRYAGAIN")));
+  writer.replies.clear();
+  run_for(5s);
+  front_.node().overloaded = false;
+  EXPECT_EQ(writer("EXISTS big"), "0");
+  Client& next = front_.connect();
+  next.send_raw(request);
+  EXPECT_EQ(next.receive(), "OK");
 }
 
 TEST_F(Memory, AClientMaySendAWholePipelineBeforeItReads) {

@@ -28,8 +28,9 @@ bool Locator::Inquiry::are_all_held_up() {
   return received != 0 && !locator_.liveness_.is_joining() && !locator_.ask_unknown();
 }
 
-bool Locator::Inquiry::is_informed() {
-  if (are_all_held_up()) return true;
+bool Locator::Inquiry::is_informed() { return are_all_held_up() || is_informed_by_log(); }
+
+bool Locator::Inquiry::is_informed_by_log() {
   if (locator_.barrier_passed_ < barrier_ || locator_.liveness_.is_joining()) return false;
   if (!began_at_) began_at_ = locator_.backend_.shown();
   if (is_waiting()) return false;
@@ -38,13 +39,13 @@ bool Locator::Inquiry::is_informed() {
 }
 
 std::optional<Locator::Locations> Locator::Inquiry::locate(const Query& query, Duration silence_max) {
-  if (!is_informed()) return std::nullopt;
+  const bool is_held_up = are_all_held_up();
+  if (!is_held_up && !is_informed_by_log()) return std::nullopt;
   Locations found = locator_.locate(query);
   if (found.empty()) return found;
   const feed::Incarnation first = found.front().node;
   if (first == locator_.backend_.incarnation()) return found;
-  if (are_all_held_up())
-    return locator_.backend_.vouched_by(first) >= held_up_at_ ? std::optional(found) : std::nullopt;
+  if (is_held_up) return locator_.backend_.vouched_by(first) >= held_up_at_ ? std::optional(found) : std::nullopt;
   if (locator_.liveness_.has_answered(first, *began_at_)) return found;
   if (locator_.liveness_.was_heard_within(first, silence_max)) return found;
   locator_.liveness_.ask(first, *began_at_);

@@ -39,7 +39,8 @@ class Locator {
 
    private:
     bool is_waiting() const;
-    bool are_all_held_up();
+    bool are_all_held_up();     // it goes by the clock, so two calls in a row may differ
+    bool is_informed_by_log();  // then `began_at_` is set
 
     Locator& locator_;
     const uint64_t barrier_;

@@ -104,6 +104,16 @@ TEST(Locator, ARequestJustAfterADeathWaitsForAnotherNode) {
   EXPECT_LT(front.world.now() - died, 1500ms);
 }
 
+// It ends by the clock, and so between any two looks at it.
+TEST(Locator, NoDeadNodeIsNamedIfVouchingEndsAmidAnInquiry) {
+  Front front(3);
+  const Bytes from = resident_of(front, 2);
+  EXPECT_EQ(named(front, 0, from), 2);
+  front.node(2).kill();
+  front.node(0).vouched = [at = front.node(0).applied()]() mutable { return std::exchange(at, 0); };
+  EXPECT_LT(named(front, 0, from), 2);
+}
+
 TEST(Locator, KnownFaultADeathIsFoundOutLateThroughADistantLog) {
   Front front(3);
   Client& client = front.connect(0, Port::kSentinel, resident_of(front, 2));

@@ -183,19 +183,18 @@ void HashIndex::visit(uint64_t from, uint64_t last, Visitor<void(const Item&)> v
 void HashIndex::visit_for_scan(uint64_t from, uint64_t last, Visitor<void(const Item&)> visit, SnapshotNumber snapshot,
                                Visitor<bool(const Item&)> is_idle) {
   if (!is_split()) return this->visit(from, last, visit, snapshot);
-  const Vacancies::Stretches skipped = vacancies_.in_part(from);
-  if (~skipped == 0) return;
   Vacancies::Stretches vacant = Vacancies::within(from, last);
   const Cells cells = part_of(from).cells();
-  for (uint32_t at = 0; at < cells.size; ++at) {
-    const Cell cell = cells.get(at);
-    if (cell.word == 0 || cell.tag() < tag_of(from) || cell.tag() > tag_of(last)) continue;
-    const Vacancies::Stretches stretch = Vacancies::stretch_of(cell.tag() << (64 - kPartBits - kTagBits));
-    if ((skipped & stretch) != 0) continue;
-    const Item* item = cell.seen_by(snapshot);
-    if (cell.has_chain() || item->present != 0 || item->loading != 0 || !is_idle(*item)) vacant &= ~stretch;
-    if (item != nullptr && item->hash >= from && item->hash <= last) visit(*item);
-  }
+  vacancies_.visit_occupied(from, last, [&](uint64_t range_from, uint64_t range_last) {
+    cells.visit_tags(tag_of(range_from), tag_of(range_last), [](Cell cell) { __builtin_prefetch(cell.named()); });
+    cells.visit_tags(tag_of(range_from), tag_of(range_last), [&](Cell cell) {
+      const Vacancies::Stretches stretch = Vacancies::stretch_of(cell.tag() << (64 - kPartBits - kTagBits));
+      const Item* item = cell.seen_by(snapshot);
+      if (!cell.has_chain() && item->present == 0 && item->loading == 0 && is_idle(*item)) return;
+      vacant &= ~stretch;
+      if (item != nullptr && item->hash >= from && item->hash <= last) visit(*item);
+    });
+  });
   vacancies_.add(from, vacant);
 }
 

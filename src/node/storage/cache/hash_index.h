@@ -130,6 +130,15 @@ class HashIndex {
         io::interleave();
       }
     }
+    // Those with tags in this range. Each lies at its home or after it, with no empty cell between.
+    void visit_tags(uint64_t from, uint64_t last, auto visit) const {
+      const uint32_t homes = home(last) - home(from) + 1;
+      for (uint32_t passed = 0, at = home(from); passed < size; ++passed, at = after(at)) {
+        const Cell cell = get(at);
+        if (cell.word == 0 && passed >= homes) return;
+        if (cell.word != 0 && cell.tag() >= from && cell.tag() <= last) visit(cell);
+      }
+    }
     Item* find(uint64_t hash, View name, size_t expected_bytes, SnapshotNumber snapshot) const {
       const auto has_the_name = [&](Cell cell) {
         const Item* item = cell.named();

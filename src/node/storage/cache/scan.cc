@@ -111,7 +111,7 @@ uint64_t Read::scan(Space space, uint64_t from, size_t count, Visitor<void(View 
   const uint64_t parts = ((chosen.size() < count ? kLastHash : next - 1) - start) >> (64 - HashIndex::kPartBits);
   charge_pass(parts * kBytesPerPart);
   // It has passed its share of what the transaction has erased.
-  if (prices().searches) charge((parts * erasures() >> HashIndex::kPartBits) / kErasedPerUnit);
+  if (prices().searches) charge((parts * erasures_in(space) >> HashIndex::kPartBits) / kErasedPerUnit);
   if (footprint_ != nullptr) footprint_->add({space, start, chosen.size()}, next);
   count_records(1 + chosen.size() / kListedPerRecordMet);
   chosen.visit(visit);

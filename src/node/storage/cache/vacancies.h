@@ -5,6 +5,8 @@
 // put there or one is opened, which must come before any write to it. This is for the writer's thread.
 #pragma once
 
+#include <algorithm>
+#include <bit>
 #include <vector>
 
 #include "common/base/bytes.h"
@@ -26,9 +28,19 @@ class Vacancies {
     return stretches;
   }
 
-  // These two are about the part that holds the hash.
-  Stretches in_part(uint64_t hash) const { return parts_.empty() ? 0 : parts_[part_of(hash)]; }
-  void add(uint64_t hash, Stretches stretches) {
+  // Gives the first and last hash of each range that is not vacant, between two hashes of one part.
+  void visit_occupied(uint64_t from, uint64_t last, auto visit) const {
+    const uint64_t part_start = uint64_t{part_of(from)} << (64 - kPartBits);
+    Stretches left = 2 * stretch_of(last) - stretch_of(from);
+    if (!parts_.empty()) left &= ~parts_[part_of(from)];
+    while (left != 0) {
+      const uint64_t begin = std::countr_zero(left);
+      const uint64_t end = begin + std::countr_one(left >> begin);
+      visit(std::max(from, part_start + (begin << kBitsWithin)), std::min(last, part_start + (end << kBitsWithin) - 1));
+      left &= ~Stretches{1} << (end - 1);
+    }
+  }
+  void add(uint64_t hash, Stretches stretches) {  // of the part that holds the hash
     parts_.resize(size_t{1} << kPartBits);
     parts_[part_of(hash)] |= stretches;
   }

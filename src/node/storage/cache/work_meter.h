@@ -1,9 +1,12 @@
 // Counts the work of one operation, and stops it at its limit.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 
 #include "common/base/bytes.h"
+#include "node/storage/store/store.h"
 
 namespace lockstep::cache {
 
@@ -102,8 +105,8 @@ class WorkMeter {
     records_met_ += records;
     if (records_met_ > limit_.records) throw OverWorkLimit{};
   }
-  void count_erasure() { ++erasures_; }  // once for each record
-  [[noreturn]] void exceed_records();    // as if it had met one too many
+  void count_erasure(store::Space space) { ++erasures_[space]; }  // once for each record
+  [[noreturn]] void exceed_records();                             // as if it had met one too many
   void count_disk_bytes(uint64_t bytes) {
     disk_bytes_ += bytes;
     if (disk_units() > limit_.disk_units) throw OverWorkLimit{};
@@ -119,7 +122,10 @@ class WorkMeter {
   uint64_t peak_bytes() const { return std::max(peak_bytes_, bytes_ + idle_bytes_); }  // of both together
   // Those that were there before the operation, or are cold. One that a scan only lists counts for a fraction.
   uint64_t records_met() const { return records_met_; }
-  uint64_t erasures() const { return erasures_; }
+  uint64_t erasures_in(store::Space space) const {
+    const auto found = erasures_.find(space);
+    return found != erasures_.end() ? found->second : 0;
+  }
   // What its writes and scans may cost the disk, if none of it is in memory. Only an allowance limits this.
   uint64_t disk_units() const { return disk_bytes_ / kDiskBytesPerUnit; }
   // How far a scan gets past the limit depends on what is in memory, so that must not be counted.
@@ -133,7 +139,8 @@ class WorkMeter {
   void lift_limit() { set_limit({UINT64_MAX, UINT64_MAX}); }  // for bounded bookkeeping after the work is done
   bool is_lifted() const { return limit_.bytes == UINT64_MAX; }
   void restart_limit(const WorkLimit& limit) {
-    units_ = bytes_ = scratch_bytes_ = records_met_ = erasures_ = disk_bytes_ = 0;
+    units_ = bytes_ = scratch_bytes_ = records_met_ = disk_bytes_ = 0;
+    if (!erasures_.empty()) erasures_.clear();
     set_limit(limit);
   }
 
@@ -196,7 +203,6 @@ class WorkMeter {
   uint64_t peak_bytes_ = 0;  // before they last fell
   uint64_t bytes_max_ = 0;
   uint64_t records_met_ = 0;
-  uint64_t erasures_ = 0;
   uint64_t disk_bytes_ = 0;
   uint32_t comparisons_ = 0;
   WorkLimit limit_;
@@ -205,6 +211,7 @@ class WorkMeter {
   bool gave_up_ = false;
   bool overcounts_ = false;
   Callback<bool()> pause_;
+  absl::flat_hash_map<store::Space, uint64_t> erasures_;
 };
 
 }  // namespace lockstep::cache

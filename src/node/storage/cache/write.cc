@@ -47,7 +47,7 @@ void Write::write(Slot& slot, const Edit& edit) {
 
   Change& change = change_of(slot);
   const size_t size = item.value_bytes + inserted - edit.removed;
-  if (!edit.present && !std::exchange(change.has_erased, true)) meter_.count_erasure();
+  if (!edit.present && !std::exchange(change.has_erased, true)) meter_.count_erasure(item.space);
   // To keep a large value for an undo, it is cheaper to leave it where it is.
   const bool moves =
       (slot.item == slot.original && edit.removed == item.value_bytes && edit.removed > kCopiedBytesMax) ||
