@@ -84,7 +84,7 @@ system-test: build releases test-packages
 
 # Most of these measure time, so they run one by one, and `test` leaves them out.
 open-bugs: build releases test-packages
-	$(PYTHON) -m pytest -m '' $(or $(TESTS),tests/open_bugs)
+	$(PYTHON) -m pytest -m '' $(or $(TESTS),tests/open_bugs tests/unsteady)
 
 # Debian 12 has no Valkey, whose newer commands Redis 7.0 lacks.
 VALKEY := $(CURDIR)/build/valkey/bin/valkey-server

@@ -9,3 +9,8 @@ Found by: a tester of the clients (a model), before the release. A client made a
 **Test.** `WatchLeftBehind.IsNotOneThatIsAskedAboutDuringItsCleanClose`, and `ByAResetThatFollowsACloseWhichItsResendHasAlreadyMet` for the other side.
 
 **Cost.** A contested transaction bounces for up to 100 ms more while such a connection of its address is closing.
+
+## What a clean close cannot show
+
+A proxy can take the reply to `EXEC`, drop it, and close in good order. The node then sees the same bytes, and the same close, as from a client that has read its reply and left.
+That client's next transaction must run, so the resent one runs too. A probe gets a reset in both cases. An engineer (a model) made this argument, and another checked it by reading. The only cure is `ONCE`.

@@ -11,6 +11,9 @@ A lead comes from reading the code unless it says *seen*. Those marked *0.5.0* w
 - *Seen once:* a step of the round trip from 150 to 250 ms gave seconds of `CLUSTERDOWN`. At 380 ms a bounce would probably put a watched transaction in doubt.
 - The state's time can be 50 ms past its entry's, and exports and `restore` by time compare the two.
 - The simulator moves only serving nodes, to fresh addresses, and its orders give up no writes.
+- A NAT may drop the idle link between two followers in silence. `rebuild` from an older program no longer raises the log's time. A proxy's refusal may pass for an ended node.
+- *Seen once:* a full log took 52 MB with `--retain 16mb`, where 48 are promised. A leader whose trimming hangs reached 128 MB of 48 before it handed over.
+- Sentinels between regions: sending probes by the clock would leave about four rounds of the log, which is still near 3 s at 0.3 s. A live node with a slower link must not then pass for dead.
 
 **Not tried:** distant elections, `is_outvoted` with wrong clocks, damaged `crew` files since their fix, and all nodes away past the drop time and returning one by one.
 
@@ -24,6 +27,9 @@ A lead comes from reading the code unless it says *seen*. Those marked *0.5.0* w
 - A restored node that is killed between a salvage and its first save may be refused by `Directory::examine`.
 - In a tie beside older nodes, those want `node` deleted and new ones want `chosen`. An older node never removes `chosen`, so that counts as a fresh choice at its upgrade.
 - No test pins behaviour 4's erasure of abandoned parts at another request's first part.
+- A stale `chosen` directory that starts during a second tie, now that disputed nodes yield to a choice. Very slow replica disks, which may pass for hung.
+- *Seen:* clients that do not read cut a bystander's writes to a third, probably by holding spared snapshots. A cold node that sent chains of scripts beside a hot one gave many `LOADING`s, on overloaded cores.
+- *Seen:* four gaps in service of 2.0 to 2.4 s, where disk faults overlapped cuts.
 
 **Not tried** on the fixes: failed syncs on a real disk, memory cgroups, network cuts, choosing after a real tie, kills in the size check, copies across `recover`, scans on snapshots, and faults of the overflow file.
 
@@ -42,6 +48,8 @@ A lead comes from reading the code unless it says *seen*. Those marked *0.5.0* w
 - *0.5.0:* a blocking pop's first try does not check whether its client has hung up.
 - *0.5.0:* `SentinelEvents` keeps and polls every numbered name that an address has asked for. Client threads share the lazily filled `Rules::allows_once_`. `Delivery::close_all_concerned` closes pattern subscribers that nothing queued could match.
 - *Seen on 0.5.0:* `BITFIELD ... OVERFLOW FAIL` that only lengthens a string sends no invalidation, as in Valkey.
+- *Seen once each:* ioredis 5 in Sentinel mode doubled 5 pushes in 14 clean restarts. BullMQ ran 8 of 7,100 jobs twice under faults. For 2 s after a pause, a lightly loaded node said "overloaded", perhaps since `closable_at_` counts sweeps.
+- *Seen:* waking 9,000 stream readers with 256 databases took 132 MB in place of 52, and 360 of them missed a deleted entry. Their snapshots may be uncharged.
 
 **Not tried:** real partitions, distant nodes, growth of memory over a long run, and keys that ioredis misses in a scan around a failover. On the fixes: hiredis, redis-py after 4.3, reads among writes on busy client threads, and moves on the cluster port.
 
@@ -66,6 +74,8 @@ These earlier sightings, which were never explained, **did not reproduce** on 0.
 - *Seen once on 0.5.0:* `import --follow` left a stream with other delivery counts than the source's. 13,300 stream commands, compared one by one, did not show it again.
 - *Seen on 0.5.0:* with short deadlines on fields, an import differed from a Valkey 9.1.0 primary in 5 keys, as did the replica that it read from. `replica lead` beside replicas of 0.4.0 tries for 15 s, and says only "closed the connection".
 - *Seen:* `test_differential.py` with Valkey 9.1 as its reference fails the same 27 tests on both releases.
+- *Seen:* following Redis 6.2 drops the pending entries of deleted stream items. Once, a string was missing after following Redis 8.8. Following 7.2 differed in empty consumers and the padding of strings.
+- An export to a standby may take its limits from a node that does not serve yet.
 
 **Not tried:** power loss or failed syncs under a tool, a skewed clock on a target or source, old RDB encodings, a real Redis Cluster's shards, TLS, and faults during `init` and `up`. On the fixes: the Python wrapper, and a node's `--skip`.
 

@@ -1,6 +1,7 @@
 """Clients that set a scene, and clients that look on."""
 
 import random
+import resource
 import threading
 import time
 from collections import Counter
@@ -70,6 +71,11 @@ def fill(node: Node, megabytes: int) -> None:
         for number in range(first, first + 500):
             pairs += [f"fill:{number}", random.randbytes(1000)]
         insist(node, "MSET", *pairs)
+
+
+def allow_many_connections() -> None:
+    _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
 
 
 @contextmanager
