@@ -8,6 +8,7 @@ namespace lockstep::server {
 namespace {
 
 constexpr Duration kHandOverWaitMax = 100ms;
+constexpr size_t kNotedPushesMax = 1024;             // bounds the memory of a pipeline that never pauses
 constexpr Duration kReportWaitMax = kReplyMax - 1s;  // a node is slow to see such a crowd arrive, and to refuse it
 
 // Whatever is wrong with it, its client takes the transaction to be over.
@@ -109,42 +110,63 @@ bool trims_recent_entries(resp::Args args, size_t in_flight) {
   return length && std::cmp_less_equal(*length / 2, in_flight);
 }
 
+bool is_list_move(View name) { return name.ends_with("lmove") || name.ends_with("rpoplpush"); }
+
 // From the key at that index. Any write may, unless it is known to be harmless.
 bool may_take_elements(const Call& call, const machine::Step& step, size_t index) {
   constexpr auto kHarmless = std::to_array<View>(
       {"geoadd", "linsert", "lpush", "lpushx", "persist", "rpush", "rpushx", "xack", "zadd", "zincrby"});
   const View name = step.command->name;
   if (name == "xadd") return trims_recent_entries(step.args, call.connection.in_flight());
-  if (name.ends_with("lmove") || name.ends_with("rpoplpush")) return index == 1;
+  if (is_list_move(name)) return index == 1;
   if (name == "expire" || name == "pexpire") return parse_integer(step.args[2]) < (name == "expire" ? 1 : 1000);
   return step.command->has(commands::kWrite) && std::ranges::count(kHarmless, name) == 0;
 }
 
-// Awaited keys, as in Session::pushes_to_waiters.
-struct AwaitedKeys {
-  uint64_t pushed = 0;
-  uint64_t endangered = 0;
-};
+// To a list, sorted set or stream at the key at that index. Nothing else can serve a waiter.
+bool may_add_elements(View name, size_t index) {
+  constexpr auto kToFirstKey =
+      std::to_array<View>({"geoadd", "geosearchstore", "linsert", "lpush", "lpushx", "restore", "rpush", "rpushx",
+                           "xadd", "zadd", "zdiffstore", "zincrby", "zinterstore", "zrangestore", "zunionstore"});
+  if (is_list_move(name) || name == "copy" || name == "sort" || name.starts_with("rename") ||
+      name.starts_with("georadius"))
+    return index > 1;
+  return index == 1 && std::ranges::count(kToFirstKey, name) > 0;
+}
 
-AwaitedKeys awaited_keys_of(const Call& call) {
-  AwaitedKeys keys;
+// A Waiters::bit_of for each key of Session::pushes_to_waiters from which the command may take elements.
+uint64_t endangered_pushes(const Call& call) {
+  const std::vector<uint64_t>& pushes = call.session.pushes_to_waiters;
+  if (pushes.empty()) return 0;
+  uint64_t bits = 0;
   const auto add = [&](const machine::Step& step) {
     const commands::Command& command = *step.command;
     if (!command.has(commands::kWrite)) return;
-    if (command.name.starts_with("flush") || command.name == "swapdb") keys.endangered = UINT64_MAX;
+    if (command.name.starts_with("flush") || command.name == "swapdb") bits = UINT64_MAX;
     commands::for_each_key(command, step.args, [&](size_t index) {
       const uint64_t hash = hash64(step.args[index]);
-      if (!call.clients.waiters.may_be_awaited(hash)) return;
-      if (may_take_elements(call, step, index)) keys.endangered |= Waiters::bit_of(hash);
-      if (call.command->has(commands::kGrows) && !command.has(commands::kHidden)) keys.pushed |= Waiters::bit_of(hash);
+      if (std::ranges::binary_search(pushes, hash) && call.clients.waiters.may_be_awaited(hash) &&
+          may_take_elements(call, step, index))
+        bits |= Waiters::bit_of(hash);
     });
   };
   if (!call.session.in_multi()) {
     add({call.command, call.args});
-  } else if (std::vector<View> args; call.command->name == "exec" && call.session.pushes_to_waiters != 0) {
+  } else if (std::vector<View> args; call.command->name == "exec") {
     std::ranges::for_each(call.session.transaction->steps(args), add);
   }
-  return keys;
+  return bits;
+}
+
+void note_push(const Call& call) {
+  if (call.session.in_multi() || !call.command->has(commands::kWrite)) return;
+  std::vector<uint64_t>& pushes = call.session.pushes_to_waiters;
+  commands::for_each_key(*call.command, call.args, [&](size_t index) {
+    const uint64_t hash = hash64(call.args[index]);
+    if (!call.clients.waiters.may_be_awaited(hash) || !may_add_elements(call.command->name, index)) return;
+    const auto place = std::ranges::lower_bound(pushes, hash);
+    if (place == pushes.end() || *place != hash) pushes.insert(place, hash);
+  });
 }
 
 // Nobody claims an element until its push has been applied. So what would remove it waits for the push's reply, and
@@ -153,16 +175,18 @@ std::optional<Wait> wait_for_own_push(Call& call) {
   const Waiters& waiters = call.clients.waiters;
   if (!waiters.any_awaited()) return std::nullopt;
   Connection& connection = call.connection;
-  uint64_t& pushes = call.session.pushes_to_waiters;
-  if (connection.in_flight() == 0 && connection.first_try()) pushes = 0;
-  const AwaitedKeys keys = awaited_keys_of(call);
-  if (const uint64_t bits = keys.endangered & pushes; bits != 0) {
-    if (connection.in_flight() > 0) return Wait::kReplies;
-    if (!connection.has_job() && connection.waited() < kHandOverWaitMax &&
+  std::vector<uint64_t>& pushes = call.session.pushes_to_waiters;
+  if (connection.in_flight() == 0 && connection.first_try()) pushes.clear();
+  const uint64_t bits = endangered_pushes(call);
+  if (connection.in_flight() > 0) {
+    if (bits != 0 || pushes.size() >= kNotedPushesMax) return Wait::kReplies;
+  } else {
+    if (bits != 0 && !connection.has_job() && connection.waited() < kHandOverWaitMax &&
         (!connection.home().is_loop() || waiters.handing_over_any(bits)))
       return Wait::kProgress;
+    pushes.clear();
   }
-  pushes = (connection.in_flight() > 0 ? pushes : 0) | keys.pushed;
+  note_push(call);
   return std::nullopt;
 }
 

@@ -33,9 +33,9 @@ struct Session {
   Tally* tally = nullptr;  // of that command
   Instant last_active;
   uint64_t commands = 0;
-  uint64_t pushes_to_waiters = 0;        // a bit for the hash of each awaited key that its writes in flight may add to
-  uint64_t subscribed_by = 0;            // a barrier, before which a message may be older than its last subscription
-  std::optional<uint64_t> messages_due;  // its first request waits for those before this number
+  std::vector<uint64_t> pushes_to_waiters;  // sorted hashes of the awaited keys that its writes in flight may add to
+  uint64_t subscribed_by = 0;               // a barrier, before which a message may be older than its last subscription
+  std::optional<uint64_t> messages_due;     // its first request waits for those before this number
 
   uint64_t id = 0;
   Instant created;

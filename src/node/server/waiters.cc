@@ -198,7 +198,7 @@ void Waiters::on_known(feed::Incarnation origin, const KnownWaiters& known) {
 
 void Waiters::count_queue(View key, int change) {
   queues_ += change;
-  queues_by_hash_[hash64(key) % queues_by_hash_.size()] += change;
+  for (const size_t slot : slots_of(hash64(key))) queues_by_hash_[slot] += change;
 }
 
 bool Waiters::add(Name name, keyspace::Version age, const Queue& like, int database, const std::vector<Bytes>& keys) {

@@ -75,7 +75,9 @@ class Waiters {
   bool handing_over_any(uint64_t bits) const;  // of a key that has one of these
   // Whether some key has a waiter, and whether one with this hash may. Both are for any thread.
   bool any_awaited() const { return queues_.get() > 0; }
-  bool may_be_awaited(uint64_t hash) const { return queues_by_hash_[hash % queues_by_hash_.size()].get() > 0; }
+  bool may_be_awaited(uint64_t hash) const {
+    return std::ranges::all_of(slots_of(hash), [&](size_t slot) { return queues_by_hash_[slot].get() > 0; });
+  }
 
   size_t awaited_keys(bool by_groups_only) const;  // by this node's clients
 
@@ -93,6 +95,8 @@ class Waiters {
  private:
   using Name = std::pair<feed::Incarnation, uint64_t>;  // a waiter's node, kHere for this one, and its number there
   static constexpr feed::Incarnation kHere = 0;
+  static constexpr size_t kHashSlots = 65536;
+  static std::array<size_t, 2> slots_of(uint64_t hash) { return {hash % kHashSlots, hash / kHashSlots % kHashSlots}; }
 
   // The waiters on one key that compete for the same data.
   struct Queue {
@@ -150,7 +154,7 @@ class Waiters {
   bool awaits_barrier_ = false;
   size_t overdue_ = 0;
   Relaxed<int> queues_;
-  std::array<Relaxed<int>, 8192> queues_by_hash_;
+  std::array<Relaxed<int>, kHashSlots> queues_by_hash_;  // a counting Bloom filter
   Relaxed<Instant> last_ready_ = Instant::min();
   std::array<Relaxed<Instant>, 1024> ready_at_;  // the same, by the hash of the key
   size_t bytes_ = 0;

@@ -124,6 +124,31 @@ TEST_F(ThreeNodes, AWaiterGetsAnElementWhoseKeyIsReplacedAtOnce) {
   }
 }
 
+TEST_F(ThreeNodes, AWaiterGetsAnElementThatComesFromAnotherKeyAndIsDeletedAtOnce) {
+  for (const Bytes push : {"RENAME p q", "SORT p STORE q", "COPY p q", "RPOPLPUSH p q"}) {
+    other_("FLUSHALL; RPUSH p 1");
+    Client& worker = block(0, "BLPOP q 0");
+    other_(push + "; DEL q");
+    EXPECT_EQ(worker.receive(1, 1s), R"(["q", "1"])") << push;
+    worker.close();
+  }
+}
+
+TEST_F(ThreeNodes, WaitersDoNotSlowAPipelineThatTakesNothingFromThem) {
+  const auto time_pipeline = [&] {
+    Bytes commands = "DEL board";
+    for (int i = 0; i < 100; ++i) commands += fmt::format("; RPUSH l{0} a; HSET h{0} a 1; HSET h{0} b 2", i);
+    const Duration start = front_.world.now();
+    other_(commands);
+    return front_.world.now() - start;
+  };
+  const Duration alone = time_pipeline();
+  Bytes pop = "BLPOP";
+  for (int i = 0; i < 3000; ++i) pop += fmt::format(" inbox{}", i);
+  block(0, pop + " 0");
+  EXPECT_LE(time_pipeline(), 2 * alone);
+}
+
 TEST_F(ThreeNodes, AWaiterOfANodeThatHasLeftHoldsUpNoPop) {
   block(0, "BLPOP q 0");
   front_.node(0).kill();
