@@ -232,6 +232,10 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [After a skip, a script wrote another value, and the restore exited with 0](skip-overlooks-other-values.md)
 - [A source's flush deleted a key that was no longer the source's](sources-flush-deletes-a-reused-name.md)
 - [Tools repeated secrets that were given in other forms](tools-repeat-secrets-in-other-forms.md)
+- [A following backup ended at one bad read](backup-ends-at-one-bad-read.md)
+- [An export missed that its target's counts were reset](export-misses-a-reset-of-counts.md)
+- [An import that was run again left half of an expired key](import-keeps-half-a-key.md)
+- [`restore --time` refused a time after the last write](restore-refuses-an-idle-time.md)
 
 ### Client libraries and cluster mode
 
@@ -303,6 +307,8 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [Sentinels and the slot map gave TRYAGAIN beside a large job](sentinels-wait-behind-a-long-write.md)
 - [The Python wrapper's pipeline lacked redis-py's attributes](wrappers-pipeline-lacks-attributes.md)
 - [The wrappers retried a script's own error](wrappers-retry-a-scripts-error.md)
+- [Vouching could end in the middle of an inquiry](vouching-ends-amid-an-inquiry.md)
+- [A forgotten watch tied a worker to a node that was cut off](watch-ties-a-worker-to-its-node.md)
 
 ### Upgrades
 
@@ -449,6 +455,8 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [A small replica kept out rebooted nodes that had also moved](small-replica-keeps-moved-nodes-out.md)
 - [A replica's own `--log` made another cluster's replicas pass for its former ones](strangers-own-list-vouches-for-it.md)
 - [A write that waited for room took the reserve, and the replica ended](waiting-write-takes-the-reserve.md)
+- [A change of leader delays the dropping of a lost zone's nodes](new-leader-delays-the-drop.md)
+- [A replica's removal that had long finished counts as unseen](replica-removal-counts-as-unseen.md)
 
 ### Users and settings
 
@@ -561,6 +569,10 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [A node that stopped dropped replies that were still being read](stopping-node-drops-a-slow-reader.md)
 - [A blocked XREAD missed an entry that was deleted at once](stream-reader-misses-a-deleted-entry.md)
 - [A watching connection was closed at a blocking pop, or at a repeated WATCH](watching-connection-is-closed-at-a-pop.md)
+- [A pipeline was closed in its middle if an outage first met one of its strict reads](pipeline-is-closed-after-a-read-times-out.md)
+- [A stopping node took a steady reader for a stuck one](steady-reader-looks-paused.md)
+- [Idle waiters slowed pipelines of writes to other keys](waiters-slow-other-pipelines.md)
+- [A waiter under a watch got an error when its node stopped](watching-waiter-gets-an-error-at-a-stop.md)
 
 ### Copies, disks and catching up
 
@@ -669,3 +681,6 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [A script on a huge board bounced for ever](preflight-is-charged-more-than-its-write.md)
 - [Scans passed absent keys for nothing](scans-pass-absent-keys.md)
 - [A read's snapshot was revoked before it could be read](snapshot-is-revoked-before-it-is-read.md)
+- [Quick scripts over large hot keys took turns](hot-bulky-scripts-take-turns.md)
+- [A waiter missed an element that RENAME or SORT brought](rename-is-no-push.md)
+- [A scan paid for keys erased in other databases](scan-pays-for-other-spaces.md)
