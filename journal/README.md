@@ -293,7 +293,7 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [A shutdown with a reply unread passed for a clean close](shutdown-passes-for-a-clean-close.md)
 - [After a node's return, redis-py scanned every key twice](cluster-client-scans-two-masters.md)
 - [After one MOVED, a node refused that address's DBSIZE for good](one-moved-refuses-every-dbsize.md)
-- [Between far regions, sentinels are late to name another node](sentinel-is-late-between-regions.md)
+- [Between far regions, sentinels were late to name another node](sentinel-is-late-between-regions.md)
 - [A clean close left its finished watch behind](clean-close-leaves-a-watch.md)
 - [Watches that had only read filled the table, and another address lost its transactions](finished-reads-fill-the-watch-table.md)
 - [A finished watch lapsed after an upgrade from 0.4.0](finished-watch-lapses-after-an-upgrade.md)

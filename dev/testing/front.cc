@@ -131,7 +131,7 @@ std::optional<machine::Refusal> Front::Node::refusal() {
 
 void Front::Node::submit(const machine::Request& request, uint64_t ticket) {
   ++submitted;
-  front_.log_.push_back({this, ticket, {}, request.protocol});
+  front_.log_.push_back({this, ticket, {}, request.protocol, front_.world.now() + front_.log_delay});
   machine::encode_request(request, front_.log_.back().request);
   front_.stir();
 }
@@ -142,6 +142,7 @@ void Front::Node::answer(size_t index, View reply, const machine::Outcome& outco
 
 uint64_t Front::Node::request_barrier() {
   front_.stir();
+  barriers_due_.push_back(front_.world.now() + front_.log_delay);
   return ++barriers;
 }
 
@@ -269,6 +270,7 @@ Bytes Front::run(const machine::Request& request, resp::Protocol protocol, machi
 void Front::apply_all() {
   if (stalled_) return;
   for (size_t left = std::min(log_.size(), requests_per_commit); left > 0; --left) {
+    if (log_.front().due > world.now()) break;
     if (const Node& origin = *log_.front().origin;
         origin.server_ && origin.observer_->reply_backlog() == machine::Observer::Backlog::kSpooling) {
       break;
@@ -299,7 +301,9 @@ void Front::apply_all() {
   if (!log_.empty()) stir();
   for (Node& node : nodes_) {
     if (!node.server_) continue;
-    node.submitter_->on_barrier(node.barriers);
+    std::erase_if(node.barriers_due_, [&](Duration due) { return due <= world.now(); });
+    if (!node.barriers_due_.empty()) stir();
+    node.submitter_->on_barrier(node.barriers - node.barriers_due_.size());
     node.submitter_->on_progress();
   }
 }

@@ -110,6 +110,7 @@ class Front {
     machine::Submitter* submitter_ = nullptr;
     machine::Observer* observer_ = nullptr;
     std::list<Hold*> holds_;
+    std::deque<Duration> barriers_due_;  // of those that have not passed
     std::unique_ptr<server::Server> server_;
   };
 
@@ -157,6 +158,7 @@ class Front {
   Session data;
   Task after_each_request;                // in the log
   size_t requests_per_commit = SIZE_MAX;  // a commit takes 1 ms
+  Duration log_delay{0};                  // what distance adds to each request and barrier
 
  private:
   struct Submitted {
@@ -164,6 +166,7 @@ class Front {
     uint64_t ticket;
     Bytes request;
     resp::Protocol protocol;
+    Duration due;
   };
 
   Bytes run(const machine::Request& request, resp::Protocol protocol, machine::Snapshot* snapshot = nullptr);

@@ -359,7 +359,7 @@ void Clients::on_note(uint64_t origin, View note, const machine::Outcome& outcom
             [&](const Author& author) { tracker.set_author(origin == backend.incarnation() ? author.client : 0); },
             [&](const Probe& probe) { liveness.on_probe(origin, probe); },
             [&](const Up& up) { liveness.on_up(origin, up); },
-            [&](const Down& down) { liveness.on_down(origin, down); },
+            [&](const Down& down) { liveness.on_down(down); },
             [&](const Handover& handover) { sentinel_events.on_handover(handover); },
             [&](const Watching& watching) { watch_keeper.announced.on_note(watching); },
             [&](const WatchesWanted& question) { watch_keeper.announced.on_question(origin, question); },

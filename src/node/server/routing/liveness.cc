@@ -1,5 +1,7 @@
 #include "node/server/routing/liveness.h"
 
+#include <ranges>
+
 #include "node/server/roll_call.h"
 
 namespace lockstep::server {
@@ -8,7 +10,11 @@ namespace {
 constexpr uint32_t kFirstBehaviourWithProbes = 4;
 constexpr Duration kCheckPeriod = 400ms;
 constexpr int kSuspectedAtProbe = 3;
-constexpr Duration kNoteLostAfter = 2s;
+constexpr Duration kWellApart = Liveness::kProbePeriod * 4 / 5;
+// Distance explains a way to the log and back of up to this long, and probes then go by the clock. A longer one is
+// overload, which holds up the answers too, so each probe waits for the one before.
+constexpr Duration kFarthest = 850ms;
+constexpr Duration kProbeLostAfter = 2s;
 constexpr Duration kLeavingMax = 500ms;
 
 // A node leaves a pause between its notes, so all together send at most 10,000 a second, however many clients ask.
@@ -16,9 +22,11 @@ constexpr Duration kPauseMin = 10ms;
 constexpr Duration kPauseForEachMember = 200us;
 constexpr size_t kNamesMax = 16;  // a probe of more nodes is one of all, so its size does not grow with the cluster
 
-}  // namespace
+bool names(const Probe& probe, feed::Incarnation node) {
+  return probe.nodes.empty() || std::ranges::count(probe.nodes, node) > 0;
+}
 
-bool Liveness::Question::is_due(Instant now) const { return probes == 0 || now - probed_at >= kProbePeriod; }
+}  // namespace
 
 Liveness::Liveness(io::Loop& loop, machine::Backend& backend, Announcer& announcer, const PortAddresses& own_ports)
     : loop_(loop),
@@ -43,6 +51,7 @@ Liveness::State Liveness::state_of(const feed::Member& member) const {
 void Liveness::ask(feed::Incarnation node, Position past) {
   const auto [question, is_new] = asked_.try_emplace(node);
   question->second.past = std::max(question->second.past, past);
+  question->second.is_for_client = true;
   if (is_new) alarm_->this_turn();
 }
 
@@ -55,10 +64,12 @@ bool Liveness::was_heard_within(feed::Incarnation node, Duration time) const {
   return loop_.now() - peers_.at(node).heard_at < time;
 }
 
+bool Liveness::is_worth_checking(feed::Incarnation node) const {
+  return node != backend_.incarnation() && is_up(node) && !was_heard_within(node, kCheckPeriod);
+}
+
 void Liveness::check(feed::Incarnation node) {
-  const auto peer = peers_.find(node);
-  if (peer == peers_.end() || node == backend_.incarnation() || is_asking(node)) return;
-  if (peer->second.is_up && loop_.now() - peer->second.heard_at >= kCheckPeriod) ask(node, 0);
+  if (is_worth_checking(node)) ask(node, 0);
 }
 
 // A log that takes no writes may keep the note waiting for long, while this node serves reads.
@@ -72,27 +83,24 @@ void Liveness::leave() {
 bool Liveness::is_leaving() const { return is_up(joined_as_) && loop_.now() < leaving_until_; }
 
 void Liveness::on_probe(feed::Incarnation origin, const Probe& probe) {
-  const auto names = [&](feed::Incarnation node) {
-    return probe.nodes.empty() || std::ranges::count(probe.nodes, node) > 0;
-  };
-  if (origin == backend_.incarnation()) own_note_awaited_until_ = {};
-  if (names(backend_.incarnation())) {
+  if (names(probe, backend_.incarnation())) {
     latest_probe_ = backend_.shown();
     owe_answer();
   }
-  if (asked_.empty()) return;
+  if (origin == backend_.incarnation()) on_own_probe(probe);
+}
+
+void Liveness::on_own_probe(const Probe& probe) {
   const Instant now = loop_.now();
-  bool is_suspected = false;
-  for (auto& [node, question] : asked_) {
-    if (!names(node) || !question.is_due(now)) continue;
-    ++question.probes;
-    question.probed_at = now;
-    is_suspected = is_suspected || question.probes == kSuspectedAtProbe;
+  if (!probes_under_way_.empty()) {
+    round_trip_ = now - probes_under_way_.front();
+    probes_under_way_.pop_front();
   }
-  // Nodes often die together. If each were probed only when it is next in line, their clients would wait for each in
-  // turn.
-  if (is_suspected) {
-    for (const auto& [node, peer] : peers_) check(node);
+  for (auto& [node, question] : asked_) {
+    auto& probes = question.unanswered;
+    if (!names(probe, node) || (probes.counted > 0 && now - probes.counted_at < kWellApart)) continue;
+    ++probes.counted;
+    probes.counted_at = now;
   }
   alarm_->this_turn();
 }
@@ -103,7 +111,7 @@ void Liveness::on_up(feed::Incarnation origin, const Up& up) {
   if (!peer.is_up) changes_ += 1;
   peer = {.is_up = true, .ports = up.ports, .answered = up.probe, .heard_at = loop_.now()};
   if (const auto question = asked_.find(origin); question != asked_.end()) {
-    question->second.probes = 0;
+    question->second.unanswered = {};
     if (up.probe > question->second.past) asked_.erase(question);
     alarm_->this_turn();
   }
@@ -112,8 +120,7 @@ void Liveness::on_up(feed::Incarnation origin, const Up& up) {
   if (peers_.size() < known) changes_ += 1;  // nobody will find out that those are down
 }
 
-void Liveness::on_down(feed::Incarnation origin, const Down& down) {
-  if (origin == backend_.incarnation()) own_note_awaited_until_ = {};
+void Liveness::on_down(const Down& down) {
   changes_ += 1;
   for (const feed::Incarnation node : down.nodes) {
     peers_[node].is_up = false;
@@ -125,6 +132,7 @@ void Liveness::on_down(feed::Incarnation origin, const Down& down) {
 // It may have missed any node's note, and one that declared it down.
 void Liveness::on_gap() {
   peers_.clear();
+  probes_under_way_.clear();
   changes_ += 1;
   gap_ended_at_ = backend_.shown();
   joined_as_ = 0;
@@ -147,7 +155,7 @@ void Liveness::send_notes() {
   const Instant now = loop_.now();
   if (now >= next_note_at_) {
     const bool answered = send_answer();
-    if (send_question(now) || answered) {
+    if (send_verdict() || send_probe(now) || answered) {
       next_note_at_ = now + std::max(kPauseMin, static_cast<int>(backend_.member_count()) * kPauseForEachMember);
     }
   }
@@ -160,18 +168,48 @@ bool Liveness::send_answer() {
   return true;
 }
 
-bool Liveness::send_question(Instant now) {
-  if (now < own_note_awaited_until_) return false;
-  Probe probe;
+bool Liveness::send_verdict() {
   Down down;
   for (const auto& [node, question] : asked_) {
-    if (question.probes >= kUnansweredMax) down.nodes.push_back(node);
-    if (question.is_due(now)) probe.nodes.push_back(node);
+    if (question.unanswered.counted >= kUnansweredMax) down.nodes.push_back(node);
   }
-  if (down.nodes.empty() && probe.nodes.empty()) return false;
-  if (probe.nodes.size() > kNamesMax) probe.nodes.clear();
-  if (!announcer_.post(down.nodes.empty() ? Note(probe) : Note(down))) return false;
-  own_note_awaited_until_ = now + kNoteLostAfter;
+  if (down.nodes.empty() || !announcer_.post(down)) return false;
+  for (const feed::Incarnation node : down.nodes) asked_.at(node).unanswered.counted = 0;  // for a note that is lost
+  return true;
+}
+
+bool Liveness::is_due(const Question& question, Instant now) {
+  return question.unanswered.sent == 0 || now - question.unanswered.sent_at >= kProbePeriod;
+}
+
+bool Liveness::may_probe(Instant now) {
+  if (!probes_under_way_.empty() && now - probes_under_way_.back() >= kProbeLostAfter) probes_under_way_.clear();
+  return probes_under_way_.empty() || std::max(round_trip_, now - probes_under_way_.front()) <= kFarthest;
+}
+
+bool Liveness::send_probe(Instant now) {
+  if (!may_probe(now)) return false;
+  // Nodes often die together. If each were probed only when it is next in line, their clients would wait for each in
+  // turn.
+  const auto is_suspected = [&](const Question& question) {
+    return question.is_for_client && is_due(question, now) && question.unanswered.sent + 1 >= kSuspectedAtProbe;
+  };
+  if (std::ranges::any_of(asked_ | std::views::values, is_suspected)) {
+    for (const auto& [node, peer] : peers_) {
+      if (is_worth_checking(node)) asked_.try_emplace(node);
+    }
+  }
+  Probe probe;
+  for (const auto& [node, question] : asked_) {
+    if (is_due(question, now)) probe.nodes.push_back(node);
+  }
+  if (probe.nodes.empty() || !announcer_.post(probe.nodes.size() > kNamesMax ? Probe{} : probe)) return false;
+  probes_under_way_.push_back(now);
+  for (const feed::Incarnation node : probe.nodes) {
+    auto& probes = asked_.at(node).unanswered;
+    ++probes.sent;
+    probes.sent_at = now;
+  }
   return true;
 }
 

@@ -2,6 +2,7 @@
 // the same view. Until somebody asks, it costs one note when a node starts to serve and one when it stops.
 #pragma once
 
+#include <deque>
 #include <map>
 
 #include "common/base/relaxed.h"
@@ -13,8 +14,8 @@ class Liveness {
  public:
   enum class State : uint8_t { kUnknown, kUp, kDown };
 
-  // A node is down once it has let so many probes pass, each applied this long after the one before. Probes are
-  // counted, and not time, so that a stall of the log, however long, costs a node only one of them.
+  // A node is down once it has let so many probes of one asker pass, which were sent this long apart. Only those count
+  // that were applied well apart too, so a stall of the log, however long, costs a node only one of them.
   static constexpr int kUnansweredMax = 6;
   static constexpr Duration kProbePeriod = 250ms;
   static constexpr Duration kDownAfter = (kUnansweredMax - 1) * kProbePeriod;
@@ -43,7 +44,7 @@ class Liveness {
 
   void on_probe(feed::Incarnation origin, const Probe& probe);
   void on_up(feed::Incarnation origin, const Up& up);
-  void on_down(feed::Incarnation origin, const Down& down);
+  void on_down(const Down& down);
   void on_gap();
   void on_progress();
 
@@ -56,16 +57,24 @@ class Liveness {
   };
   struct Question {
     Position past = 0;
-    int probes = 0;  // that have gone unanswered, counting only those that were well apart
-    Instant probed_at;
-
-    bool is_due(Instant now) const;
+    bool is_for_client = false;  // and not just since another node is silent
+    struct {
+      int sent = 0;
+      Instant sent_at;
+      int counted = 0;
+      Instant counted_at;
+    } unanswered;  // of this node's probes
   };
 
+  bool is_worth_checking(feed::Incarnation node) const;
+  static bool is_due(const Question& question, Instant now);
+  bool may_probe(Instant now);
+  void on_own_probe(const Probe& probe);
   void owe_answer();
   void send_notes();
   bool send_answer();
-  bool send_question(Instant now);
+  bool send_verdict();
+  bool send_probe(Instant now);
 
   io::Loop& loop_;
   machine::Backend& backend_;
@@ -77,12 +86,13 @@ class Liveness {
   Relaxed<uint64_t> changes_;
   Position gap_ended_at_ = 0;
   Instant next_note_at_;
+  std::deque<Instant> probes_under_way_;  // when each was sent
+  Duration round_trip_{0};                // of the last
 
   feed::Incarnation joined_as_ = 0;
   Position latest_probe_ = 0;  // of this node
   bool owes_answer_ = false;
   bool has_been_up_ = false;
-  Instant own_note_awaited_until_;  // while a Probe or a Down is on its way through the log
   bool has_left_ = false;
   Instant leaving_until_;
 };

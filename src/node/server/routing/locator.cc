@@ -40,6 +40,7 @@ bool Locator::Inquiry::is_informed_by_log() {
 
 std::optional<Locator::Locations> Locator::Inquiry::locate(const Query& query, Duration silence_max) {
   const bool is_held_up = are_all_held_up();
+  if (!is_held_up && silence_max == 0us && !std::exchange(has_guessed_, true)) locator_.ask_likely_one(query);
   if (!is_held_up && !is_informed_by_log()) return std::nullopt;
   Locations found = locator_.locate(query);
   if (found.empty()) return found;
@@ -110,6 +111,11 @@ std::vector<const feed::Member*> Locator::rank(const Query& query, bool with_unk
   std::vector<const feed::Member*> ranked;
   for (const auto& [merit, member] : std::span(candidates.begin(), end)) ranked.push_back(member);
   return ranked;
+}
+
+void Locator::ask_likely_one(const Query& query) {
+  const std::vector<const feed::Member*> likely = rank(query, true);
+  if (!likely.empty() && likely.front() != own_member()) liveness_.ask(likely.front()->incarnation, backend_.shown());
 }
 
 std::optional<feed::Incarnation> Locator::ask_unknown() {

@@ -47,6 +47,7 @@ class Locator {
     std::optional<Position> began_at_;  // what lies past this in the log was committed after it began
     Position held_up_at_ = 0;           // what this node had received when the inquiry first found all held up
     feed::Incarnation awaited_ = 0;
+    bool has_guessed_ = false;
   };
 
   Locator(machine::Backend& backend, Liveness& liveness) : backend_(backend), liveness_(liveness) {}
@@ -64,6 +65,7 @@ class Locator {
  private:
   const std::vector<feed::Member>& members();
   std::vector<const feed::Member*> rank(const Query& query, bool with_unknown);
+  void ask_likely_one(const Query& query);         // beside the barrier, which takes long between regions
   std::optional<feed::Incarnation> ask_unknown();  // returns one of them
 
   machine::Backend& backend_;

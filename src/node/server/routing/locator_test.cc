@@ -3,7 +3,6 @@
 
 #include "common/base/numbers.h"
 #include "testing/front.h"
-#include "testing/known_fault.h"
 
 namespace lockstep::server {
 namespace {
@@ -114,18 +113,32 @@ TEST(Locator, NoDeadNodeIsNamedIfVouchingEndsAmidAnInquiry) {
   EXPECT_LT(named(front, 0, from), 2);
 }
 
-TEST(Locator, KnownFaultADeathIsFoundOutLateThroughADistantLog) {
-  Front front(3);
-  Client& client = front.connect(0, Port::kSentinel, resident_of(front, 2));
-  front.node(2).kill();
-  client.send("SENTINEL GET-MASTER-ADDR-BY-NAME lockstep");
-  for (const auto end = front.world.now() + 3s; front.world.now() < end;) {
-    front.stall_log();
-    front.world.run_for(600ms);  // a write, with the leader 0.3 s from its majority
-    front.stall_log(false);
-    front.world.run_for(5ms);
+// With the leader at most 0.4 s from its majority, a node in another zone takes twice that to the log and back.
+TEST(Locator, ADeathIsFoundOutInTimeThroughADistantLog) {
+  for (const Duration delay : {200ms, 400ms, 600ms, 800ms}) {
+    for (const size_t sentinel : {0, 1}) {
+      Front front(3);
+      const Bytes from = resident_of(front, 2);
+      front.log_delay = delay;
+      EXPECT_EQ(named(front, sentinel, from), 2);
+      front.node(2).kill();
+      const auto died = front.world.now();
+      EXPECT_LT(named(front, sentinel, from), 2);
+      EXPECT_LT(front.world.now() - died, 3s) << delay / 1ms << " ms to the log and back";
+    }
   }
-  EXPECT_KNOWN_FAULT(nodes_in(client.receive(1, 1ms), Port::kStrict).empty(), "no other node is named within 3 s");
+}
+
+TEST(Locator, ASlowLogMovesNobody) {
+  for (const Duration delay : {300ms, 800ms, 1300ms, 2000ms, 4000ms}) {
+    Front front(3);
+    Client& listener = subscriber(front, 0, resident_of(front, 2), "PSUBSCRIBE *");
+    subscriber(front, 1, resident_of(front, 2));
+    front.log_delay = delay;
+    front.world.run_for(30s);
+    front.log_delay = 0ms;
+    EXPECT_EQ(listener.receive(1, 10s), "") << delay / 1ms << " ms to the log and back";
+  }
 }
 
 TEST(Locator, NodesThatDieTogetherAreFoundOutTogether) {
