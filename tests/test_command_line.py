@@ -48,7 +48,8 @@ def test_every_subcommand_shows_an_example_of_flags_that_it_has():
         ("status --log 127.0.0.1:70000", "port"),
         ("status --log 127.0.0.1:1,127.0.0.1:1", "twice"),
         ("status --log 127.0.0.1:1 --secret-file ./absent", "./absent"),
-        ("status --config absent", "absent"),
+        ("status --config ./absent", "./absent"),
+        ("status --config absent", "--config names a file"),
     ],
 )
 def test_a_mistake_is_named_and_leaves_nothing(arguments, named, tmp_path, monkeypatch):
@@ -66,7 +67,7 @@ def test_a_mistake_is_named_and_leaves_nothing(arguments, named, tmp_path, monke
         ("\n\nlog 127.0.0.1:1", "line 3: write a setting as"),
         ("log = 127.0.0.1:1\nlog = 127.0.0.1:2", "line 2: log is set twice"),
         ('log = "127.0.0.1:1', "line 1: a quote is not closed"),
-        ("log = nowhere", '"nowhere" is not an address'),
+        ("log = nowhere", "--log: that is not an address"),
     ],
 )
 def test_a_mistaken_setting_is_named(text, named, tmp_path):

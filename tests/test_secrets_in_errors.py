@@ -36,6 +36,19 @@ def test_a_server_that_quotes_the_login(make_cluster, tmp_path):
         "import --check --from 127.0.0.1:1,password={secret}",
         "import --check --from {file} --from-password-file {secret}",
         "status --secret={secret}",
+        "status --log {secret}",
+        "status --log {secret}==:1",
+        "status --config {secret}",
+        "import --check --from {secret}",
+        "import --check --from {file} --flush={secret}",
+        "import --check --from {file} --tls-ca-file {secret}",
+        "changes --log 127.0.0.1:1 --from {secret}",
+        "changes --log 127.0.0.1:1 --memory {secret}",
+        "changes --log 127.0.0.1:1 --skip {secret}",
+        "restore --from {secret} --dir {file}.new",
+        "restore --from {file} --time {secret}",
+        "init --log 127.0.0.1:1 --from {secret}",
+        "up --dir {file}.new --nodes {secret}",
         "status --log redis://ann:{secret}@127.0.0.1:1",
         "status redis://ann:{secret}@127.0.0.1:1",
         "import --check --from ann:{secret}@127.0.0.1:1",
@@ -47,7 +60,9 @@ def test_a_secret_in_the_wrong_place(tmp_path, words):
     assert result.returncode != 0 and result.stderr and SECRET not in result.stdout + result.stderr
 
 
-@pytest.mark.parametrize("form", ["ann:{1}@{0}", "{0}:{1}", "{0}/0?auth={1}", "{0};{1}", "localhost,password={1}"])
+@pytest.mark.parametrize(
+    "form", ["{1}@localhost", "ann:{1}@{0}", "{0}:{1}", "{0}/0?auth={1}", "{0};{1}", "localhost,password={1}"]
+)
 def test_an_export_does_not_name_a_file_after_a_login(shared_cluster, tmp_path, monkeypatch, form):
     monkeypatch.chdir(tmp_path)
     result = lockstep(

@@ -6,8 +6,6 @@
 #include <bit>
 #include <charconv>
 
-#include "common/base/logging.h"
-
 namespace lockstep {
 namespace {
 
@@ -29,11 +27,11 @@ Result<uint64_t> parse_size(View text) {
   const auto [digits_end, error] = std::from_chars(text.begin(), text.end(), count);
   for (const auto& [name, bytes] : kUnits) {
     if (error == std::errc() && absl::EqualsIgnoreCase(to_absl(View(digits_end, text.end())), to_absl(name))) {
-      if (count > INT64_MAX / bytes) return failure("{} is too large a size", quoted(text));
+      if (count > INT64_MAX / bytes) return failure("that is too large a size");
       return count * bytes;
     }
   }
-  return failure("{} is not a size: write a whole number and a unit, such as 256mb or 10gb", quoted(text));
+  return failure("that is not a size: write a whole number and a unit, such as 256mb or 10gb");
 }
 
 Bytes format_size(uint64_t bytes) {

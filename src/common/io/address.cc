@@ -6,7 +6,6 @@
 #include <algorithm>
 #include <charconv>
 
-#include "common/base/logging.h"
 #include "common/base/passwords.h"
 
 namespace lockstep::io {
@@ -14,9 +13,8 @@ namespace lockstep::io {
 Result<Address> Address::parse(View text) {
   constexpr size_t kHostBytesMax = 253;
   if (may_hold_password(text)) return failure("an address is HOST:PORT, with no scheme, user or password");
-  const auto shown = [&] { return quoted(View(start_of_address(text))); };
   const size_t colon = text.rfind(':');
-  if (colon == View::npos) return failure("{} is not an address: write HOST:PORT", shown());
+  if (colon == View::npos) return failure("that is not an address: write HOST:PORT");
 
   View host = text.substr(0, colon);
   const bool bracketed = host.starts_with('[') && host.ends_with(']');
@@ -26,13 +24,13 @@ Result<Address> Address::parse(View text) {
     return absl::ascii_isalnum(c) || c == '.' || c == '-' || c == '_' || (ipv6 && (c == ':' || c == '%'));
   };
   if (host.empty() || host.size() > kHostBytesMax || !std::all_of(host.begin(), host.end(), allowed)) {
-    return failure("{} has no valid host: write HOST:PORT, or [IPV6]:PORT", shown());
+    return failure("the address has no valid host: write HOST:PORT, or [IPV6]:PORT");
   }
 
   Address address{.host = Bytes(host)};
   const char* end = text.data() + text.size();
   const auto [stop, error] = std::from_chars(text.data() + colon + 1, end, address.port);
-  if (error != std::errc() || stop != end) return failure("{} has no valid port: the highest is 65535", shown());
+  if (error != std::errc() || stop != end) return failure("the address has no valid port: the highest is 65535");
   return address;
 }
 

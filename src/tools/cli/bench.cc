@@ -32,7 +32,7 @@ void declare_enum(Flags& flags, View name, Enum& value, const std::vector<View>&
   flags.custom(name, fmt::format("{}", fmt::join(words, "|")), words[static_cast<size_t>(value)], help,
                [words, &value](View text) {
                  const auto found = std::ranges::find(words, text);
-                 if (found == words.end()) return failure("{} is not one of {}", quoted(text), fmt::join(words, ", "));
+                 if (found == words.end()) return failure("that is not one of {}", fmt::join(words, ", "));
                  value = static_cast<Enum>(found - words.begin());
                  return Status();
                });

@@ -1,7 +1,6 @@
 // lockstep changes
 #include "tools/follow/changes.h"
 
-#include "common/base/logging.h"
 #include "common/base/numbers.h"
 #include "tools/cli/following.h"
 #include "tools/cli/process.h"
@@ -16,7 +15,7 @@ class Changes final : public Verb {
     const auto parse_position = [this](View text) {
       const int64_t position = parse_integer(text).value_or(-1);
       from_ = position;
-      return position < 0 ? failure("{} is not a position", quoted(text)) : Status();
+      return position < 0 ? failure("that is not a position") : Status();
     };
     flags.custom("--from", "POSITION", "the present", "Print the writes past this position.", parse_position);
     declare_following(flags, options_);

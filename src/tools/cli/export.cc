@@ -18,7 +18,7 @@ namespace {
 bool names_server(View target) {
   if (target.starts_with('/') || target.starts_with('.')) return false;
   const size_t at = target.rfind('@');
-  if (at != View::npos && target.find(':') < at) return true;
+  if (at != View::npos && (target.find(':') < at || !target.ends_with(".rdb"))) return true;
   if (has_password_option(target)) return true;
   target.remove_prefix(at + 1);
   const size_t colon = target.find(':', target.starts_with('[') ? target.find(']') : 0);

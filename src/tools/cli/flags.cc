@@ -8,7 +8,6 @@
 #include <CLI/Formatter.hpp>
 #include <charconv>
 
-#include "common/base/logging.h"
 #include "common/base/numbers.h"
 #include "common/base/size.h"
 #include "common/io/address.h"
@@ -19,7 +18,7 @@ namespace {
 Result<Bytes> parse_address(View text) {
   const Result<io::Address> address = io::Address::parse(text);
   RETURN_IF_ERROR(address.status());
-  if (address->port == 0) return failure("{} has no valid port: the lowest is 1", quoted(text));
+  if (address->port == 0) return failure("the address has no valid port: the lowest is 1");
   return address->text();
 }
 
@@ -67,9 +66,9 @@ Flag Flags::size(View name, uint64_t& bytes, View help, uint64_t least) {
 Flag Flags::real(View name, double& value, View help, double least, double most) {
   return custom(name, "NUMBER", fmt::format("{}", value), help, [&value, least, most](View text) {
     const std::optional<double> parsed = parse_double(text);
-    if (!parsed) return failure("{} is not a number", quoted(text));
+    if (!parsed) return failure("that is not a number");
     if (*parsed < least) return failure("{} is too small: the least is {}", text, least);
-    if (*parsed > most) return failure("{} is too large: the most is {}", text, most);
+    if (*parsed > most) return failure("that is too large: the most is {}", most);
     return assign<double>(value, *parsed);
   });
 }
@@ -78,9 +77,9 @@ Flag Flags::any_integer(View name, View help, Wide value, Wide least, Wide most,
   return custom(name, "N", fmt::format("{}", value), help, [least, most, store = std::move(store)](View text) {
     Wide parsed = 0;
     const auto [end, error] = std::from_chars(text.begin(), text.end(), parsed);
-    if (error != std::errc() || end != text.end()) return failure("{} is not a whole number", quoted(text));
+    if (error != std::errc() || end != text.end()) return failure("that is not a whole number");
     if (parsed < least) return failure("{} is too small: the least is {}", text, least);
-    if (parsed > most) return failure("{} is too large: the most is {}", text, most);
+    if (parsed > most) return failure("that is too large: the most is {}", most);
     store(parsed);
     return Status();
   });

@@ -54,6 +54,7 @@ class Flags {
     return any_integer(name, help, value, least, most, [&value](Wide parsed) { value = static_cast<T>(parsed); });
   }
 
+  // Its error must not repeat the text, which may be a secret that was put in the wrong place.
   using Parse = std::function<Status(View text)>;
   Flag custom(View name, View placeholder, View shown_default, View help, Parse parse);
 

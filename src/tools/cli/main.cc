@@ -9,6 +9,7 @@
 
 #include "common/base/logging.h"
 #include "common/base/passwords.h"
+#include "common/io/address.h"
 #include "tools/cli/settings.h"
 #include "tools/cli/verb.h"
 
@@ -40,6 +41,21 @@ Result<int> run_and_flush(Verb& verb) {
   return failure("cannot write to standard output: {}", std::generic_category().message(error));
 }
 
+bool names_input(const CLI::Option& option) {
+  const Bytes flag = option.get_name();
+  return flag.ends_with("-file") || (flag == "--from" && option.get_type_name() != "POSITION");
+}
+
+// What was given for a file to read may be a secret, unless that file or its directory exists. The root does not count,
+// since base64 can start with a slash.
+bool may_be_secret(const std::filesystem::path& path) {
+  std::error_code ignored;
+  const bool has_directory = path.parent_path().has_relative_path() && exists(path.parent_path(), ignored);
+  return !exists(path, ignored) && !has_directory && !io::Address::parse(path.native()).ok();
+}
+
+Bytes no_such_file(View flag) { return fmt::format("{} names a file or directory that does not exist", flag); }
+
 class Program {
  public:
   Program() {
@@ -53,7 +69,7 @@ class Program {
 
   int run(std::vector<Bytes> arguments) {
     if (const Status status = insert_settings(arguments); !status.ok()) {
-      fmt::print(stderr, "lockstep: {}\n", message_of(status));
+      fmt::print(stderr, "lockstep: {}\n", may_be_secret(config_) ? no_such_file("--config") : message_of(status));
       return kMisused;
     }
     std::ranges::reverse(arguments);  // as CLI11 takes them
@@ -61,6 +77,9 @@ class Program {
       app_.parse(arguments);
     } catch (const CLI::Success& request) {
       return app_.exit(request);
+    } catch (const CLI::ConversionError& error) {  // of a toggle. It quotes the value behind the flag
+      const View cause = View(error.what()).substr(0, View(error.what()).find(" = "));
+      return misused(fmt::format("{} takes no value but yes or no", cause.substr(cause.rfind(' ') + 1)));
     } catch (const CLI::ParseError& error) {
       return misused(error.what());
     }
@@ -117,19 +136,13 @@ class Program {
     return &chosen() == &app_ ? "lockstep" : fmt::format("lockstep {}", verbs_.at(&chosen()).first);
   }
 
-  // What was given for a secret's file may be the secret itself, unless that file or its directory exists.
-  // The root does not count, since base64 can start with a slash.
   Bytes without_secrets(const Status& status) const {
     const View error = message_of(status);
     if (is_misuse(status)) return Bytes(error);
     for (const CLI::Option* option : chosen().get_options()) {
-      const Bytes flag = option->get_name();
-      if (!flag.ends_with("password-file") && !flag.ends_with("secret-file") && !flag.ends_with("key-file")) continue;
-      for (const std::filesystem::path path : option->results()) {
-        std::error_code ignored;
-        const bool has_directory = path.parent_path().has_relative_path() && exists(path.parent_path(), ignored);
-        if (!exists(path, ignored) && !has_directory && error.find(path.native()) != View::npos)
-          return fmt::format("{} takes the name of a file, and there is no such file", flag);
+      if (!names_input(*option)) continue;
+      for (const Bytes& path : option->results()) {
+        if (may_be_secret(path) && error.find(path) != View::npos) return no_such_file(option->get_name());
       }
     }
     return Bytes(error);

@@ -19,7 +19,7 @@ namespace {
 Result<UnixMs> parse_time(View text) {
   absl::Time time;
   if (absl::ParseTime(absl::RFC3339_full, to_absl(text), &time, nullptr)) return absl::ToUnixMillis(time);
-  return failure("{} is not a time with its zone, like 2031-05-17T09:30:00Z", quoted(text));
+  return failure("that is not a time with its zone, like 2031-05-17T09:30:00Z");
 }
 
 Result<machine::OperationId> parse_before(View text) {

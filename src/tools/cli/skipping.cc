@@ -28,7 +28,7 @@ Result<machine::OperationId> parse_operation_id(View text) {
   machine::OperationId operation_id;
   if (absl::SimpleAtoi(halves.first, &operation_id.position) && absl::SimpleAtoi(halves.second, &operation_id.index))
     return operation_id;
-  return failure("{} is not POSITION.INDEX, like 1042.3", quoted(text));
+  return failure("that is not POSITION.INDEX, like 1042.3");
 }
 
 void declare_skip(Flags& flags, std::set<machine::OperationId>& operation_ids, View help) {
