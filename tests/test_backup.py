@@ -287,6 +287,15 @@ def test_a_restore_can_leave_out_what_the_nodes_skipped(cluster, restore, tmp_pa
     assert restore(backup, "--skip", spot).client()("GET", "n") == b"1101"
 
 
+def test_later_scripts_are_told_the_time_that_they_were(shared_cluster, client, restore, tmp_path):
+    backup, stamp = tmp_path / "backup", "redis.call('SET', KEYS[1], table.concat(redis.call('TIME'), '.'))"
+    lockstep("backup", *shared_cluster.admin_flags, "--dir", backup, check=True)
+    client.pipeline([("EVAL", stamp, 1, key) for key in range(50)])
+    lockstep("backup", *shared_cluster.admin_flags, "--dir", backup, check=True)
+    restored = restore(backup, *skips_of(backup, "eval")[:2]).client()
+    assert restored("MGET", *range(50)) == [None, *client("MGET", *range(1, 50))]
+
+
 @contextmanager
 def losing_entries(cluster):
     """The log is rebuilt without what the block has written."""

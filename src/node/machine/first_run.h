@@ -81,6 +81,8 @@ class FirstRun {
   virtual void on_left_out(OperationId /*operation_id*/, const Attempt& /*attempt*/, Fate /*fate*/) {}
   // If it is run.
   virtual void on_outcome(OperationId /*operation_id*/, const Attempt& /*attempt*/, const Outcome& /*outcome*/) {}
+  // Before each operation. What TIME tells, and when scripts run, depend on which of the earlier ones asked for it.
+  virtual void on_turn(OperationId /*operation_id*/, keyspace::Version /*version*/, keyspace::ToldTime& /*told*/) {}
   virtual void on_entry_applied(Position /*position*/, keyspace::Skips& /*skips*/) {}
 
  protected:

@@ -12,10 +12,11 @@ class Fates {
     keyspace::Version version = 0;
     machine::FirstRun::Fate fate = machine::FirstRun::Fate::kRan;
     std::vector<machine::NoEffect> no_effects;
-    FIELDS(version, fate, no_effects)
+    keyspace::ToldTime told;
+    FIELDS(version, fate, no_effects, told)
   };
 
-  void open(io::Disk& disk, View directory);  // throws
+  void open(io::Disk& disk, View directory);  // throws. Several may share it
   void add(const Record& record);
   void end_adding();
   const Record* find(keyspace::Version version);  // never below one that was asked for. It lasts until a higher one is

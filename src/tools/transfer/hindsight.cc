@@ -144,6 +144,17 @@ void Hindsight::on_outcome(machine::OperationId operation_id, const Attempt& att
   if (vague_.contains(attempt)) forget_fence(attempt);
 }
 
+void Hindsight::on_turn(machine::OperationId operation_id, keyspace::Version version, keyspace::ToldTime& told) {
+  if (!is_known(operation_id) || std::exchange(turn_, version) == version) return;
+  if (rehearsal_) {
+    if (told.version != told_.version || told.microseconds != told_.microseconds)
+      times_.add({.version = version, .told = told_ = told});
+    return;
+  }
+  if (const Fates::Record* record = times_.find(version)) told_ = record->told;
+  told = told_;
+}
+
 void Hindsight::check_effect(machine::OperationId operation_id, const machine::Outcome& outcome) {
   if (skipped_.contains(operation_id)) return;
   if (operation_id > first_unsure_) ++guessed_;
@@ -158,6 +169,9 @@ void Hindsight::check_effect(machine::OperationId operation_id, const machine::O
 void Hindsight::end_rehearsal() {
   rehearsal_.reset();
   fates_.end_adding();
+  times_.end_adding();
+  told_ = {};
+  turn_ = 0;
   check();
 }
 

@@ -24,10 +24,16 @@ class Hindsight final : public machine::FirstRun {
     std::set<Position> dared;  // the entries of those that it runs unproven
   };
   const std::optional<Rehearsal>& rehearsal() const { return rehearsal_; }  // while it is due, a replay is taken for it
-  void begin_rehearsal(io::Disk& disk, View directory) { fates_.open(disk, directory); }
+  void begin_rehearsal(io::Disk& disk, View directory) {
+    fates_.open(disk, directory);
+    times_.open(disk, directory);
+  }
   void end_rehearsal();
 
-  void check() const { must(fates_.status()); }
+  void check() const {
+    must(fates_.status());
+    must(times_.status());
+  }
   Status verdict() const;  // after the replay: a failure if a write may have fared otherwise than in the cluster
 
  private:
@@ -46,6 +52,7 @@ class Hindsight final : public machine::FirstRun {
     if (rehearsal_ && is_known(operation_id)) fates_.add({attempt.version, fate});
   }
   void on_outcome(machine::OperationId operation_id, const Attempt& attempt, const machine::Outcome& outcome) override;
+  void on_turn(machine::OperationId operation_id, keyspace::Version version, keyspace::ToldTime& told) override;
   bool is_known(machine::OperationId id) const { return first_skipped_ <= id && id < first_unsure_; }
   const FirstRun& nodes() const { return *nodes_; }
   void check_effect(machine::OperationId operation_id, const machine::Outcome& outcome);
@@ -54,6 +61,9 @@ class Hindsight final : public machine::FirstRun {
   machine::OperationId first_unsure_{UINT64_MAX};  // that the rehearsal skips, though the nodes may have run it
   std::optional<machine::SkipAgreement> nodes_;    // what they went by, where they skipped
   mutable Fates fates_;
+  Fates times_;  // what TIME had last told before each operation, where that is not as before the last
+  keyspace::ToldTime told_;
+  keyspace::Version turn_ = 0;
   machine::ScriptCalls calls_;
   std::set<Attempt> vague_;  // named by fences
   std::set<feed::Incarnation> vague_origins_;

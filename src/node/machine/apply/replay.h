@@ -16,7 +16,9 @@ class Replay {
   // Looks up an operation's fate before it runs. The calls below are about that operation.
   void recall(const QueuedOperation& queued, const Operation& operation) {
     fate_ = FirstRun::Fate::kOpen;
-    if (is_under_way() && operation.kind == Kind::kRequest) recall_request(queued, operation.request);
+    if (!is_under_way()) return;
+    first_run_->on_turn(queued.id, queued.version, state_.catalog.since3.told_time);
+    if (operation.kind == Kind::kRequest) recall_request(queued, operation.request);
   }
   // Cuts a skipped operation down to what must stay of it: the scripts that later calls need, the databases that it
   // added, and marks on the libraries that it removed. Returns false if that is nothing.
