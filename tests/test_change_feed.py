@@ -11,6 +11,7 @@ from datasets import LIBRARY, contents, fill
 from differential import TEMPLATES, Generator
 from exporting import await_output, exporter, feed, finish, lines_of, replay, trim_past, without_bookmark
 from harness import lockstep, wait_until
+from test_skipping import incident_on, skip
 from importing import addresses, field_deadlines, held
 
 
@@ -387,3 +388,49 @@ def test_changes_refuse_a_position_of_another_cluster(make_cluster, tmp_path):
     wait_until(lambda: new.client()("INCR", "gems") > position)
     with feed(new, tmp_path, "new", "--from", position) as changes:
         assert changes.wait(20) == 1 and "another cluster" in changes.output()
+
+
+def test_nor_once_another_feed_of_a_restored_cluster_has_got_as_far(make_cluster, tmp_path):
+    old, restored, unrelated = (make_cluster(form=form, logs=1, nodes=1) for form in (True, False, True))
+    lockstep("backup", *old.admin_flags, "--dir", tmp_path / "backup", check=True)
+    lockstep("restore", "--from", tmp_path / "backup", "--dir", restored.nodes[0].directory, check=True)
+    for member in restored.members:
+        member.start()
+    lockstep("init", *restored.admin_flags, "--from", restored.nodes[0].directory, check=True)
+    restored.wait_until_serving()
+    position = 100
+    for name, cluster in ("old", old), ("restored", restored), ("unrelated", unrelated):
+        with feed(cluster, tmp_path, name) as changes:
+            await_output(changes, "printing")
+            client = cluster.client()
+            wait_until(
+                lambda: [client.ask("INCR", "n") for _ in range(50)] and client("LOCKSTEP", "POSITION") > position
+            )
+            wait_until(lambda: client.ask("SET", "last", 1) == "OK")
+            await_output(changes, '"last"')
+    with feed(restored, tmp_path, "late", "--from", position) as changes:
+        assert changes.wait(20) == 1 and "another cluster" in changes.output()
+    with feed(unrelated, tmp_path, "own", "--from", position) as changes:
+        await_output(changes, '"last"')
+
+
+@pytest.mark.parametrize("had_it", [True, False])
+def test_changes_go_on_only_if_they_had_not_printed_what_is_now_skipped(make_cluster, tmp_path, had_it):
+    incident = incident_on(None, make_cluster, tmp_path)
+    cluster = incident.cluster
+    with feed(cluster, tmp_path, "first") as changes:
+        await_output(changes, "printing")
+        if not had_it:
+            finish(changes)
+        spot = incident.crash(*cluster.nodes)
+        position = int(spot.split(".")[0])
+        wait_until(lambda: not had_it or (lines_of(changes) and last(changes) >= position))
+        changes.kill()
+    skip(spot, *cluster.nodes)
+    cluster.wait_until_serving()
+    wait_until(lambda: cluster.client().ask("SET", "later", 1) == "OK")
+    with feed(cluster, tmp_path, "anew", "--skip", spot, "--from", position - 1) as changes:
+        await_output(changes, '"later"')
+    with feed(cluster, tmp_path, "resumed", "--skip", spot, "--from", position) as changes:
+        wait_until(lambda: lines_of(changes) or not changes.running)
+        assert ("is now skipped" in changes.output()) == had_it == (not lines_of(changes))

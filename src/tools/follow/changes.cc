@@ -68,11 +68,22 @@ void complete(Follower::Applied& applied, const Copy& copy) {
   }
 }
 
-void check_history(const Follower& follower, const Printed& printed, Position from, View directory) {
-  if (printed.is_of_another_cluster(from)) {
+void check_history(const Follower& follower, const Printed& printed, Position from, const Options& options) {
+  const View directory = options.directory;
+  if (const std::optional<Bytes> other = printed.other_cluster(from, follower.ancestry())) {
     transfer::fail(
-        "position {} was printed for another cluster, as before a restore. Remove {}, and start from the present", from,
-        directory);
+        "position {} was printed for another cluster, as before a restore. Start from the present; or, if your "
+        "position "
+        "is of this cluster, remove {}",
+        from, *other);
+  }
+  std::set<machine::OperationId> skipped = options.skipped;
+  for (const auto& made : follower.skips_up_to(from)) skipped.insert({made.position, made.index});
+  if (const auto skip = printed.unknown_skip(from, skipped)) {
+    transfer::fail(
+        "operation {} is now skipped, and its effect was printed before position {}. Give --from {} for all the writes "
+        "since, once you have undone those; or remove {}, and start from the present",
+        *skip, from, skip->position - 1, directory);
   }
   if (const auto rebuild = printed.unknown_rebuild(from, follower.opened(), follower.head().rebuilds)) {
     transfer::fail(
@@ -91,14 +102,20 @@ raft::Stamp start_of(const Follower& follower) {
   return start;
 }
 
+Printed::Mark mark_of(const Follower& follower, raft::Stamp stamp) {
+  Printed::Mark mark{.epoch = stamp.term.epoch, .reached = stamp.position, .ancestry = follower.ancestry()};
+  for (const auto& made : follower.skips_up_to(stamp.position)) mark.last_skip = {made.position, made.index};
+  return mark;
+}
+
 }  // namespace
 
 void run_changes(transfer::Origin origin, const Options& options, std::optional<Position> from) {
   Follower follower(origin, options, from);
   follower.pause_at_incomplete();
   Printed printed(origin.errand.env().disk, follower.directory());
-  if (from) check_history(follower, printed, *from, options.directory);
-  printed.reach(start_of(follower));
+  if (from) check_history(follower, printed, *from, options);
+  printed.reach(mark_of(follower, start_of(follower)));
   log_info("printing the writes past position {}", follower.position());
   origin.errand.stop_gently();
   for (Bytes lines; !origin.errand.asked_to_stop();) {
@@ -108,7 +125,7 @@ void run_changes(transfer::Origin origin, const Options& options, std::optional<
       if (applied->is_incomplete) complete(*applied, follower.copy());
       entries.push_back(*std::move(applied));
     }
-    if (!entries.empty()) printed.reach(entries.back().stamp);
+    if (!entries.empty()) printed.reach(mark_of(follower, entries.back().stamp));
     for (const Follower::Applied& applied : entries) write_lines(applied, lines);
     print(lines);
     follower.save_if_due();

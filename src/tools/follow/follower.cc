@@ -155,6 +155,11 @@ std::vector<keyspace::Skips::Made> Follower::skips_up_to(Position position) cons
   return skips;
 }
 
+uint32_t Follower::ancestry() const {
+  const uint64_t secret = machine_->state().draw_secret;
+  return secret == 0 ? 0 : static_cast<uint32_t>(hash64(std::to_string(secret))) | 1;
+}
+
 bool Follower::takes_entry() {
   return !is_paused_ && applied_bytes_ < std::min<uint64_t>(kAppliedBytesMax, options_.memory_bytes / 32);
 }

@@ -41,6 +41,7 @@ class Follower final : private transfer::LogTail::Owner, private machine::Machin
   const transfer::Origin::Head& head() const { return head_; }  // as it was at the start
   Position opened() const { return opened_; }
   std::vector<keyspace::Skips::Made> skips_up_to(Position position) const;
+  uint32_t ancestry() const;  // is the same for a cluster and those restored from its backups, or 0 if not known
   const Bytes& directory() const { return copies_.directory(); }
 
   std::optional<Applied> next(Position at_most = UINT64_MAX);
