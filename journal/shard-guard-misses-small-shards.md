@@ -15,7 +15,7 @@ A shard was empty when an import began to follow it, and then got one key. `--fl
 A live shard's exact slots are recorded, and any key in them counts. The default names that 0.5.0 left in the list are turned into such records before a new import takes them. That release named a file by all slots, so any key outside the new file's slots counts then.
 
 The cost: such a cluster can need a `FLUSHALL` before its first `--flush` with a small file of Redis 7.2, even a whole server's. Lockstep's own files now say that they are whole, and are never refused.
-Refusing wherever the cluster has unknown keys was rejected: that is the ordinary use of `--flush`. So an import that left no record at all is still known only if it is large.
+Refusing wherever the cluster has unknown keys was rejected: that is the ordinary use of `--flush`. So an import that left no record at all was still known only if it was large, until [the next fix](shard-guard-trusts-its-list.md).
 
 ## Test
 

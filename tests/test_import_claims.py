@@ -1,12 +1,14 @@
 """Which of two imports goes on, and what each may delete."""
 
 import random
+import subprocess
 from binascii import crc_hqx
 
 import pytest
 
 from datasets import contents
 from harness import PROGRAM, Process, RedisServer, free_port, lockstep, wait_until
+from harness.releases import release
 from importing import addresses, cut_over, held, start_following
 
 
@@ -98,6 +100,24 @@ def test_nor_those_of_an_import_that_left_only_its_name(cluster, imported, name)
         assert client("SET", "b", 1, "NX")
 
 
+@pytest.mark.parametrize("version, flags", [("0.4.0", []), ("0.5.0", ["--name", "first"])])
+def test_nor_those_of_one_that_left_no_entry(cluster, imported, tmp_path, version, flags):
+    (tmp_path / "b.rdb").write_bytes(b"REDIS0011\xfe\0\0\1b\1x\xff" + bytes(8))
+    command = [release(version), "import", "--from", tmp_path / "b.rdb", "--to", addresses(cluster), *flags]
+    subprocess.run(command, check=True)
+    for _ in range(2):
+        assert "other shards'" in imported(["a"], "--flush").stderr
+    assert cluster.client()("DEL", "b") == 1
+    assert imported(["a"], "--flush").returncode == 0
+
+
+def test_nor_the_last_key_that_is_left_of_a_shard(cluster, imported):
+    keys = [f"{{b}}{number}" for number in range(100)]
+    assert imported(keys).returncode == 0
+    cluster.client().pipeline([("DEL", *keys), ("SET", "{b}later", 1)])
+    assert "other shards'" in imported(["a"], "--flush").stderr
+
+
 @pytest.mark.parametrize("names", [([], ["--name", "second"]), (["--name", "first"], [])])
 def test_a_follower_writes_nothing_after_another_imports_flush(redis_server, cluster, imported, tmp_path, names):
     with start_following(redis_server, cluster, tmp_path, *names[0]) as follower:
@@ -129,6 +149,7 @@ def test_a_sources_flush_spares_a_key_that_it_no_longer_has(cluster, redis_serve
 
 def test_numbered_keys_do_not_pass_for_a_shard(cluster, imported):
     cluster.client().pipeline([("SET", f"old:{number}", 1) for number in range(200)])
+    assert "already" in imported(["gold"]).stderr
     assert imported([f"user:{number}:preferences" for number in range(100, 150)], "--flush").returncode == 0
     assert cluster.client()("DBSIZE") == 50
 
@@ -138,6 +159,10 @@ def test_nor_does_an_exported_file(cluster, imported, tmp_path):
     lockstep("export", *cluster.admin_flags, "--to", tmp_path / "own.rdb", check=True)
     assert imported(["b"], "--flush").returncode == 0
     lockstep("import", "--from", tmp_path / "own.rdb", "--to", addresses(cluster), "--flush", check=True)
+    cluster.client()("RENAME", "a", "c")
+    lockstep("export", *cluster.admin_flags, "--to", tmp_path / "next.rdb", check=True)
+    for name in "own.rdb", "next.rdb":
+        lockstep("import", "--from", tmp_path / name, "--to", addresses(cluster), "--flush", check=True)
 
 
 def test_quick_imports_do_not_use_up_their_numbers(cluster, imported):

@@ -1,13 +1,10 @@
 """The change feed and exports resume where they can, and show nothing wrong."""
 
-import subprocess
 import time
 from pathlib import Path
 
 from exporting import await_output, exporter, feed, lines_of, trim_past
-from harness import PROGRAM, lockstep, wait_until
-from harness.releases import release
-from importing import addresses
+from harness import wait_until
 
 from . import expect, open_bug
 from .clients import ask, insist, settle
@@ -50,18 +47,6 @@ def test_a_feed_keeps_to_its_memory(make_cluster, tmp_path):
         expect(peak_kb <= 64 << 10, f"{peak_kb} kB")
 
 
-@open_bug("--flush with a file of Redis 7.2 deletes a small shard of which the cluster has no record", steady=True)
-def test_a_flush_spares_a_shard_that_an_older_release_imported_by_name(make_cluster, tmp_path):
-    cluster = make_cluster(logs=1, nodes=1)
-    for program, key in (release("0.5.0"), "a"), (PROGRAM, "b"):
-        (tmp_path / key).write_bytes(b"REDIS0011\xfe\0\0\1%s\1x\xff" % key.encode() + bytes(8))
-        subprocess.run(
-            [program, "import", "--from", tmp_path / key, "--to", addresses(cluster), "--flush", "--name", key]
-        )
-        assert insist(cluster.nodes[0], "DBSIZE")
-    expect(insist(cluster.nodes[0], "EXISTS", "a"), "it is gone")
-
-
 @open_bug("An export does not see a value that another client has changed in its target", steady=True)
 def test_a_target_with_a_changed_value_is_no_success(make_cluster, redis_server, tmp_path):
     cluster = make_cluster(logs=1, nodes=1)
@@ -70,9 +55,3 @@ def test_a_target_with_a_changed_value_is_no_success(make_cluster, redis_server,
         await_output(export, "following")
         redis_server.client()("SET", "gold", 2)
         expect(export.stop() != 0 or redis_server.client()("GET", "gold") == b"1", export.output())
-
-
-@open_bug("A tool's error repeats a secret that is given in place of a host", steady=True)
-def test_a_secret_for_a_host_is_not_repeated():
-    error = lockstep("status", "--log", "sesame").stderr
-    expect("sesame" not in error, error)

@@ -12,6 +12,12 @@ constexpr size_t kOutboxBytesMax = 4 * kMiB;
 constexpr size_t kOutgoingBytesMax = 16 * kMiB;  // past this even small writes wait, and are then refused
 
 // What FLUSHALL and FUNCTION FLUSH would leave.
+uint64_t once_records(const keyspace::Catalog& catalog, const cache::Cache& cache) {
+  cache::SpaceSizes sizes = cache.sizes();
+  const keyspace::Space ids = catalog.since2.once.ids;
+  return sizes[keyspace::kOnceSpace].records + (ids == 0 ? 0 : sizes[ids].records);
+}
+
 uint64_t lasting_bytes(const keyspace::Catalog& catalog, const cache::Cache& cache) {
   cache::SpaceSizes sizes = cache.sizes();
   uint64_t bytes = cache.stored_bytes() - sizes[catalog.functions].stored_bytes();
@@ -292,6 +298,7 @@ std::vector<machine::Figure> Node::figures() const {
                      {"lockstep", "stored_bytes", cache.stored_bytes()},
                      {"lockstep", "stored_limit_bytes", applier.capacity_bytes()},
                      {"lockstep", "lasting_bytes", lasting_bytes(catalog, cache)},
+                     {"lockstep", "once_records", once_records(catalog, cache)},
                      {"lockstep", "capacity_bytes", catalog.capacity.stored_bytes},
                      {"lockstep", "least_memory_bytes", catalog.capacity.memory_bytes},
                      {"lockstep", "databases", catalog.databases.size()},

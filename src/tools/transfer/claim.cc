@@ -9,7 +9,6 @@ Bytes claim_on(View name) { return fmt::format("{} claimed", name); }
 
 Claim::Claim(Errand& errand, const Destination& destination, View name, View source, Visitor<Slots()> ask_slots)
     : errand_(errand), destination_(destination), has_default_name_(name.empty()), name_(name) {
-  list_.keep_older_imports();
   if (has_default_name_) {
     // The source may be slow to answer.
     const Bytes start = fmt::format("starting:{:016x}", hash64(source));

@@ -168,16 +168,16 @@ uint64_t count_keys_in(Uploader& uploader, const Source::Slots& slots) {
   return count_keys_if(uploader, [&](View key) { return slots.test(server::slot_of(key)); });
 }
 
-// The list does not know every import. But many keys speak for themselves.
+// The list does not know of shards that came by other means. But many keys speak for themselves.
 bool has_keys_apart_from(Uploader& uploader, ImportList& list, const Source::Slots& slots) {
   constexpr size_t kCommonSlotsMin = 20;  // where chance would give so many, it gives none about once in 10^9 times
-  const std::set<uint64_t> samples = list.samples_outside(slots);
   const Source::Slots others = list.slots_of_other_shards(slots);
-  if (samples.empty() && others.none() && (slots.all() || !uploader.may_scan())) return false;
+  if (others.none() && (slots.all() || !uploader.may_scan())) return false;
+  if (!uploader.may_scan()) return uploader.count_keys() > 0;
   Source::Slots held;
   const uint64_t foreign = count_keys_if(uploader, [&](View key) {
     held.set(server::slot_of(key));
-    return others.test(server::slot_of(key)) || samples.contains(hash64(key));
+    return others.test(server::slot_of(key));
   });
   return foreign > 0 || ((held & slots).none() && held.count() * slots.count() >= kCommonSlotsMin * slots.size());
 }
@@ -318,7 +318,7 @@ std::optional<Handover> copy(Errand& errand, io::File& file, View name, View mar
   if (share) {
     if (!share->all()) claim->list().add_shard(*share);
   } else if (!filled.all() && !contents.is_of_whole_server()) {
-    claim->list().add_filled(filled, contents.sample());
+    claim->list().add_filled(filled);
   }
   if (options.follow && !options.name.empty()) claim->list().add_given_name(options.name, filled);
   claim->begin_loading(filled);
@@ -360,6 +360,7 @@ void run_import(Errand& errand, const ImportOptions& options) {
   std::unique_ptr<Claim> claim;
   if (!options.check_only) {
     uploader = std::make_unique<Uploader>(errand, options.destination);
+    ImportList(*uploader).keep_older_imports();
     if (!options.flush && !options.replace) expect_no_keys(*uploader, live ? &source : nullptr);
     claim = std::make_unique<Claim>(errand, options.destination, options.name, options.source, ask_slots);
     log_info("this import's name is {}", quoted(View(claim->name())));

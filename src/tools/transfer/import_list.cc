@@ -17,7 +17,8 @@ constexpr View kFilled = "filled:";
 constexpr View kGivenName = "named:";
 constexpr View kShard = "shard:";
 constexpr View kEmptied = "emptied";
-constexpr View kKept = "kept";  // any default name that was added later is of release 0.5.0
+constexpr View kFirst = "first";  // no import came before
+constexpr View kKept = "kept";    // any default name that was added later is of release 0.5.0
 
 Bytes ranges_of(const Slots& slots) {
   std::vector<Bytes> ranges;
@@ -53,7 +54,7 @@ void encode_bitmap(const Slots& slots, Encoder& out) {
   out.varint(skipped).raw(View(bitmap).substr(skipped));
 }
 
-Slots decode_bitmap(Decoder& in) {
+Slots decode_bitmap(Decoder in) {
   Slots slots;
   size_t slot = 8 * in.varint();
   for (const char byte : in.rest()) {
@@ -110,21 +111,27 @@ void ImportList::add_emptied() { add(kEmptied); }
 void ImportList::add_shard(const Slots& slots) { add(Bytes(kShard) + ranges_of(slots)); }
 
 void ImportList::keep_older_imports() {
+  if (!uploader_.limits().has_once_ids) add(kFirst);  // each import of any release leaves some for good
   for (const View entry : read_since(kKept)) {
     if (entry.starts_with(kName)) add_shard(slots_in(entry.substr(kName.size())));
   }
   add(kKept);
 }
 
-// Release 0.5.0 named the import of a file by all slots, though the file may have been any shard's.
+// Release 0.5.0 named the import of a file by all slots, though the file may have been any shard's. A list that does
+// not go back to an empty cluster may lack any import.
 Slots ImportList::slots_of_other_shards(const Slots& slots) {
   Slots others;
-  for (const View entry : read_since(kEmptied)) {
-    if (!entry.starts_with(kShard)) continue;
-    const Slots shard = slots_in(entry.substr(kShard.size()));
+  bool is_whole = !uploader_.limits().has_once_ids;
+  for (const View entry : read()) {
+    is_whole = is_whole || entry == kFirst || entry == kEmptied;
+    if (entry == kEmptied) break;
+    Slots shard;
+    if (entry.starts_with(kShard)) shard = slots_in(entry.substr(kShard.size()));
+    if (entry.starts_with(kFilled)) shard = decode_bitmap(Decoder(entry.substr(kFilled.size())));
     if (shard.all() || (shard & slots).none()) others |= shard;
   }
-  return others & ~slots;
+  return is_whole ? others & ~slots : ~slots;
 }
 
 void ImportList::add_flush(const Slots& slots) { add(Bytes(kFlushed) + ranges_of(slots)); }
@@ -137,25 +144,11 @@ bool ImportList::has_flush_since(View mark, const Slots& slots) {
   return false;
 }
 
-void ImportList::add_filled(const Slots& slots, const std::vector<uint64_t>& sample) {
+void ImportList::add_filled(const Slots& slots) {
   Bytes entry(kFilled);
   Encoder out(entry);
-  out.varint(sample.size());
-  for (const uint64_t hash : sample) out.fixed(hash);
   encode_bitmap(slots, out);
   add(entry);
-}
-
-std::set<uint64_t> ImportList::samples_outside(const Slots& slots) {
-  std::set<uint64_t> found;
-  for (const View entry : read()) {
-    if (!entry.starts_with(kFilled)) continue;
-    Decoder in(entry.substr(kFilled.size()));
-    std::set<uint64_t> sample;
-    for (size_t left = in.count(); left > 0; --left) sample.insert(in.fixed<uint64_t>());
-    if ((decode_bitmap(in) & slots).none()) found.merge(sample);
-  }
-  return found;
 }
 
 }  // namespace lockstep::transfer

@@ -32,14 +32,13 @@ class ImportList {
   void add_emptied();  // once the whole cluster has been flushed, so that no earlier import has keys in it
 
   void add_shard(const Slots& slots);  // of a live source
-  // Call it before adding any name. Release 0.5.0 left only its default name, which a later import takes for its own.
+  // Call it before adding any name, and before using ONCE. Older releases left no entry, or only their default name,
+  // which a later import takes for its own.
   void keep_older_imports();
   // Where any key may be of another shard than the one that has keys in these slots.
   Slots slots_of_other_shards(const Slots& slots);
 
-  // For a file that may be a shard's.
-  void add_filled(const Slots& slots, const std::vector<uint64_t>& sample);
-  std::set<uint64_t> samples_outside(const Slots& slots);  // of those that filled none of these
+  void add_filled(const Slots& slots);  // by a file that may be a shard's
 
  private:
   std::vector<Bytes> read() { return uploader_.enlist(""); }

@@ -7,8 +7,6 @@
 namespace lockstep::transfer {
 namespace {
 
-constexpr size_t kSampleSize = 32;
-
 bool is_at_least(View version, int64_t major, int64_t minor) {
   const std::pair<Bytes, Bytes> parts = absl::StrSplit(to_absl(version), '.');
   return std::pair(parse_integer(parts.first).value_or(0), parse_integer(parts.second).value_or(0)) >=
@@ -20,8 +18,6 @@ bool is_at_least(View version, int64_t major, int64_t minor) {
 void ShardFile::note_key(const rdb::Key& key) {
   used_.set(server::slot_of(key.name));
   is_unsharded_ = is_unsharded_ || key.database != 0;
-  sample_.emplace(key.deadline.value_or(INT64_MAX), hash64(key.name));
-  if (sample_.size() > kSampleSize) sample_.erase(sample_.begin());
 }
 
 void ShardFile::note_property(View name, View value) {
@@ -29,13 +25,6 @@ void ShardFile::note_property(View name, View value) {
   if (name == "lockstep-slots") is_unsharded_ = true;
   if ((name == "redis-ver" && is_at_least(value, 7, 4)) || (name == "valkey-ver" && is_at_least(value, 8, 0)))
     would_list_slots_ = true;
-}
-
-std::vector<uint64_t> ShardFile::sample() const {
-  std::vector<uint64_t> hashes;
-  hashes.reserve(sample_.size());
-  for (const auto& [deadline, hash] : sample_) hashes.push_back(hash);
-  return hashes;
 }
 
 }  // namespace lockstep::transfer

@@ -1,8 +1,6 @@
 // What an RDB file tells of whether one shard of a Redis Cluster saved it.
 #pragma once
 
-#include <set>
-
 #include "node/rdb/reader.h"
 #include "tools/transfer/source.h"
 
@@ -18,12 +16,9 @@ class ShardFile {
   bool is_of_whole_server() const { return !lists_slots_ && (is_unsharded_ || (would_list_slots_ && used_.any())); }
 
   const Source::Slots& used_slots() const { return used_; }
-  // The hashes of a few of the names, of the keys that last longest. They show whether a cluster still has its data.
-  std::vector<uint64_t> sample() const;
 
  private:
   Source::Slots used_;
-  std::set<std::pair<UnixMs, uint64_t>> sample_;  // with their deadlines
   bool lists_slots_ = false;
   bool would_list_slots_ = false;
   bool is_unsharded_ = false;
