@@ -41,7 +41,7 @@ std::optional<Bytes> Printed::other_cluster(Position from, uint32_t ancestry) co
   };
   const Bytes parent = directory_.substr(0, directory_.rfind('/') + 1);
   for (const Bytes& name : must(disk_.list(parent))) {
-    const Bytes path = parent + name;
+    Bytes path = parent + name;
     if (path != directory_ && disk_.list(path).ok() && std::ranges::any_of(Printed(disk_, path).marks(), may_be_its))
       return path;
   }
