@@ -1,4 +1,4 @@
-# Sharing the window among costly pipelines: tried, and not kept
+# Costly pipelines that made headway were refused
 
 Found by: the author of [the rule of headway](headway.md#still-open-crowds-from-several-nodes), who left it open after four cures had failed.
 
@@ -27,8 +27,8 @@ None of those was in doubt. With 100 ms in place of 300 the fourth row had no re
 Nothing here was measured on real processes.
 
 **Cost.** A write in a crowd that is refused learns that later, after up to 1.2 s. It is also sent closer to its deadline, so a sudden stall puts it in doubt more easily.
-With two nodes of three at 0.3 of the speed, 30 pipelines of 20 writes of 12,000 units left 22 in doubt. We did not trace that, nor run that load on the old code.
+By itself, this left writes in doubt where two nodes of three were slower, so it was held back until [that had been traced](fast-node-outruns-slower-ones.md).
 
 **What is left.** In the fourth and sixth rows one write from each pipeline takes 0.8 s or more, which is close to what the deadline allows at all.
 
-**Why it was not kept.** `SlowerNodes.TwoAreWaitedForInACostlyCrowd` passed, and then failed once other changes to admission were merged. A needless refusal is safer than a write in doubt.
+**Tests.** `SlowCores.AlsoACrowdOfThemThroughSeveralNodes`, and `AlsoThoseThatHaveWaitedBeforeTheirNodeKnewItsPace`, which was a known fault.

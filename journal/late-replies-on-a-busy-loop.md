@@ -24,3 +24,9 @@ Deadlines left 200 ms for being noticed. A node that runs for 3 ms in each 100 l
 **What is left.** In one further run of each, `large-jobs` held, but `slow-node` still had 52 late writes, some after 2.45 s. That run had three cores, 96% busy, where the first had five. We did not trace it.
 
 **Tests.** `Cache.NorDoesItGoRoundThemToWearDownAFewThatAreInUse` and `Lateness.ANodeThatSeldomRunsStillAnswersAWriteInTime`. Both failed without the fix.
+
+## Later: a quarter of a second was too little
+
+Of three further seeds of `slow-node`, one had two `INDOUBT`s after 2.2 s, both sent in the first second of the slowness. A write in the log could be given up only 0.25 s sooner, since one that admission held had to be refused there first.
+[Admission now goes by the same haste](slow-node-keeps-its-clients.md), which may be 0.6 s and grows by 0.25 s a sweep. Such a node so gives `INDOUBT` from 1.2 s on.
+`Lateness.AlsoIfItReadsTheWriteLateAndItsDeadlineJustAfterATurn` shows it. Asking the kernel when a request arrived would be exact, and was not built.

@@ -10,7 +10,8 @@ namespace {
 
 constexpr uint8_t kModestScale = commands::kModestScale;  // all that an unknown request asks for while others wait
 constexpr uint8_t kScaleStep = 3;
-// A request tolerates one more window of other work for each time that it came too late, so no node always loses.
+// A request whose queue's cost is known tolerates so many windows of other work. Any other tolerates one, and one more
+// for each time that it came too late.
 constexpr uint64_t kWindowsMax = 3;
 constexpr uint64_t kWindowsMaxIfModest = 5;
 constexpr size_t kUnseenConnections = 3;    // on other nodes. Their windows matter where applying is slow
@@ -130,8 +131,34 @@ void Admission::measure(const Submission& own, uint64_t units, uint32_t links) {
   if (own.kind) link_needs_.on_run(*own.kind, links);
   const Instant now = loop_.now();
   if (links > 0 && own.is_from_queue()) paces_links_until_ = now + kLinger;
-  pace_.on_applied(std::max<uint64_t>(units + links * LinkNeeds::kUnitsPerLink, own.expected_units), now - own.began_at,
-                   now);
+  note_pace(std::max<uint64_t>(units + links * LinkNeeds::kUnitsPerLink, own.expected_units), own.began_at);
+}
+
+void Admission::note_pace(uint64_t units, Instant began_at) {
+  if (units < Pace::kMeasuredUnitsMin) return;
+  const Instant now = loop_.now();
+  pace_.on_applied(units, now - began_at, now);
+  if (state_.catalog.behaviour < 5 || !slower_nodes_.should_tell(now, listener_.lag(), state_.roster.seats().size()))
+    return;
+  if (Outbox* outbox = listener_.outbox())
+    outbox->add_signal(Kind::kStrain, Bytes(SlowerNodes::kPace) + serialize(pace_.rate(now)));
+}
+
+void Admission::on_costly(feed::Incarnation origin, uint64_t units, std::optional<Instant> began_at) {
+  senders_.on_applied(origin, units, state_.time);
+  if (units < Pace::kMeasuredUnitsMin) return;
+  const bool own = origin == incarnation();
+  if (began_at && !own) note_pace(units, *began_at);
+  const Instant now = loop_.now();
+  slower_nodes_.on_applied(now, units, own, pace_.rate(now));
+}
+
+void Admission::on_pace_told(feed::Incarnation origin, uint64_t rate) {
+  slower_nodes_.on_told(loop_.now(), origin, rate, state_.roster.seats().size());
+}
+
+uint64_t Admission::window_units(Instant now) const {
+  return std::min(pace_.window_units(now), slower_nodes_.rate(now, pace_.rate(now)).value_or(UINT64_MAX));
 }
 
 void Admission::on_return(Submission& own, std::optional<uint64_t> units) {
@@ -342,13 +369,26 @@ Duration Admission::margin_of(const Queue& queue, Instant now) const {
     return queue.moved_at >= last_heavy_at_ ? margins_.of_lone_heavy(now) : margins_.of_heavy(now);
   }
   if (!queue.costly && link_units(queue) <= Allowances::kSmallUnits) return 0us;
-  return margins_.of_ordinary(now, std::max(queues_.size(), pace_.is_slow(now) ? kUnseenConnections : 0));
+  const Duration round = Pace::time_at(window_units(now), senders_.count(state_.time) * expected_units(queue));
+  return margins_.to_refuse_ordinary(now, crowd(now), round);
+}
+
+size_t Admission::crowd(Instant now) const {
+  return std::max(queues_.size(), pace_.is_slow(now) ? kUnseenConnections : 0);
+}
+
+// If not, it waits for the log to get quicker, until it has to be refused.
+bool Admission::would_be_in_time(const Queue& queue, Instant now) const {
+  if (!queue.costly && link_units(queue) <= Allowances::kSmallUnits) return true;
+  return now + margins_.to_send_ordinary(now, crowd(now), listener_.lag()) < expiry_of(queue);
 }
 
 // Of its first request. Those behind it have at least as long.
 Instant Admission::expiry_of(const Queue& queue) const {
   const Submission& first = queue.waiting.front().submission;
-  return first.too_long_to_log ? Instant::min() : std::max(first.expires, listener_.renewed_expiry(*first.ticket));
+  if (first.too_long_to_log) return Instant::min();
+  const Instant renewed = listener_.renewed_expiry(*first.ticket);  // or brought forward, on a slow node
+  return renewed != Instant::min() ? renewed : first.expires;
 }
 
 // It needs nothing of the log, which may be held up. Answers keep their order, so what a connection has there goes
@@ -405,8 +445,14 @@ uint64_t Admission::link_units(const Queue& queue) const {
   return first.kind && first.preflighted ? link_needs_.units(*first.kind) : 0;
 }
 
+// One that has only bounced will probably cost as much as the others of its crowd.
+uint64_t Admission::likely_cost(const Queue& queue) const {
+  return std::max(queue.cost, queue.costly && !queue.has_run ? senders_.last_units(state_.time) : 0);
+}
+
 uint64_t Admission::expected_units(const Queue& queue) const {
-  return std::clamp(std::max(queue.cost, link_units(queue)), Allowances::kSmallUnits, Pace::kWindowUnitsMax / 2);
+  return std::clamp(std::max(likely_cost(queue), link_units(queue)), Allowances::kSmallUnits,
+                    Pace::kWindowUnitsMax / 2);
 }
 
 Admission::Queue* Admission::longest_waiting(bool heavy) {
@@ -418,29 +464,36 @@ Admission::Queue* Admission::longest_waiting(bool heavy) {
 }
 
 void Admission::send_ordinary(Outbox& outbox, bool waits) {
-  if (turns_.is_still() || holds_writes(loop_.now())) return;
-  const bool holds_back = turns_.has_right_of_way(loop_.now());
+  const Instant now = loop_.now();
+  if (turns_.is_still() || holds_writes(now)) return;
+  const bool holds_back = turns_.has_right_of_way(now);
+  const uint64_t unapplied = slower_nodes_.unapplied_units(now);
   // If all went up step by step, a crowd of heavy requests would run out of time before any had proved heavy.
-  const bool probes = !probing_ && !holds_back && !waits && longest_waiting(true) == nullptr;
-  if (Queue* queue = probes ? longest_waiting(false) : nullptr) {
+  const bool probes = !probing_ && !holds_back && !waits && unapplied == 0 && longest_waiting(true) == nullptr;
+  if (Queue* queue = probes ? longest_waiting(false) : nullptr; queue != nullptr && would_be_in_time(*queue, now)) {
     probing_ = queue->waiting.front().submission.probe = true;
     send_first(outbox, *queue, Terms::kOrdinaryScale);
   }
-  using Due = std::pair<Instant, uint32_t>;
+  const uint64_t window = window_units(now) / senders_.count(state_.time);
+  // A costly queue that has its part of the window on its way comes after all others, so that each makes headway.
+  using Due = std::tuple<bool, Instant, uint32_t>;
   std::priority_queue<Due, std::vector<Due>, std::greater<>> order;
   const auto enqueue = [&](uint32_t connection, const Queue& queue) {
     if ((holds_back && queue.cost > uint64_t{1} << kModestScale) || (waits && queue.costly)) return;
     if (queue.sent >= queue.sent_max) return;
-    if (may_send(queue, false)) order.emplace(queue.moved_at + kHandicapPerUnit * expected_units(queue), connection);
+    if (!may_send(queue, false) || !would_be_in_time(queue, now)) return;
+    const uint64_t expected = expected_units(queue);
+    const bool has_its_part = queue.costly && queue.sent * expected * queues_.size() > window / 2;
+    order.emplace(has_its_part, queue.moved_at + kHandicapPerUnit * expected, connection);
   };
   for (const auto& [connection, queue] : queues_) enqueue(connection, queue);
-  const uint64_t window = pace_.window_units(loop_.now());
   while (!order.empty()) {
-    const uint32_t connection = order.top().second;
+    const uint32_t connection = std::get<uint32_t>(order.top());
     order.pop();
     Queue& queue = queues_.at(connection);
-    if (units_on_their_way_ > 0 && units_on_their_way_ + expected_units(queue) > window) return;
-    send_first(outbox, queue, std::max(queue.waiting.front().submission.scale, scale_above(queue.cost + 1)));
+    const uint64_t taken = units_on_their_way_ + (queue.costly ? unapplied : 0);
+    if (taken > 0 && taken + expected_units(queue) > window) return;
+    send_first(outbox, queue, std::max(queue.waiting.front().submission.scale, scale_above(likely_cost(queue) + 1)));
     enqueue(connection, queue);
   }
 }
@@ -525,7 +578,8 @@ void Admission::send_first(Outbox& outbox, Queue& queue, uint8_t scale) {
   units_on_their_way_ += submission.expected_units = expected;
   CHECK(operation_.decode(operation));
   const uint64_t windows_max = scale <= kModestScale + kScaleStep ? kWindowsMaxIfModest : kWindowsMax;
-  const uint64_t windows = submission.probe ? windows_max : std::min<uint64_t>(1 + submission.times_late, windows_max);
+  const bool is_paced = submission.probe || queue.has_run;
+  const uint64_t windows = is_paced ? windows_max : std::min<uint64_t>(1 + submission.times_late, windows_max);
   operation_.request.terms = {submission.connection, scale,
                               state_.allowances.mark(windows * pace_.window_units(loop_.now())), *reply_room,
                               links_seen(submission)};

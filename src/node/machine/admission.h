@@ -14,6 +14,8 @@
 #include "node/machine/pace.h"
 #include "node/machine/preflighter.h"
 #include "node/machine/room_needs.h"
+#include "node/machine/senders.h"
+#include "node/machine/slower_nodes.h"
 #include "node/machine/turns.h"
 
 namespace lockstep::machine {
@@ -27,6 +29,7 @@ class Admission final : private Turns::Owner {
     virtual Outbox* outbox() { return nullptr; }
     virtual feed::Incarnation incarnation() const { return 0; }
     virtual bool waits_for_slower_nodes(bool /*in_crowd*/) const { return false; }
+    virtual Duration lag() const { return {}; }      // of this node behind the log
     virtual void on_refused(uint64_t /*ticket*/) {}  // see Submitter::on_applied
     virtual void on_lost(uint64_t /*ticket*/) {}
     virtual void release_room(uint64_t /*ticket*/) {}
@@ -54,6 +57,9 @@ class Admission final : private Turns::Owner {
   }
   void on_bounced(Submission& own, View operation, uint64_t granted_units, uint32_t links, const Outcome& outcome);
   void on_voided(Submission& own, View operation);
+  // An ordinary request of any node has had more than a small allowance. Only a long one is timed.
+  void on_costly(feed::Incarnation origin, uint64_t units, std::optional<Instant> began_at);
+  void on_pace_told(feed::Incarnation origin, uint64_t rate);  // by another node
   void on_heavy(feed::Incarnation origin, Duration took);
   void on_word(feed::Incarnation origin, Word word);
   void set_held_up(bool held_up) {  // by the next operation
@@ -109,6 +115,8 @@ class Admission final : private Turns::Owner {
 
   static bool is_measured(const Submission& own) { return own.kind || own.is_from_queue(); }
   void measure(const Submission& own, uint64_t units, uint32_t links);
+  void note_pace(uint64_t units, Instant began_at);
+  uint64_t window_units(Instant now) const;  // for all nodes together
   bool may_meet_cold_records() const;
   void on_return(Submission& own, std::optional<uint64_t> units);
   Queue& queue_of(uint32_t connection);
@@ -127,6 +135,8 @@ class Admission final : private Turns::Owner {
   void find_room(Queue& queue);
   void fence_bounces(Outbox& outbox);
   Duration margin_of(const Queue& queue, Instant now) const;
+  bool would_be_in_time(const Queue& queue, Instant now) const;
+  size_t crowd(Instant now) const;
   Instant expiry_of(const Queue& queue) const;
   void refuse_the_late();
   void refuse(const Waiting& waiting);
@@ -134,7 +144,8 @@ class Admission final : private Turns::Owner {
   void send_ordinary(Outbox& outbox, bool waits);  // for slower nodes
   void send_first(Outbox& outbox, Queue& queue, uint8_t scale);
   static bool may_send(const Queue& queue, bool heavy);
-  uint64_t link_units(const Queue& queue) const;  // both of its first request
+  uint64_t likely_cost(const Queue& queue) const;  // these three are of its first request
+  uint64_t link_units(const Queue& queue) const;
   uint64_t expected_units(const Queue& queue) const;
 
   io::Loop& loop_;
@@ -159,6 +170,8 @@ class Admission final : private Turns::Owner {
   Instant last_heavy_at_;  // when it ended
   Margins margins_;
   Pace pace_;
+  Senders senders_;
+  SlowerNodes slower_nodes_;
   Instant paces_links_until_;
   Operation operation_;
   std::unique_ptr<io::Alarm> alarm_;

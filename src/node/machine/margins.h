@@ -13,7 +13,13 @@ class Margins {
   static constexpr Duration kGrace = 300ms;  // from when a request expires until it is in doubt
 
   // From sending it to applying it.
-  void on_ordinary(Duration delay, Instant now) { ordinary_.note(delay, now); }
+  void on_ordinary(Duration delay, Instant now) {
+    ordinary_.note(delay, now);
+    // One that was sent after the slowest had come back knows better.
+    if (now + delay < drained_at_ && now - delay < slowest_back_at_) return;
+    slowest_back_at_ = now;
+    drained_at_ = now + delay;
+  }
   void on_heavy(Duration run, Instant now) {
     heavy_.note(run, now);
     ordinary_.note(run / 2, now);  // others may come behind one, though not behind several
@@ -29,6 +35,17 @@ class Margins {
     // Short delays say little in a crowd: all nodes may have been holding back, and then they all send at once.
     const Duration least = std::max(windows - 1, 0) * kWindowTime;
     return std::clamp<Duration>(windows * ordinary_.at(now) - kGrace, least, kMax);
+  }
+  // That is the worst case. But the log drains while nobody sends, so a long delay soon says nothing. A request is
+  // therefore held back by the first of these margins, and refused only by the second.
+  Duration to_send_ordinary(Instant now, size_t connections, Duration lag) const {
+    // A node that lags is slower than the others, so it needs longer than its lag to catch up.
+    const Duration delay = std::max<Duration>(drained_at_ - now, 2 * lag);
+    return std::min<Duration>(of_ordinary(now, connections), 2 * delay - kGrace);
+  }
+  // `round`: for one such request from each node that sends any.
+  Duration to_refuse_ordinary(Instant now, size_t connections, Duration round) const {
+    return std::min(of_ordinary(now, connections), std::max({2 * round, ordinary_.at(now), 2 * kGrace}) - kGrace);
   }
 
  private:
@@ -59,6 +76,8 @@ class Margins {
 
   Peak ordinary_;
   Peak heavy_;
+  Instant slowest_back_at_;
+  Instant drained_at_;  // as long after that as it had taken
 };
 
 }  // namespace lockstep::machine

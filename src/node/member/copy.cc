@@ -148,6 +148,8 @@ void Copy::on_strain(feed::Incarnation origin, View detail) {
     answers_.done(own);
   } else if (const auto applied = machine::Voucher::number_after(machine::Voucher::kRelease, detail)) {
     if (own) pledge_.on_release_committed(applied);
+  } else if (const auto rate = machine::Voucher::number_after(machine::SlowerNodes::kPace, detail)) {
+    if (!own) machine_->admission().on_pace_told(origin, *rate);
   } else if (detail == Throttle::kTooSlow) {
     throttle_.on_too_slow(now, origin);
   } else if (!machine::Voucher::number_after(machine::Voucher::kPledge, detail)) {
@@ -186,6 +188,12 @@ bool Copy::is_needed() {
   return now >= others_serve_until_ || throttle_.is_overloaded(now, members());
 }
 
+bool Copy::stays_behind(bool is_vouched) {
+  if (!backlog_.is_long()) return false;
+  if (is_vouched) backlog_.excuse(loop_.now());
+  return backlog_.is_lasting(loop_.now()) && !is_needed();
+}
+
 void Copy::pace() {
   const machine::Applier& applier = machine_->applier();
   const Duration lag = this->lag();
@@ -199,6 +207,7 @@ void Copy::pace() {
       began_at && outbox != nullptr && loop_.now() - *began_at >= Pledge::kRunMin) {
     pledge_.give(applier.voucher().applied, *outbox);
   }
+  backlog_.sample(loop_.now(), lag);
   vouchers_.reset();
   lag > kLagToVouch ? seek_vouchers() : inquiry_.end();
   slowdown_.advance(loop_.now(), members());

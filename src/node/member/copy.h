@@ -3,6 +3,7 @@
 
 #include "common/base/throttled_warning.h"
 #include "node/member/auditor.h"
+#include "node/member/backlog.h"
 #include "node/member/commit_wait.h"
 #include "node/member/digests.h"
 #include "node/member/gate.h"
@@ -82,14 +83,17 @@ class Copy final : private machine::Machine::Listener {
   bool holds_writes(Instant now) const {
     return throttle_.holds(now) || machine_->cache().nearly_congested() || machine_->admission().holds_writes(now);
   }
-  bool gives_way(Instant now, size_t write_bytes) const { return slowdown_.holds(now, write_bytes); }
+  bool gives_way(Instant now, size_t write_bytes) const {
+    return backlog_.is_long() || slowdown_.holds(now, write_bytes);
+  }
   void on_submitted(size_t bytes) { slowdown_.on_write(bytes); }
   void receive(feed::Entry entry, machine::Outbox& outbox);
-  Duration lag() const;                               // behind the log
+  Duration lag() const override;                      // behind the log
   Position vouched_by(feed::Incarnation node) const;  // these two as in machine::Backend
   Duration coming_pause() const;
-  void note_unseating(Instant at);  // all members may have lost their seats then, as by a rebuild
-  bool is_needed();                 // in service, however slow it is: see Probation
+  bool stays_behind(bool is_vouched);  // so that it takes no writes, while other nodes do
+  void note_unseating(Instant at);     // all members may have lost their seats then, as by a rebuild
+  bool is_needed();                    // in service, however slow it is: see Probation
 
  private:
   Copy(std::shared_ptr<Gate> gate, const Options& options, Owner& owner);
@@ -107,7 +111,7 @@ class Copy final : private machine::Machine::Listener {
   machine::Outbox* outbox() override { return owner_.outbox(); }
   feed::Incarnation incarnation() const override { return owner_.incarnation(); }
   bool waits_for_slower_nodes(bool in_crowd) const override {
-    return in_crowd ? throttle_.holds_a_crowd(loop_.now()) : throttle_.holds(loop_.now());
+    return backlog_.is_long() || (in_crowd ? throttle_.holds_a_crowd(loop_.now()) : throttle_.holds(loop_.now()));
   }
   void on_refused(uint64_t ticket) override { owner_.on_own(ticket, {}, {.bounced = true}); }
   void on_lost(uint64_t ticket) override { owner_.lose(ticket); }
@@ -165,6 +169,7 @@ class Copy final : private machine::Machine::Listener {
   keyspace::Version waived_wait_at_ = 0;   // what it had applied when it last told the others not to wait for it
   SharedDuty answers_;                     // to others' inquiries
   Throttle throttle_;
+  Backlog backlog_;
   Instant others_serve_until_;  // as far as their writes show
   WriteSlowdown slowdown_;
   std::unique_ptr<io::Alarm> pace_;

@@ -345,14 +345,16 @@ void Node::on_room() {
   if (submitter_ != nullptr) submitter_->on_progress();
 }
 
-// A lease that ends although the log has lately answered has ended because this node is behind.
+// A lease that ends although the log has lately answered has ended because this node is behind. One that stays just
+// within its lease is no better for its clients, and nothing else would move them.
 void Node::review_probation() {
   const Instant now = env_.loop.now();
   const bool is_current = usable() && lease_.is_current(now);
   if (probation_.is_on()) {
     probation_.observe(now, is_current, is_current ? copy_->lag() : 0us, is_current && copy_->is_needed());
-  } else if (announced_state_ == feed::NodeState::kServing && !is_current && usable() && has_served() &&
-             lease_.hears_log(now + Lease::kLength / 2) && copy_->lag() > Lease::kLength / 2) {
+  } else if (announced_state_ == feed::NodeState::kServing && usable() && has_served() &&
+             (!is_current || copy_->stays_behind(lease_.is_vouched())) && lease_.hears_log(now + Lease::kLength / 2) &&
+             copy_->lag() > Lease::kLength / 2) {
     log_warning("this node applies the log too slowly, and serves no clients until it keeps up");
     probation_.begin(now);
   }

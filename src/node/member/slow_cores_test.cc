@@ -64,12 +64,25 @@ TEST_F(SlowCores, AlsoIfEachNodeHasOnlyOneInTheLog) {
   EXPECT_EQ(answers[Kind::kReply], 150);
 }
 
-TEST_F(SlowCores, KnownFaultPipelinesThatWaitedBeforeTheirNodeKnewItsPaceAreRefused) {
+TEST_F(SlowCores, AlsoThoseThatHaveWaitedBeforeTheirNodeKnewItsPace) {
   slow_down(8);
   for (int client = 0; client < 3; ++client) send(0, 15, 20'000);
   await_answers();
-  EXPECT_EQ(answers[Kind::kUnknown], 0);
-  EXPECT_KNOWN_FAULT(answers[Kind::kReply] < 45, "their deadlines pass before their first turns");
+  EXPECT_EQ(answers[Kind::kReply], 45);
+}
+
+TEST_F(SlowCores, AlsoACrowdOfThemThroughSeveralNodes) {
+  for (sim::Member& member : cluster.nodes()) member.machine.loop().processor().set_costs({.look = 24us});
+  for (size_t client = 0; client < 16; ++client) send(client % 3, 40, 2000);
+  await_answers();
+  EXPECT_EQ(answers[Kind::kReply], 640);
+}
+
+TEST_F(SlowCores, KnownFaultPipelinesAreRefusedIfOneWriteOfEachTakesOverASecond) {
+  slow_down(5);
+  for (size_t client = 0; client < 12; ++client) send(client % 3, 3, 60'000);
+  await_answers();
+  EXPECT_KNOWN_FAULT(answers[Kind::kReply] < 36, "a write is refused while it might still be in time");
 }
 
 // As when their cores' other hardware threads are busy. The others are sending again what has bounced, not new writes.
@@ -103,6 +116,21 @@ TEST_P(SlowerNodes, OneMayDropOutButAnswersInTimeAndReturns) {
 
 INSTANTIATE_TEST_SUITE_P(Writes, SlowerNodes,
                          ::testing::Values(std::tuple(1, 250'000), std::tuple(50, 12'000), std::tuple(1000, 130)));
+
+// Else it would log a second of work for them, wait until they had applied that, and do the same again.
+TEST_F(SlowCores, AFastNodeKeepsToThePaceOfTwoSlowerOnes) {
+  for (size_t node = 0; node < 3; ++node)
+    cluster.node(node).machine.loop().processor().set_costs({.look = 6us, .speed = node > 0 ? 0.3 : 1});
+  for (size_t client = 0; client < 6; ++client) send(client % 3, 30, 12'000);
+  world.run_for(2s);  // it cannot know at first
+  const auto version_at = [&](size_t node) { return cluster.node(node).node()->machine()->state().version; };
+  for (int look = 0; look < 100; ++look) {
+    world.run_for(20ms);
+    ASSERT_LT(version_at(0), version_at(1) + 12);
+  }
+  await_answers();
+  EXPECT_EQ(answers[Kind::kUnknown], 0);
+}
 
 // Which of these crowds leaves it behind differs from seed to seed.
 TEST_F(SlowCores, KnownFaultOneSlowerNodeIsNotWaitedForInACostlyCrowd) {

@@ -71,6 +71,31 @@ TEST_F(SlowNode, SlowsNoOtherAndIsOutOfServiceAndNamedUntilItIsMended) {
   EXPECT_EQ(cluster.node(kSlow).figure("leases_lost"), 1);
 }
 
+TEST_F(SlowNode, RefusesWritesThatItCouldNotApplyInTime) {
+  set_speed(kSlow, 0.15);
+  const Duration began = world.now();
+  std::deque<sim::Connection> clients;
+  load_for(5s, [&] {
+    if (world.now() < began + 700ms) return false;  // it cannot know yet
+    clients.emplace_back(cluster, verdict, kSlow).send({"INCR", "n"}, [](const sim::Answer& answer) {
+      EXPECT_NE(answer.kind, sim::Answer::Kind::kUnknown);
+    });
+    return !serves(kSlow);
+  });
+  ASSERT_TRUE(world.run_until([&] { return std::ranges::all_of(clients, &sim::Connection::idle); }, 2s));
+}
+
+TEST_F(SlowNode, SendsItsClientsAwayIfItStaysJustWithinItsLease) {
+  const auto time_at = [&](size_t node) { return cluster.node(node).node()->machine()->state().time; };
+  load_for(8s, [&] {
+    const UnixMs lag_ms = time_at(kLoaded) - time_at(kSlow);
+    EXPECT_LT(lag_ms, 1650);
+    set_speed(kSlow, lag_ms < 1300 ? 0.2 : 0.8);
+    return !serves(kSlow);
+  });
+  EXPECT_FALSE(serves(kSlow));
+}
+
 TEST_F(SlowNode, TwoOfThreeAreWaitedFor) {
   const int usual = load_for(4s);
   ASSERT_GT(cluster.node(kLoaded).figure("apply_busy_us"), 2s / 1us) << "only a busy node waits for others";

@@ -403,7 +403,7 @@ void Clients::sweep() {
   const Duration period = sweeping_often_ ? now - coarse_now() : 0us;
   coarse_now_ = now;
   if (sweeping_often_) lateness_.on_sweep(period);
-  haste = std::min<Duration>(lateness_.haste() + backend.coming_pause(), kHasteOfWaitingMax);
+  haste = std::min({lateness_.haste() + backend.coming_pause(), haste + kHasteStepMax, kHasteOfWaitingMax});
   if (now - rate_since_ >= 1s) {
     const uint64_t commands = counters.commands - std::min(counters.commands, rate_commands_);
     commands_per_second_ = commands * Duration(1s) / (now - rate_since_);

@@ -24,7 +24,7 @@ class Lateness {
  private:
   static constexpr Duration kHarmless = 20ms;
   static constexpr int kTimesLate = 6;  // a request takes several turns, and may pass from one thread to another
-  static constexpr Duration kHasteMax = 500ms;
+  static constexpr Duration kHasteMax = kHasteInFlightMax;
 
   std::array<Duration, 9> periods_{};
   size_t sweeps_ = 0;

@@ -44,9 +44,10 @@ constexpr Duration kSweepPeriod = 50ms;
 constexpr Duration kWriteWaitMax = 1500ms;   // a write that is not in the log by then is refused
 constexpr Duration kWriteReplyMax = 1800ms;  // and one that is, but has not been applied, is in doubt
 constexpr Duration kReplyMax = 4500ms;       // for everything else
-// See Home::haste. A write that admission holds has to be refused there before it counts as in doubt.
+// See Home::haste. It grows by steps, since a write that admission holds has to be refused there before it is in doubt.
 constexpr Duration kHasteOfWaitingMax = 1200ms;
-constexpr Duration kHasteInFlightMax = kWriteReplyMax - kWriteWaitMax - kSweepPeriod;
+constexpr Duration kHasteInFlightMax = 600ms;
+constexpr Duration kHasteStepMax = kWriteReplyMax - kWriteWaitMax - kSweepPeriod;
 static_assert(kWriteReplyMax + 2 * kSweepPeriod < 2s && kReplyMax + 2 * kSweepPeriod < 5s);
 // How long a client takes to send one pipeline, at most: the shortest default timeout among common ones. The first
 // sweep may come at once, and so may the one after a jump of the clock.

@@ -279,6 +279,9 @@ bool Executor::settle(QueuedOperation& first, const Operation& operation) {
   if (state_.catalog.behaviour >= 4) follow_watches(first, request);
   if (Observer* observer = current_.held_up_since ? current_.observer : nullptr)
     observer->on_stall(first.origin, request, outcome_, env_.loop.now() - *current_.held_up_since);
+  if (cost.units > Allowances::kSmallUnits && cost.units <= Allowances::kOrdinaryUnits && !outcome_.bounced)
+    admission_.on_costly(first.origin, cost.units,
+                         current_.is_long && cost.disk_units == 0 ? current_.held_up_since : std::nullopt);
   if (is_owed_reply) {
     outcome_.bounced ? admission_.on_bounced(*first.own, first.bytes, cost.units, cost.links, outcome_)
                      : admission_.on_ran(*first.own, cost.units + cost.disk_units, cost.links);

@@ -145,7 +145,8 @@ void Pipeline::release_room(uint64_t number) {
 
 Instant Pipeline::renewed_expiry(uint64_t number) const {
   const InFlight* request = unanswered_.find(number);
-  return request != nullptr ? start_of(*request) + kWriteWaitMax : Instant::min();
+  if (request == nullptr) return Instant::min();
+  return start_of(*request) + kWriteWaitMax - std::min(home_->haste, kHasteInFlightMax);
 }
 
 Flow Pipeline::submit(const machine::Request& request, const Intent& intent) {

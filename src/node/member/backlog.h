@@ -1,0 +1,46 @@
+// Foresees that a write which this node logged now would be in doubt, because the node has too much to apply before it.
+// Such a write had better wait outside the log, where it can be refused. It does no I/O.
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "common/base/bytes.h"
+
+namespace lockstep::node {
+
+class Backlog {
+ public:
+  // Call it often while the node lags, and once more afterwards. `lag` is the age of the entry being applied.
+  void sample(Instant now, Duration lag) {
+    if (lag < kLagMin) samples_.clear();
+    samples_.push_back({now, lag});
+    while (samples_.size() > 1 && now - samples_[1].at >= kSpan) samples_.pop_front();
+    const Duration passed = now - samples_.front().at;
+    const Duration applied = passed - (lag - samples_.front().lag);  // of the log's time
+    const bool is_long = lag >= kLagMin && passed >= kSpan && lag * (passed / 1ms) > applied * (kTimeMax / 1ms);
+    long_since_ = is_long ? long_since_.value_or(now) : std::optional<Instant>();
+  }
+
+  void excuse(Instant now) {  // so far, since the other nodes have been as far behind
+    if (long_since_) long_since_ = now;
+  }
+
+  bool is_long() const { return long_since_.has_value(); }
+  bool is_lasting(Instant now) const { return long_since_ && now - *long_since_ > kLastingAfter; }
+
+ private:
+  static constexpr Duration kLagMin = 150ms;
+  static constexpr Duration kSpan = 200ms;  // over which the node's speed is measured
+  static constexpr Duration kTimeMax = 1s;  // to apply the backlog at that speed
+  static constexpr Duration kLastingAfter = 3s;
+
+  struct Sample {
+    Instant at;
+    Duration lag{0};
+  };
+  std::deque<Sample> samples_;
+  std::optional<Instant> long_since_;
+};
+
+}  // namespace lockstep::node
