@@ -41,14 +41,12 @@ A lead comes from reading the code unless it says *seen*. Those marked *0.5.0* w
 - A library that closes with a reset (`SO_LINGER` 0) leaves its last finished watch behind at every close.
 - A stream group's readers may overstay their timeout without limit while their line is served.
 - Waiters that try together can be served out of order, if the first takes several elements and a push lands between the others' tries.
-- *Seen once:* a waiter was passed beside long pipelines. `Waiters::may_pass` goes by a barrier's round trip, which does not show a claim that queues behind them.
 - *0.5.0:* `INFO keyspace`, `FLUSHALL` and scripts that are sent to all masters have no guard against two masters.
 - *0.5.0:* `Census::tick` forgets no dead node while its own refuses commands. Just after an outage of over 3 s, scripts may count no live subscribers.
 - *0.5.0:* a blocking pop's first try does not check whether its client has hung up.
 - *0.5.0:* `SentinelEvents` keeps and polls every numbered name that an address has asked for. Client threads share the lazily filled `Rules::allows_once_`. `Delivery::close_all_concerned` closes pattern subscribers that nothing queued could match.
 - *Seen on 0.5.0:* `BITFIELD ... OVERFLOW FAIL` that only lengthens a string sends no invalidation, as in Valkey.
-- *Seen once each:* ioredis 5 in Sentinel mode doubled 5 pushes in 14 clean restarts. BullMQ ran 8 of 7,100 jobs twice under faults. For 2 s after a pause, a lightly loaded node said "overloaded", perhaps since `closable_at_` counts sweeps.
-- *Seen:* waking 9,000 stream readers with 256 databases took 132 MB in place of 52, and 360 of them missed a deleted entry. Their snapshots may be uncharged.
+- *Seen once each:* BullMQ ran 8 of 7,100 jobs twice under faults. For 2 s after a pause, a lightly loaded node said "overloaded", perhaps since `closable_at_` counts sweeps.
 
 **Not tried:** real partitions, distant nodes, growth of memory over a long run, and keys that ioredis misses in a scan around a failover. On the fixes: hiredis, redis-py after 4.3, reads among writes on busy client threads, and moves on the cluster port.
 

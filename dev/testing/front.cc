@@ -282,6 +282,7 @@ void Front::apply_all() {
     if (submitted.origin->server_ && submitted.origin->tells_before_apply)
       submitted.origin->observer_->before_apply(submitted.ticket);
     ++position_;
+    ++submitted.origin->applied_;
     const Bytes reply = run(operation.request, submitted.protocol);
     data.outcome.reply_weight = reply.size();
     state_.version = data.outcome.version;
@@ -293,6 +294,8 @@ void Front::apply_all() {
     }
     if (submitted.origin->server_) submitted.origin->submitter_->on_applied(submitted.ticket, reply, data.outcome);
     if (after_each_request) after_each_request();
+    if (std::ranges::any_of(nodes_, [](const Node& node) { return node.server_ && node.observer_->needs_turn(); }))
+      break;
     if (submitted.origin->server_ &&
         submitted.origin->observer_->reply_backlog() != machine::Observer::Backlog::kNone) {
       break;

@@ -56,6 +56,7 @@ class Front {
     ClusterId cluster() const override { return 1; }
     std::vector<feed::Member> members() const override;
     size_t member_count() const override { return std::ranges::count(front_.nodes_, true, &Node::is_member); }
+    uint64_t proposals_of(feed::Incarnation member) const override { return front_.nodes_.at(member - 1).applied_; }
     const keyspace::Settings& settings() const override { return front_.data.catalog.settings; }
     machine::DatabaseSize database_size(int /*database*/) const override { return {}; }
     std::vector<machine::Figure> figures() const override { return {}; }
@@ -107,6 +108,7 @@ class Front {
 
     Front& front_;
     size_t index_;
+    uint64_t applied_ = 0;  // of its requests
     machine::Submitter* submitter_ = nullptr;
     machine::Observer* observer_ = nullptr;
     std::list<Hold*> holds_;

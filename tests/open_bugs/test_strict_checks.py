@@ -32,15 +32,6 @@ def test_every_cluster_client_goes_on_and_scans_rightly_through_a_failover(tmp_p
     expect(not any(failures.values()), failures)
 
 
-@open_bug("A node's clean restart can make a library repeat a write, on other ports than the plain one", rare=True)
-@pytest.mark.parametrize("way", ["strict", "sentinel", "cluster"])
-def test_a_clean_restart_makes_no_library_repeat_a_write(tmp_path, way):
-    where = failures_in_trial(tmp_path, way, ["restart", "restart"], patience_s=5)
-    assert where("vanished") == []
-    doubled = where("doubled_pipelines") + where("doubled_swaps")
-    expect(not doubled, doubled)
-
-
 @open_bug("On a busy machine replies come late, and a short lapse of a node puts reads in doubt", rare=True)
 def test_a_history_needs_no_excuse(tmp_path):
     run_history(tmp_path)

@@ -176,7 +176,8 @@ class Backend {
   virtual Instant late_write_at() const { return Instant::max(); }
   virtual std::vector<feed::Member> members() const = 0;
   virtual size_t member_count() const { return members().size(); }
-  using MembersStamp = std::pair<size_t, Position>;  // equal only for equal members
+  virtual uint64_t proposals_of(feed::Incarnation member) const = 0;  // that have been applied
+  using MembersStamp = std::pair<size_t, Position>;                   // equal only for equal members
   virtual MembersStamp members_stamp() const { return {0, shown()}; }
   virtual const keyspace::Settings& settings() const = 0;
   virtual const WatchTable* watch_table() const { return nullptr; }  // null while it has no copy

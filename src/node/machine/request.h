@@ -142,6 +142,8 @@ class Observer {
   virtual void on_stall(uint64_t /*origin*/, const Request& /*request*/, const Outcome& /*outcome*/,
                         Duration /*length*/) {}
 
+  virtual bool needs_turn() const { return false; }  // of the loop, before the next operation
+
   // Of replies that their clients have not taken. Those to writes cannot be made again, so apply must not outrun them.
   enum class Backlog : uint8_t {
     kNone,

@@ -214,6 +214,13 @@ std::vector<feed::Member> Node::members() const {
   return members;
 }
 
+uint64_t Node::proposals_of(feed::Incarnation member) const {
+  if (!copy_) return 0;
+  const auto& seats = copy_->machine().state().roster.seats();
+  const auto found = seats.find(member);
+  return found == seats.end() ? 0 : found->second.next_sequence - 1;
+}
+
 // Whoever joins has the highest incarnation, and whoever leaves lowers the count.
 Node::MembersStamp Node::members_stamp() const {
   if (member_count() == 0) return {};

@@ -79,6 +79,7 @@ class Node final : public machine::Backend,
   }
   ClusterId cluster() const override { return cluster_; }
   std::vector<feed::Member> members() const override;
+  uint64_t proposals_of(feed::Incarnation member) const override;
   MembersStamp members_stamp() const override;
   size_t member_count() const override { return copy_ ? copy_->machine().state().roster.seats().size() : 0; }
   const keyspace::Settings& settings() const override;

@@ -9,7 +9,8 @@ using machine::Refusal;
 // there. JavaScript's numbers hold these exactly.
 constexpr uint64_t kFirstIdMax = uint64_t{1} << 52;
 constexpr Duration kIdleSweepPeriod = 1s;
-// While draining, connections that never fall idle are refused from the first time on, and closed at the second.
+// While draining, connections that never fall idle are refused from the first time on, and closed at the second,
+// unless a pipeline is still arriving.
 constexpr Duration kDrainServing = 1s;
 constexpr Duration kDrainMax = kDrainServing + kWriteReplyMax + 500ms;
 // And the node ends at this one, unless a client is reading the replies to its writes, with no longer pause than that.
@@ -412,6 +413,7 @@ void Clients::sweep() {
   }
   if (draining()) continue_draining();
   const bool serving = !read_refusal();
+  if (serving && write_refusal().value_or(Refusal::kTryAgain) == Refusal::kTryAgain) served_at_ = now;
   each_followed([&](Connection& connection) { connection.sweep(now, period, serving); });
   on_progress();
   memory.sweep();
@@ -435,11 +437,14 @@ void Clients::drain(Task done) {
   sweep_alarm_->after(1ms);
 }
 
+bool Clients::serves_on() const { return loop.now() - *draining_since_ < kDrainServing - 3 * kSweepPeriod; }
+
 void Clients::continue_draining() {
   const Duration elapsed = coarse_now() - *draining_since_;
   refusing_all_ = elapsed >= kDrainServing;
-  if (elapsed < kDrainMax) return;
-  for (auto& [id, connection] : connections_) connection.close();
+  for (auto& [id, connection] : connections_) {
+    elapsed < (connection.is_amid_pipeline() ? kDeliveryMax : kDrainMax) ? wake(connection) : connection.close();
+  }
   for (auto next = connections_.begin(); elapsed >= kDeliveryMax && next != connections_.end();) {
     Connection& connection = next++->second;
     if (!connection.is_reading_after_write(coarse_now(), kReadingPauseMax)) connection.evict();

@@ -107,6 +107,8 @@ class Clients final : public Home, private machine::Submitter, private machine::
   size_t requests_in_flight() const override { return tickets_.size(); }
   bool keeps_all_on_loop() { return pause.holds_any() || diagnostics.monitored() || draining() || read_refusal(); }
   bool draining() const { return draining_since_.has_value(); }
+  bool serves_on() const;                             // for a few sweeps more, though it is draining
+  Instant served_at() const { return served_at_; }    // the last sweep that found no outage
   bool refuses_all() const { return refusing_all_; }  // since it has been draining for a while
   Instant coarse_now() const { return coarse_now_; }  // as of the last sweep: at most a second old
   uint64_t sweeps() const { return sweeps_; }
@@ -123,6 +125,7 @@ class Clients final : public Home, private machine::Submitter, private machine::
   void on_gap() override;
   void on_progress() override;
   bool wants_events() const override { return pubsub.any() || tracker.any() || waiters.any(); }
+  bool needs_turn() const override { return waiters.needs_turn(); }
   Backlog reply_backlog() const override;
   void on_events(std::span<const keyspace::Event> events) override;
   void on_note(uint64_t origin, View note, const machine::Outcome& outcome) override;
@@ -160,6 +163,7 @@ class Clients final : public Home, private machine::Submitter, private machine::
   bool sweeping_often_ = false;
   Relaxed<uint64_t> sweeps_;
   uint64_t sweeping_until_ = 0;
+  Instant served_at_ = Instant::min();
   Instant rate_since_;
   uint64_t rate_commands_ = 0;
   uint64_t commands_per_second_ = 0;

@@ -3,12 +3,11 @@
 #include "common/base/hash.h"
 #include "node/commands/arguments.h"
 #include "node/server/clients.h"
+#include "node/server/hand_over.h"
 
 namespace lockstep::server {
 namespace {
 
-constexpr Duration kHandOverWaitMax = 100ms;
-constexpr size_t kNotedPushesMax = 1024;             // bounds the memory of a pipeline that never pauses
 constexpr Duration kReportWaitMax = kReplyMax - 1s;  // a node is slow to see such a crowd arrive, and to refuse it
 
 // Whatever is wrong with it, its client takes the transaction to be over.
@@ -100,113 +99,6 @@ std::optional<Bytes> objection(const Call& call, const Handler& handler) {
   return session.denial(*call.command, call.args);
 }
 
-// So that an entry outlasts the round of the log in which it is claimed, at most half of MAXLEN may be in flight.
-bool trims_recent_entries(resp::Args args, size_t in_flight) {
-  const resp::Args options = args.subspan(2, std::min<size_t>(args.size() - 4, 3));
-  const auto word = std::ranges::find_if(options, [](View arg) { return commands::is_word(arg, "maxlen"); });
-  if (word == options.end()) return false;
-  const resp::Args rest = args.subspan(3 + (word - options.begin()));
-  const std::optional<int64_t> length = parse_integer(rest[rest[0] == "=" || rest[0] == "~" ? 1 : 0]);
-  return length && std::cmp_less_equal(*length / 2, in_flight);
-}
-
-bool is_list_move(View name) { return name.ends_with("lmove") || name.ends_with("rpoplpush"); }
-
-// From the key at that index. Any write may, unless it is known to be harmless.
-bool may_take_elements(const Call& call, const machine::Step& step, size_t index) {
-  constexpr auto kHarmless = std::to_array<View>(
-      {"geoadd", "linsert", "lpush", "lpushx", "persist", "rpush", "rpushx", "xack", "zadd", "zincrby"});
-  const View name = step.command->name;
-  if (name == "xadd") return trims_recent_entries(step.args, call.connection.in_flight());
-  if (is_list_move(name)) return index == 1;
-  if (name == "expire" || name == "pexpire") return parse_integer(step.args[2]) < (name == "expire" ? 1 : 1000);
-  return step.command->has(commands::kWrite) && std::ranges::count(kHarmless, name) == 0;
-}
-
-// To a list, sorted set or stream at the key at that index. Nothing else can serve a waiter.
-bool may_add_elements(View name, size_t index) {
-  constexpr auto kToFirstKey =
-      std::to_array<View>({"geoadd", "geosearchstore", "linsert", "lpush", "lpushx", "restore", "rpush", "rpushx",
-                           "xadd", "zadd", "zdiffstore", "zincrby", "zinterstore", "zrangestore", "zunionstore"});
-  if (is_list_move(name) || name == "copy" || name == "sort" || name.starts_with("rename") ||
-      name.starts_with("georadius"))
-    return index > 1;
-  return index == 1 && std::ranges::count(kToFirstKey, name) > 0;
-}
-
-// A Waiters::bit_of for each key of Session::pushes_to_waiters from which the command may take elements.
-uint64_t endangered_pushes(const Call& call) {
-  const std::vector<uint64_t>& pushes = call.session.pushes_to_waiters;
-  if (pushes.empty()) return 0;
-  uint64_t bits = 0;
-  const auto add = [&](const machine::Step& step) {
-    const commands::Command& command = *step.command;
-    if (!command.has(commands::kWrite)) return;
-    if (command.name.starts_with("flush") || command.name == "swapdb") bits = UINT64_MAX;
-    commands::for_each_key(command, step.args, [&](size_t index) {
-      const uint64_t hash = hash64(step.args[index]);
-      if (std::ranges::binary_search(pushes, hash) && call.clients.waiters.may_be_awaited(hash) &&
-          may_take_elements(call, step, index))
-        bits |= Waiters::bit_of(hash);
-    });
-  };
-  if (!call.session.in_multi()) {
-    add({call.command, call.args});
-  } else if (std::vector<View> args; call.command->name == "exec") {
-    std::ranges::for_each(call.session.transaction->steps(args), add);
-  }
-  return bits;
-}
-
-void note_push(const Call& call) {
-  if (call.session.in_multi() || !call.command->has(commands::kWrite)) return;
-  std::vector<uint64_t>& pushes = call.session.pushes_to_waiters;
-  commands::for_each_key(*call.command, call.args, [&](size_t index) {
-    const uint64_t hash = hash64(call.args[index]);
-    if (!call.clients.waiters.may_be_awaited(hash) || !may_add_elements(call.command->name, index)) return;
-    const auto place = std::ranges::lower_bound(pushes, hash);
-    if (place == pushes.end() || *place != hash) pushes.insert(place, hash);
-  });
-}
-
-// Nobody claims an element until its push has been applied. So what would remove it waits for the push's reply, and
-// then for the claim.
-std::optional<Wait> wait_for_own_push(Call& call) {
-  const Waiters& waiters = call.clients.waiters;
-  if (!waiters.any_awaited()) return std::nullopt;
-  Connection& connection = call.connection;
-  std::vector<uint64_t>& pushes = call.session.pushes_to_waiters;
-  if (connection.in_flight() == 0 && connection.first_try()) pushes.clear();
-  const uint64_t bits = endangered_pushes(call);
-  if (connection.in_flight() > 0) {
-    if (bits != 0 || pushes.size() >= kNotedPushesMax) return Wait::kReplies;
-  } else {
-    if (bits != 0 && !connection.has_job() && connection.waited() < kHandOverWaitMax &&
-        (!connection.home().is_loop() || waiters.handing_over_any(bits)))
-      return Wait::kProgress;
-    pushes.clear();
-  }
-  note_push(call);
-  return std::nullopt;
-}
-
-// In Redis a push serves the waiters before anything else runs. Here their claims take a round of the log, so what
-// would see or take the element meanwhile waits a little. Pushes and scripts do not: they are what keeps a queue
-// moving.
-bool would_overtake_waiter(Call& call) {
-  const Waiters& waiters = call.clients.waiters;
-  if (!waiters.handing_over(call.clients.coarse_now()) || call.connection.has_job()) return false;
-  if (call.command->has(commands::kHidden)) return false;
-  bool any = false;
-  commands::for_each_key(*call.command, call.args, [&](size_t index) {
-    if (any || !waiters.may_hand_over(call.args[index], call.clients.coarse_now())) return;
-    const bool takes = may_take_elements(call, {call.command, call.args}, index);
-    if (call.command->has(commands::kGrows) && !takes) return;
-    any = !call.connection.home().is_loop() || waiters.handing_over(call.session.database, call.args[index], takes);
-  });
-  return any && call.connection.waited() < kHandOverWaitMax;
-}
-
 // INFO answers in every state, unless it is itself asked to be strict.
 bool is_strict_look(const Call& call, const Handler& handler) {
   return handler.has(kShowsCluster) && (call.strict || (call.session.strict && call.command->name != "info"));
@@ -254,7 +146,8 @@ Flow route(Call& call, const commands::Command* command) {
   call.monitored = call.clients.diagnostics.monitored();
   call.strict = call.strict || home.defaults_to_strict(call.session);
   if (call.connection.first_try() || (redirection != nullptr && redirection->holds(*call.command))) {
-    if (home.is_loop() && call.clients.pause.holds(call) && call.connection.can_be_held())
+    if (home.is_loop() &&
+        ((call.clients.pause.holds(call) && call.connection.can_be_held()) || call.connection.is_held_by_stop()))
       return call.connection.wait(Wait::kPause);
     if (const std::optional<Flow> flow = redirection != nullptr ? redirection->route(call) : std::nullopt) return *flow;
     ++home.own(route.tally).calls;
@@ -264,8 +157,7 @@ Flow route(Call& call, const commands::Command* command) {
     if (call.monitored) call.clients.diagnostics.show(call, handler.has(kSecret));
   }
   if (call.session.in_multi() && !handler.has(kControl)) return queue_in_transaction(call, handler);
-  if (const std::optional<Wait> reason = wait_for_own_push(call)) return call.connection.wait(*reason);
-  if (!call.command->has(commands::kLocal) && would_overtake_waiter(call)) return call.connection.wait(Wait::kProgress);
+  if (const std::optional<Wait> reason = wait_for_hand_over(call)) return call.connection.wait(*reason);
   if (!handler.exists()) return call.pass_on();
   if (call.connection.in_flight() > 0 && !handler.has(kEager)) return call.connection.wait(Wait::kReplies);
   if (would_overtake_messages(call, handler)) return call.connection.wait(Wait::kSlice);

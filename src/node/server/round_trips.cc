@@ -16,6 +16,17 @@ Duration RoundTrips::of(feed::Incarnation node) const {
   return found == by_node_.end() ? Duration() : found->second;
 }
 
+Instant RoundTrips::heard_at(feed::Incarnation node, Instant since) {
+  const auto [place, is_new] = activities_.try_emplace(node);
+  Activity& activity = place->second;
+  const uint64_t proposals = backend_.proposals_of(node);
+  const bool has_sent = std::exchange(activity.proposals, proposals) != proposals;
+  if (std::exchange(activity.looked_at, loop_.now()) >= since && has_sent) activity.heard_at = activity.looked_at;
+  const Instant heard_at = activity.heard_at;
+  if (is_new) forget_former_members(activities_, backend_);
+  return heard_at;
+}
+
 void RoundTrips::measure() {
   if (timed_barrier_ || loop_.now() - requested_at_ < kPeriod) return;
   requested_at_ = loop_.now();

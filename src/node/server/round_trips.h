@@ -14,6 +14,8 @@ class RoundTrips {
   RoundTrips(io::Loop& loop, machine::Backend& backend, Announcer& announcer)
       : loop_(loop), backend_(backend), announcer_(announcer) {}
 
+  // When one of these calls last found that the log has taken more from that node, between two made from `since` on.
+  Instant heard_at(feed::Incarnation node, Instant since);
   Duration of(feed::Incarnation node) const;  // zero if it is near
   bool has_passed(uint64_t barrier) const { return barrier <= passed_; }
 
@@ -23,9 +25,16 @@ class RoundTrips {
   void on_note(feed::Incarnation origin, const RoundTrip& note);
 
  private:
+  struct Activity {
+    uint64_t proposals = 0;
+    Instant looked_at = Instant::min();
+    Instant heard_at = Instant::min();
+  };
+
   io::Loop& loop_;
   machine::Backend& backend_;
   Announcer& announcer_;
+  std::map<feed::Incarnation, Activity> activities_;
   std::map<feed::Incarnation, Duration> by_node_;
   std::optional<uint64_t> timed_barrier_;
   Instant requested_at_;

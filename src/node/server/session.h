@@ -12,6 +12,13 @@ namespace lockstep::server {
 
 enum class ReplyMode : uint8_t { kOn, kOff, kSkipNext, kSkipping };
 
+// What a connection's writes in flight may bring to waiters: see hand_over.h.
+struct OwnPushes {
+  std::vector<uint64_t> keys;  // sorted hashes of the awaited keys that its commands add to
+  bool are_hidden = false;     // there is a script or the like, which may add to any key
+  uint64_t guessed_until = 0;  // an offset in its input, up to which no more commands wait for a mere guess
+};
+
 struct Session {
   resp::Protocol protocol = resp::Protocol::kResp2;
   commands::Privilege privilege = commands::Privilege::kReadOnly;
@@ -33,9 +40,9 @@ struct Session {
   Tally* tally = nullptr;  // of that command
   Instant last_active;
   uint64_t commands = 0;
-  std::vector<uint64_t> pushes_to_waiters;  // sorted hashes of the awaited keys that its writes in flight may add to
-  uint64_t subscribed_by = 0;               // a barrier, before which a message may be older than its last subscription
-  std::optional<uint64_t> messages_due;     // its first request waits for those before this number
+  OwnPushes pushes;
+  uint64_t subscribed_by = 0;            // a barrier, before which a message may be older than its last subscription
+  std::optional<uint64_t> messages_due;  // its first request waits for those before this number
 
   uint64_t id = 0;
   Instant created;

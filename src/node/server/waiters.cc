@@ -132,16 +132,14 @@ void Waiters::on_attempt(feed::Incarnation origin, const Attempt& attempt, const
     local->second->turn_ = false;
     local->second->attempt_.absent.clear();
   }
-  // XREAD under ONCE takes nothing, and what one such reader does not find, another may.
-  const bool listens = attempt.kind == keyspace::kStream && attempt.group.empty();
-  if (listens && name.first != kHere) return;
-  const Queue like{.kind = attempt.kind, .group = attempt.group, .listeners = listens};
+  if (attempt.kind == keyspace::kStream && attempt.group.empty()) return;  // XREAD under ONCE, from 0.5.0 or older
+  const Queue like{.kind = attempt.kind, .group = attempt.group};
   // Another node's waiter that is not noted loses its seniority here, and nothing else.
   if (!add(name, outcome.version, like, outcome.database, outcome.blocked->keys) && name.first == kHere) {
     locals_.at(attempt.waiter)->lacks_room_ = true;
     announcer_.depart(attempt.waiter);
   }
-  if (const auto found = waiters_.find(name); found != waiters_.end() && !listens) {
+  if (const auto found = waiters_.find(name); found != waiters_.end()) {
     for (const auto& [place, queue] : found->second.queues) queue->ready_since.reset();
   }
 }
@@ -310,12 +308,12 @@ void Waiters::on_events(std::span<const keyspace::Event> events) {
   }
 }
 
-// A client that caches its replies must get none that is older than an invalidation.
 void Waiters::keep_state_for(const Queue& listeners) {
   const machine::SnapshotPtr state = backend_.snapshot();
+  if (state.use_count() == 1) ++states_this_turn_;
   for (const auto& [age, name] : listeners.by_age) {
     Local& local = *locals_.at(name.second);
-    if (!local.changed_state_ && !local.once_ && !local.connection_.session().tracking) local.changed_state_ = state;
+    if (!local.changed_state_ && !local.connection_.awaits_reader()) local.changed_state_ = state;
   }
   if (!states_alarm_->pending()) states_alarm_->after(kGrace);
 }
@@ -359,6 +357,7 @@ void Waiters::mark_ready(Queue& queue, View key) {
 }
 
 void Waiters::give_turns() {
+  states_this_turn_ = 0;
   const Instant now = loop_.now();
   std::erase_if(ready_, [&](Queue* queue) {
     if (queue->ready_since) give_turns(*queue, now);
@@ -394,7 +393,9 @@ void Waiters::give_turns(Queue& queue, Instant now) {
 
 bool Waiters::may_pass(Queue& queue, std::span<const feed::Incarnation> ahead, Instant now) {
   const Duration grace = std::min(std::ssize(ahead), kGracesMax) * kGrace + round_trips_.of(ahead.back());
-  const Instant start = std::clamp(others_busy_until_, *queue.ready_since, *queue.ready_since + kLagMax);
+  // A claim may be queued behind what its node is still sending.
+  const Instant busy_until = std::max(others_busy_until_, round_trips_.heard_at(ahead.back(), *queue.ready_since));
+  const Instant start = std::clamp(busy_until, *queue.ready_since, *queue.ready_since + kLagMax);
   if (locals_.empty() || now < start + grace) return false;
   if (queue.barrier == 0) queue.barrier = backend_.request_barrier();
   awaits_barrier_ = awaits_barrier_ || !round_trips_.has_passed(queue.barrier);

@@ -79,6 +79,9 @@ class Waiters {
     return std::ranges::all_of(slots_of(hash), [&](size_t slot) { return queues_by_hash_[slot].get() > 0; });
   }
 
+  // So many states are kept for stream readers that these should run before more is applied.
+  bool needs_turn() const { return states_this_turn_ >= kStatesPerTurn; }
+
   size_t awaited_keys(bool by_groups_only) const;  // by this node's clients
 
   void on_attempt(feed::Incarnation origin, const Attempt& attempt, const machine::Outcome& outcome);
@@ -95,6 +98,7 @@ class Waiters {
  private:
   using Name = std::pair<feed::Incarnation, uint64_t>;  // a waiter's node, kHere for this one, and its number there
   static constexpr feed::Incarnation kHere = 0;
+  static constexpr size_t kStatesPerTurn = 64;  // each has a copy of the catalog
   static constexpr size_t kHashSlots = 65536;
   static std::array<size_t, 2> slots_of(uint64_t hash) { return {hash % kHashSlots, hash / kHashSlots % kHashSlots}; }
 
@@ -152,6 +156,7 @@ class Waiters {
   RoundTrips round_trips_;
   Instant others_busy_until_;
   bool awaits_barrier_ = false;
+  size_t states_this_turn_ = 0;
   size_t overdue_ = 0;
   Relaxed<int> queues_;
   std::array<Relaxed<int>, kHashSlots> queues_by_hash_;  // a counting Bloom filter

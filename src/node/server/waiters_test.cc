@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "testing/front.h"
+#include "testing/known_fault.h"
 
 namespace lockstep::server {
 namespace {
@@ -132,6 +133,108 @@ TEST_F(ThreeNodes, AWaiterGetsAnElementThatComesFromAnotherKeyAndIsDeletedAtOnce
     EXPECT_EQ(worker.receive(1, 1s), R"(["q", "1"])") << push;
     worker.close();
   }
+}
+
+TEST_F(ThreeNodes, AWaiterGetsAnElementHoweverItComes) {
+  for (const Bytes push :
+       {"MOVE q 0; SELECT 0", "SWAPDB 0 1; SELECT 0", "SELECT 0; MULTI; RPUSH q a; EXEC",
+        "SELECT 0; EVAL redis.call('RPUSH',KEYS[1],'a') 1 q", "SELECT 0; EVAL redis.call('RPUSH','q','a') 0"}) {
+    for (const Bytes removal : {"DEL q", "LPOP q", "MULTI; LTRIM q 1 0; EXEC", "EXPIREAT q 1"}) {
+      other_("FLUSHALL; SELECT 1; RPUSH q a");
+      Client& worker = block(0, "BLPOP q 0");
+      other_(push + "; " + removal);
+      EXPECT_EQ(worker.receive(1, 1s), R"(["q", "a"])") << push << ", " << removal;
+      worker.close();
+    }
+  }
+}
+
+TEST_F(ThreeNodes, AScriptBehindAPushLeavesTheWaiterItsElement) {
+  for (int count = 0; count < 3; ++count) {
+    Client& worker = block(0, "BLPOP q 0");
+    EXPECT_EQ(other_("RPUSH q a; EVAL return(redis.call('DEL',KEYS[1])) 1 q"), "1; 0");
+    EXPECT_EQ(worker.receive(1, 1s), R"(["q", "a"])");
+  }
+}
+
+TEST_F(ThreeNodes, AScriptBehindAScriptThatPushesLeavesTheWaiterItsElement) {
+  Client& worker = block(0, "BLPOP q 0");
+  other_("EVAL redis.call('RPUSH',KEYS[1],'a') 1 q; EVAL redis.call('DEL',KEYS[1]) 1 q");
+  EXPECT_KNOWN_FAULT(worker.receive(1, 1s).empty(), "scripts do not wait for each other");
+}
+
+TEST_F(ThreeNodes, EveryKindOfStreamReaderGetsAnEntryThatIsRemovedAtOnce) {
+  int number = 0;
+  for (const Bytes removal : {"DEL s", "XADD s MINID 2 2-2 f v", "XADD s NOMKSTREAM MINID = 9000000000000 * f v"}) {
+    other_("DEL s; XGROUP CREATE s g $ MKSTREAM");
+    Client& numbered = block(0, fmt::format("ONCE me {} XREAD BLOCK 0 STREAMS s 0", ++number));
+    other_("XADD s 1-1 f v; " + removal);
+    EXPECT_THAT(numbered.receive(1, 1s), HasSubstr("1-1")) << removal;
+
+    other_("DEL s; XGROUP CREATE s g $ MKSTREAM");
+    Client& grouped = block(0, "XREADGROUP GROUP g me BLOCK 0 STREAMS s >");
+    other_("XADD s 1-1 f v; " + removal);
+    EXPECT_THAT(grouped.receive(1, 1s), HasSubstr("1-1")) << removal;
+  }
+}
+
+TEST_F(ThreeNodes, ATrackingReaderGetsADeletedEntryAndIsThenToldToForgetIt) {
+  Client& reader = front_.connect(0);
+  reader("HELLO 3; CLIENT TRACKING ON");
+  EXPECT_EQ(reader.receive(reader.send("XREAD BLOCK 0 STREAMS s $"), 10ms), "");
+  other_("XADD s 1-1 f v; DEL s");
+  EXPECT_THAT(reader.receive(5, 1s), ::testing::ContainsRegex(R"(1-1.*invalidate", \["s"\])"));
+}
+
+TEST_F(ThreeNodes, FewStatesAreKeptAtATimeForACrowdOfStreamReaders) {
+  std::vector<Client*> readers;
+  Bytes writes = "PING";
+  for (int i = 0; i < 500; ++i) {
+    readers.emplace_back(&front_.connect(0))->send(fmt::format("XREAD BLOCK 0 STREAMS s{} $", i));
+    writes += fmt::format("; XADD s{} 1-1 f v", i);
+  }
+  front_.world.run_for(100ms);
+  const uint64_t reads = front_.node(0).reads;
+  int64_t most = 0;
+  front_.after_each_request = [&] {
+    most = std::max<int64_t>(most, front_.node(0).snapshots - (front_.node(0).reads - reads));
+  };
+  other_(writes + "; FLUSHALL");
+  for (Client* reader : readers) EXPECT_THAT(reader->receive(), HasSubstr("1-1"));
+  EXPECT_LE(most, 100);
+}
+
+TEST_F(ThreeNodes, AWaiterDoesNotSlowAPipelineThatPushesToItsKeyAndTakesNothing) {
+  for (const View second : {"EXPIREAT q 9000000000", "EVAL return(1) 1 q", "LTRIM q 0 9999", "LTRIM q -9999 -1",
+                            "XADD s MINID ~ 1000 * f v"}) {
+    Bytes commands = "RPUSH q a";
+    for (int i = 0; i < 200; ++i) commands += fmt::format("; RPUSH q a; {}", second);
+    block(0, "XREAD BLOCK 0 STREAMS s 9000000000000");
+    for (int count = 0; count < 100; ++count) front_.connect(0).send("BLPOP q 1");
+    front_.world.run_for(100ms);
+    const Duration start = front_.world.now();
+    other_(commands);
+    EXPECT_LE(front_.world.now() - start, 130ms) << second;
+    front_.world.run_for(1s);
+    other_("DEL q");
+  }
+}
+
+TEST_F(ThreeNodes, AWaiterIsNotPassedWhileItsClaimIsBehindItsNodesOtherWrites) {
+  Client& older = block(0, "BLPOP q 0");
+  block(1, "BLPOP q 0");
+  front_.stall_log();
+  other_.send("RPUSH q a");
+  front_.world.run_for(10ms);
+  Client& loader = front_.connect(0);
+  for (int count = 0; count < 800; ++count) loader.send("INCR n");
+  front_.world.run_for(10ms);
+  front_.node(0).overloaded = true;
+  front_.requests_per_commit = 1;
+  front_.stall_log(false);
+  front_.world.run_for(700ms);
+  front_.node(0).overloaded = false;
+  EXPECT_EQ(older.receive(1, 1s), R"(["q", "a"])");
 }
 
 TEST_F(ThreeNodes, WaitersDoNotSlowAPipelineThatTakesNothingFromThem) {

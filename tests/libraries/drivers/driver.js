@@ -49,8 +49,13 @@ function ioredis({ Redis, Cluster }) {
     for (const [error] of replies ?? []) if (error) throw error;
     return replies;
   };
+  const endTimeoutAtClose = (client) =>
+    client.on("close", () => {
+      clearTimeout(client.socketTimeoutTimer);
+      client.socketTimeoutTimer = undefined;
+    });
   return {
-    connect: () => ignoreErrors(connectors[way]?.() ?? new Redis({ ...addresses[0], ...options })),
+    connect: () => ignoreErrors(endTimeoutAtClose(connectors[way]?.() ?? new Redis({ ...addresses[0], ...options }))),
     async swap(client, attempt) {
       await client.watch(COUNTER);
       const value = await nextValue(client);

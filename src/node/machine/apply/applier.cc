@@ -82,6 +82,7 @@ bool Applier::apply_until(Instant deadline, bool is_behind) {
     if (!Executor::is_done(progress)) return prepare_while_waiting(deadline);
     if (queue_.first_entry_is_applied()) end_entry();
     if (progress == Progress::kDoneAfterLongWork || replies_pile_up_) return true;
+    if (const Observer* observer = listener_.observer(); observer != nullptr && observer->needs_turn()) return true;
     if (steps % kOperationsPerClockReading != 0) continue;
     const Instant now = env_.loop.now();
     if (now + (is_behind ? 0 : late_replies_) * kSlicePerLateReply > deadline || env_.chaos.sometimes("slice ends")) {

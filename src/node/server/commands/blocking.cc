@@ -1,4 +1,5 @@
 // The commands that keep their connection for long: blocking pops and reads.
+#include "common/base/hash.h"
 #include "node/commands/arguments.h"
 #include "node/machine/once.h"
 #include "node/resp/reply_parser.h"
@@ -14,9 +15,12 @@ keyspace::EventClass kind_of(const commands::Command& command) {
   return command.name.starts_with("bz") ? keyspace::kSortedSet : keyspace::kList;
 }
 
-View group_of(const Call& call) {
+// XREAD under ONCE goes through the log as a claim does, but competes with nobody. So it is a group of its own.
+Bytes group_of(const Call& call) {
+  if (call.once && call.command->name == "xread")
+    return '\0' + Bytes(bytes_of(hash64(call.once->client, call.once->sequence)));
   const auto word = std::ranges::find_if(call.args, [](View arg) { return commands::is_word(arg, "group"); });
-  return call.command->name == "xreadgroup" && call.args.end() - word > 1 ? word[1] : View();
+  return call.command->name == "xreadgroup" && call.args.end() - word > 1 ? Bytes(word[1]) : Bytes();
 }
 
 // Overload is no such case: the node goes on, and says TRYAGAIN.
@@ -61,11 +65,12 @@ class BlockingJob final : public Job {
           last_try_ = timed_out_;
           if (!last_try_ && !waiter_.has_turn()) return connection_.wait(Wait::kSignal);
         }
-        if (!takes(call)) connection_.ask_next_on(waiter_.take_turn());
+        if (!takes(call)) take_turn(call.session);
       }
       std::optional<Answer> answer = attempt(call);
       trying_ = !answer;
       if (!answer) return Flow::kLater;
+      const machine::SnapshotPtr cached_state = std::move(cached_state_);
       if (is_refusal(answer->reply) && is_out_of_service(call.clients) && may_close()) return close();
       const bool reused =
           answer->failed() && View(answer->reply).substr(1).starts_with(machine::OnceLedger::kReusedError);
@@ -76,7 +81,11 @@ class BlockingJob final : public Job {
         continue;
       }
       if (last_try_ && !answer->failed()) return finish_last_try(call, answer->reply);
-      if (!answer->blocked) return finish(answer->reply);
+      if (!answer->blocked) {
+        finish(answer->reply);
+        if (cached_state && cached_state != call.clients.backend.snapshot()) invalidate_reply(call);
+        return Flow::kDone;
+      }
       if (!blocks()) block(call, *std::move(answer));
       if (waiter_.lacks_room()) refuse("ERR this node's clients wait on too many keys; use fewer, or another node");
       call.clients.memory.note_growth();
@@ -85,6 +94,19 @@ class BlockingJob final : public Job {
 
  private:
   static bool takes(const Call& call) { return call.command->has(commands::kWrite) || call.once; }
+
+  void take_turn(const Session& session) {
+    machine::SnapshotPtr state = waiter_.take_turn();
+    if (session.tracking) cached_state_ = state;
+    connection_.ask_next_on(std::move(state));
+  }
+
+  // It was read in the past, so the invalidation of its keys may have left before it.
+  static void invalidate_reply(Call& call) {
+    std::vector<View> keys;
+    commands::for_each_key(*call.command, call.args, [&](size_t index) { keys.push_back(call.args[index]); });
+    if (call.session.tracking) call.clients.tracker.invalidate_for(call.session.id, keys);
+  }
 
   std::optional<Answer> attempt(Call& call) {
     const std::vector<View> retry(retry_.begin(), retry_.end());
@@ -140,12 +162,8 @@ class BlockingJob final : public Job {
                               stops ? "this node is stopping" : "this node does not serve");
   }
 
-  // After a close, a library would send the writes ahead of it again, or go on to EXEC where nothing is watched.
-  // But no watch outlasts a node that stops.
-  bool may_close() const {
-    const bool keeps_watch = connection_.session().is_watching() && !connection_.clients().draining();
-    return (blocks() || !connection_.follows_write()) && !keeps_watch;
-  }
+  // After a close, a library would send the writes ahead of it again.
+  bool may_close() const { return blocks() || !connection_.follows_write(); }
 
   Flow close() {
     connection_.close();
@@ -170,6 +188,7 @@ class BlockingJob final : public Job {
   std::unique_ptr<io::Alarm> alarm_;
   Bytes timeout_reply_;  // empty until the first try has found nothing
   std::vector<Bytes> retry_;
+  machine::SnapshotPtr cached_state_;  // that a tracking client's try runs on
   Duration overtime_{};
   bool trying_ = false;
   bool timed_out_ = false;

@@ -17,8 +17,6 @@ constexpr View kSentBefore =
     "INDOUBT the cluster is being upgraded, and this address has just sent the same transaction under a watch, which "
     "may have run, so it was not run again";
 
-uint64_t offset_of(const Call& call) { return call.connection.received_bytes() - call.connection.input_bytes(); }
-
 Transaction& transaction_of(Session& session) {
   if (!session.transaction) session.transaction = std::make_unique<Transaction>();
   return *session.transaction;
@@ -49,7 +47,7 @@ void multi(Call& call) {
   if (call.session.in_multi()) refuse("ERR MULTI calls can not be nested");
   Transaction& transaction = transaction_of(call.session);
   transaction.open = true;
-  transaction.follows_replies = transaction.bound && offset_of(call) >= transaction.first_reply_at;
+  transaction.follows_replies = transaction.bound && call.connection.input_offset() >= transaction.first_reply_at;
   transaction.strict = call.strict;
   call.reply().ok();
 }
@@ -107,7 +105,7 @@ Flow watch(Call& call) {
     call.reply().bulk(fmt::format("{}-{}", now->version, now->time));
   } else {
     if (Transaction& transaction = *call.session.transaction; !std::exchange(transaction.bound, true)) {
-      transaction.first_watch_at = offset_of(call);
+      transaction.first_watch_at = call.connection.input_offset();
       transaction.first_reply_at = call.connection.received_bytes();
     }
     call.reply().ok();

@@ -270,7 +270,8 @@ bool Connection::finished() const {
   if (waits_for() == Wait::kQuickSlice || waits_for() == Wait::kSlice) return false;
   if (phase_ == Phase::kClosing) return !leaving_ || inbox().rest().empty() || waits_for() == Wait::kInput;
   if (hung_up_) return waits_for() == Wait::kInput && sweeps_to_await_reset_ == 0;
-  return inbox().rest().empty() && !session().in_multi() && !session().is_watching();  // EXEC would go on unguarded
+  if (session().in_multi() || session().is_watching()) return false;  // EXEC would go on unguarded
+  return inbox().rest().empty() && !is_amid_pipeline();
 }
 
 void Connection::account() {

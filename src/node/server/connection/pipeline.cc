@@ -73,6 +73,15 @@ bool Pipeline::can_be_held() {
   return !refusals_.covering(inbox_.offset());
 }
 
+// What its client has hung up on may have been sent to another node by now.
+bool Pipeline::is_held_by_stop() {
+  if (!clients_.draining() || !refusals_.holds_burst(clients_.serves_on(), home_->loop.now())) return false;
+  if (hung_up()) refuse_received();
+  return !hung_up();
+}
+
+bool Pipeline::is_amid_pipeline() const { return refusals_.is_amid_pipeline(inbox_.received(), home_->loop.now()); }
+
 // One barrier serves all that had arrived when it was asked for.
 bool Pipeline::strict_barrier_passed() {
   if (end_of_first() > barrier_until_) {
@@ -226,17 +235,17 @@ Flow Pipeline::refuse(Refusal cause, View text) {
   // Some libraries ask a sentinel or the map for another node only when they lose their connection. But on a new one,
   // they would go on with a transaction that has lost its WATCH, unless they are just beginning it again.
   // A program that has no watch, and sends other commands seconds after its WATCH was refused, has given it up.
-  // One that still tries to watch or block seconds after an error may have skipped UNWATCH, and has to move as well.
+  // One that still tries to watch seconds after an error may have skipped UNWATCH, and has to move as well.
   // Its watch is left behind.
   Transaction* transaction = session_.transaction.get();
   bool can_move = refusals_.bars_writes();
   if (cause != Refusal::kTryAgain && transaction != nullptr && (transaction->bound || transaction->lacks_watch())) {
-    if (!transaction->refused_at) transaction->refused_at = now();
-    const bool is_given_up = !transaction->open && now() - *transaction->refused_at >= kGivenUpAfter;
+    if (transaction->refused_at <= clients_.served_at()) transaction->refused_at = now();
+    const bool is_given_up = !transaction->open && now() - transaction->refused_at >= kGivenUpAfter;
     if (transaction->was_turned_down && session_.last_command->name == "watch") {
       can_move = is_given_up || !transaction->repeats_further_watch();
     } else {
-      can_move = is_given_up && (transaction->bound ? session_.last_command->has(commands::kBlocking) : can_move);
+      can_move = can_move && is_given_up && !transaction->bound;
     }
   }
   if (cause != Refusal::kTryAgain && is_routed(session_.port) && can_move && !refusals_.covering(inbox_.offset()) &&

@@ -100,7 +100,9 @@ class Pipeline {
   bool awaits_reader() const { return wait_ == Wait::kDrain; }
   bool is_stranger() const { return !was_let_in_ && !session_.logged_in; }  // so it can be owed no write's reply
   bool write_may_follow() { return preview_.write_may_follow(); }
-  bool can_be_held();                        // by CLIENT PAUSE. If not, it is to go on, and is refused
+  bool can_be_held();      // by CLIENT PAUSE. If not, it is to go on, and is refused
+  bool is_held_by_stop();  // see Refusals::holds_burst
+  bool is_amid_pipeline() const;
   bool doubted() const { return doubted_; }  // a write has ended as INDOUBT
   void end_doubt() { doubted_ = false; }
   template <typename T, typename... A>
@@ -117,6 +119,7 @@ class Pipeline {
   bool blocked() const { return wait_ == Wait::kPause || (first_.job && first_.job->blocks()); }
   bool unblock(bool with_error) { return first_.job && first_.job->unblock(with_error); }
   uint64_t received_bytes() const { return inbox_.received(); }
+  uint64_t input_offset() const { return inbox_.offset(); }  // of the first request
   size_t write_bytes() const {  // of the first request, with the transaction that it may end
     return first_.bytes + (session_.in_multi() ? session_.transaction->weight() : 0);
   }

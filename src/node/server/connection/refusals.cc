@@ -20,6 +20,7 @@ constexpr Duration kRefusalSpan = 250ms;
 constexpr uint64_t kPacketBytesMin = 512;
 constexpr uint64_t kManyArrivals = 5;
 constexpr Duration kGapMax = 250ms;
+constexpr Duration kSlowGapMax = kWriteWaitMax - kGapMax;  // the longest that the node can listen through
 constexpr Duration kGapAfterRefusalMax = 1s;
 constexpr uint64_t kLoneBurstsMax = 4;
 // Libraries write each long request of a pipeline by itself, so that it may well be a burst of its own.
@@ -27,8 +28,9 @@ constexpr uint64_t kLongRequestBytes = 4 * kKiB;
 // A client that sends one short pipeline after another looks the same, and has to leave a node that does not serve.
 constexpr Duration kShortBurstMax = 100ms;
 constexpr Duration kMoveAfter = 8s;
-constexpr Duration kPauseMax = 10s;     // in a pipeline, after which the node still listens for its rest
-constexpr Duration kListeningMax = 4s;  // a client that shares one connection never waits either, and has to move too
+constexpr Duration kPauseMax = 10s;      // in a pipeline, after which the node still listens for its rest
+constexpr Duration kListeningMax = 4s;   // a client that shares one connection never waits either, and has to move too
+constexpr Duration kHold = 2 * kGapMax;  // a client that moves at its sentinel's news of the stop has gone by then
 
 struct Wording {
   View prefix;
@@ -58,7 +60,9 @@ void Refusals::on_input(const Input& input, Instant now) {
   if (input.finds_idle && !more_expected_) {
     if (burst_.writes > 0 || burst_.sequel != Sequel::kNone) writes_seen_at_ = active_at_;
     if (burst_.is_listened_to && refused_until_ == input.from) writes_seen_at_.reset();  // its client did wait
-    burst_ = {input.from, now, sequel_of_burst(input, now)};
+    const bool follows_packet = is_amid_pipeline(input.from, now);
+    burst_ = {input.from, now, sequel_of_burst(input, now), now - active_at_};
+    burst_.follows_packet = follows_packet;
     if (burst_.sequel != Sequel::kToRefusal) lone_bursts_left_ = 0;
   } else if (refused_until_ == input.from) {
     if (now - refused_at_ < kRefusalSpan) {
@@ -109,9 +113,30 @@ void Refusals::overhear(Instant now) {
   if (!overheard_at_) overheard_at_ = streamed_at_ = now;
 }
 
+// A slow pipeline has shown its pace with its last packet.
+Duration Refusals::listening_time() const {
+  return burst_.gap < kSlowGapMax ? burst_.gap + std::max(kGapMax - burst_.gap, kGapMax / 2) : kGapMax;
+}
+
 bool Refusals::listens(bool may_move, Instant now) {
   burst_.is_listened_to = is_worth_listening(may_move);
-  return burst_.is_listened_to && now - active_at_ < kGapMax;
+  return burst_.is_listened_to && now - active_at_ < listening_time();
+}
+
+bool Refusals::looks_like_packet(uint64_t end) const {
+  return end - burst_.start >= (burst_.requests > 1 ? kPacketBytesMin : kLongRequestBytes);
+}
+
+bool Refusals::is_amid_pipeline(uint64_t received, Instant now) const {
+  const bool has_written = burst_.writes > 0 || burst_.sequel != Sequel::kNone || burst_.follows_packet;
+  return sender_ != Sender::kWaits && has_written && looks_like_packet(received) && now - active_at_ < kGapMax;
+}
+
+bool Refusals::holds_burst(bool may_hold, Instant now) {
+  if (sender_ != Sender::kUntested || !burst_.follows_packet || burst_.requests > 0) return false;
+  if (may_hold && now - burst_.began < kHold) return true;
+  sender_ = now - active_at_ >= kGapMax ? Sender::kWaits : Sender::kSendsOn;
+  return false;
 }
 
 void Refusals::on_timeout_ahead_of_input(bool may_move, Instant now) {
@@ -139,11 +164,12 @@ Bytes Refusals::refuse(Refusal cause, View reason, Resend resend, uint64_t offse
   const Wording wording = wording_of(cause);
   if (reason.empty()) reason = wording.reason;
   const bool ends_pipeline = burst_.is_listened_to && overheard_at_;
-  if (burst_.writes > 0 || burst_.sequel != Sequel::kNone || ends_pipeline)
+  const bool is_held_pipeline = sender_ == Sender::kSendsOn && burst_.follows_packet;
+  if (burst_.writes > 0 || burst_.sequel != Sequel::kNone || ends_pipeline || is_held_pipeline)
     return fmt::format("NOTRUN {}; other writes of this pipeline may have run", reason);
   if (resend == Resend::kNothing) return fmt::format("NOTRUN {}", reason);
   // Its client may have been waiting, so that was no time for sending.
-  if (std::exchange(burst_.is_listened_to, false)) closable_at_ += kGapMax / kSweepPeriod;
+  if (std::exchange(burst_.is_listened_to, false)) closable_at_ += listening_time() / kSweepPeriod;
   invited_resend_ = true;
   return fmt::format("{} {}", wording.prefix, reason);
 }

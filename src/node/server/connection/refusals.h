@@ -37,6 +37,11 @@ class Refusals {
   // A request is about to be refused after a long wait, with more behind it. That wait was as good as listening.
   void on_timeout_ahead_of_input(bool may_move, Instant now);
 
+  // For a node that stops, which must not close a pipeline between two of its packets. Pipelines that follow each other
+  // look the same, so the node holds one back for a moment: their client then falls silent, and may be closed.
+  bool is_amid_pipeline(uint64_t received, Instant now) const;
+  bool holds_burst(bool may_hold, Instant now);  // if so, ask again later
+
   // What a library may be led to send again.
   enum class Resend : uint8_t {
     kAnything,
@@ -60,16 +65,21 @@ class Refusals {
 
  private:
   enum class Sequel : uint8_t { kNone, kToWrites, kToRefusal };  // the last is of a refusal behind writes
+  enum class Sender : uint8_t { kUntested, kSendsOn, kWaits };   // what it did while a burst was held
   struct Burst {
     uint64_t start = 0;
     Instant began;
     Sequel sequel = Sequel::kNone;
+    Duration gap{};  // before it
     uint64_t arrivals = 0;
     uint64_t requests = 0;
     uint64_t writes = 0;
     bool is_listened_to = false;
+    bool follows_packet = false;
   };
 
+  bool looks_like_packet(uint64_t end) const;  // the burst, which ends there
+  Duration listening_time() const;
   Sequel sequel_of_burst(const Input& next, Instant now);
   bool is_worth_listening(bool may_move) const;
   void overhear(Instant now);  // its client has sent more without waiting
@@ -79,6 +89,7 @@ class Refusals {
   bool is_ordered_ = false;
   bool more_expected_ = false;    // the last input filled the buffer, so the socket probably holds more
   uint8_t lone_bursts_left_ = 0;  // of one request each, before a refused pipeline is taken to be over
+  Sender sender_ = Sender::kUntested;
   Burst burst_;
   uint64_t refused_until_ = 0;
   Instant refused_at_;

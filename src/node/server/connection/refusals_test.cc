@@ -3,6 +3,7 @@
 
 #include "node/server/limits.h"
 #include "testing/front.h"
+#include "testing/known_fault.h"
 
 namespace lockstep::server {
 namespace {
@@ -124,6 +125,18 @@ TEST_F(LostLog, DoesNotCloseAPipelineThatPausesForASecond) {
   EXPECT_FALSE(client_.closed);
 }
 
+TEST_F(LostLog, DoesNotCloseAPipelineWhosePacketsAreFarApart) {
+  for (const Duration gap : {300ms, 700ms, 1100ms}) {
+    testing::Front::Client& client = front_.connect(0);
+    for (int packet = 0; packet < 15; ++packet, front_.world.run_for(gap)) {
+      set_cut_off(packet >= 2 && packet < 10);
+      if (!client.closed) client.send_raw(kIncrement);
+    }
+    EXPECT_FALSE(client.closed) << gap.count();
+    EXPECT_THAT(client.replies, ::testing::Each(::testing::AnyOf(StartsWith("-NOTRUN"), Not(StartsWith("-")))));
+  }
+}
+
 TEST_F(LostLog, InvitesAResendByAClientThatAwaitsItsReplies) {
   EXPECT_EQ(client_("INCR n"), "1");
   set_cut_off(true);
@@ -141,12 +154,18 @@ TEST_F(LostLog, MovesAClientThatNeverAwaitsItsReplies) {
   }
 }
 
-TEST_F(LostLog, DoesNotCloseAWatchingClientAtABlockingPop) {
-  EXPECT_EQ(client_("WATCH gold"), "OK");
-  EXPECT_EQ(client_.receive(client_.send("BLPOP jobs 0"), 100ms), "");
-  set_cut_off(true);
-  EXPECT_THAT(client_.receive(), StartsWith("-NOTRUN"));
-  EXPECT_THAT(client_("BLPOP jobs 0"), StartsWith("-NOTRUN"));
+TEST_F(LostLog, ClosesAWatchingClientAtABlockingPopAsAnyOther) {
+  for (const Port port : {Port::kStrict, Port::kPlain}) {
+    testing::Front::Client& waiter = front_.connect(0, port);
+    testing::Front::Client& newcomer = front_.connect(0, port);
+    set_cut_off(false);
+    front_.world.run_for(1s);
+    EXPECT_EQ(waiter("WATCH gold") + newcomer("WATCH gold"), "OKOK");
+    EXPECT_EQ(waiter.receive(waiter.send("BLPOP jobs 0"), 100ms), "");
+    set_cut_off(true);
+    EXPECT_EQ(waiter.receive() + newcomer("BLPOP jobs 0"), "");
+    EXPECT_TRUE(waiter.closed && newcomer.closed);
+  }
 }
 
 TEST_F(LostLog, MovesAWatchingClientOnlyOnceItBeginsAgain) {
@@ -157,20 +176,88 @@ TEST_F(LostLog, MovesAWatchingClientOnlyOnceItBeginsAgain) {
   EXPECT_TRUE(client_.closed);
 }
 
-TEST_F(LostLog, MovesAWatchingClientThatRetriesAPopOrAWatchForSeconds) {
+TEST_F(LostLog, MovesAWatchingClientThatRetriesAWatchForSeconds) {
   for (const Port port : {Port::kStrict, Port::kPlain}) {
-    for (const View retried : {"BLPOP jobs 1", "WATCH hat"}) {
-      testing::Front::Client& client = front_.connect(0, port);
-      set_cut_off(false);
-      front_.world.run_for(1s);
-      EXPECT_EQ(client("WATCH gold"), "OK");
-      set_cut_off(true);
-      for (int second = 0; second < 3; ++second, front_.world.run_for(1100ms))
-        EXPECT_THAT(client(retried), StartsWith("-NOTRUN"));
-      client(retried);
-      EXPECT_EQ(client.closed, port == Port::kStrict) << retried;
-    }
+    testing::Front::Client& client = front_.connect(0, port);
+    set_cut_off(false);
+    front_.world.run_for(1s);
+    EXPECT_EQ(client("WATCH gold"), "OK");
+    set_cut_off(true);
+    for (int second = 0; second < 3; ++second, front_.world.run_for(1100ms))
+      EXPECT_THAT(client("WATCH hat"), StartsWith("-NOTRUN"));
+    client("WATCH hat");
+    EXPECT_EQ(client.closed, port == Port::kStrict);
   }
+}
+
+TEST_F(LostLog, GivesAWatchingClientItsTimeAgainInASecondOutage) {
+  EXPECT_EQ(client_("WATCH gold"), "OK");
+  for (int outage = 0; outage < 2; ++outage) {
+    set_cut_off(true);
+    for (int count = 0; count < 2; ++count) EXPECT_THAT(client_("WATCH hat"), StartsWith("-NOTRUN"));
+    set_cut_off(false);
+    front_.world.run_for(5s);
+  }
+}
+
+class Stop : public LostLog {
+ protected:
+  void stop() {
+    front_.node().drain([this] { has_stopped_ = true; });
+  }
+
+  bool has_stopped_ = false;
+};
+
+TEST_F(Stop, DoesNotCloseASlowPipelineBetweenItsPackets) {
+  send_for(100ms, {increments(40)});
+  stop();
+  send_for(5s, {increments(40)});
+  EXPECT_FALSE(client_.closed);
+  client_.send_raw(increments(3));
+  EXPECT_TRUE(front_.world.run_until([&] { return has_stopped_; }, 500ms));
+  EXPECT_EQ(client_.replies.size(), 510 * 40 + 3);
+  EXPECT_THAT(client_.replies, ::testing::Each(::testing::AnyOf(StartsWith("-NOTRUN"), Not(StartsWith("-")))));
+}
+
+TEST_F(Stop, RunsAllOfASlowPipelineThatEndsSoon) {
+  const Bytes long_command = "SET key " + Bytes(6000, 'x');
+  for (int count = 0; count < 30; ++count, front_.world.run_for(20ms)) {
+    if (count == 1) stop();
+    client_.send(long_command);
+  }
+  EXPECT_TRUE(front_.world.run_until([&] { return has_stopped_; }, 500ms));
+  EXPECT_EQ(std::ranges::count(client_.replies, "+OK\r\n"), 30);
+}
+
+TEST_F(Stop, RefusesNothingOfAClientThatSendsOnePipelineAfterAnother) {
+  for (int count = 0; count < 1000 && !client_.closed; ++count) {
+    if (count == 3) stop();
+    client_.send_raw(increments(40));
+    EXPECT_THAT(client_.receive(40), Not(::testing::HasSubstr("-")));
+  }
+  EXPECT_TRUE(front_.world.run_until([&] { return has_stopped_; }, 200ms));
+}
+
+TEST_F(Stop, EndsBesideAPipelineThatDoesNot) {
+  send_for(100ms, {increments(40)});
+  stop();
+  send_for(9s, {increments(40)});
+  EXPECT_TRUE(client_.closed && has_stopped_);
+}
+
+TEST_F(Stop, DoesNotCloseAPipelineWithAPacketForEachShortCommand) {
+  send_for(100ms, {kIncrement});
+  stop();
+  send_for(100ms, {kIncrement});
+  EXPECT_KNOWN_FAULT(client_.closed, "a node that stops takes these for separate requests");
+}
+
+TEST_F(LostLog, DoesNotCloseAPipelineWithAPacketForEachCommandInALongOutage) {
+  send_for(100ms, {kIncrement});
+  set_cut_off(true);
+  send_for(8s, {kIncrement});
+  EXPECT_KNOWN_FAULT(client_.closed, "it is moved, as a shared connection has to be");
 }
 
 TEST(StoppingNode, ClosesAWaiterThatIsWatching) {

@@ -46,8 +46,9 @@ class Tracker {
   void remember(uint64_t id, const std::vector<Bytes>& keys);
   void remember(uint64_t id, const commands::ScriptTrace& trace, std::span<const Bytes> read_by_steps = {});
   TrackedKeys on_submit(uint64_t id, const machine::Request& request);
-  void on_reply(uint64_t id, const TrackedKeys& keys);       // once its scripts' reads are remembered
-  void invalidate_for(uint64_t id) { tell(*find(id), {}); }  // all that this client has cached
+  void on_reply(uint64_t id, const TrackedKeys& keys);  // once its scripts' reads are remembered
+  // Without keys, all that this client has cached.
+  void invalidate_for(uint64_t id, std::span<const View> keys = {}) { tell(*find(id), keys); }
   void invalidate_all();
 
   int64_t keys_max() const { return keys_max_; }  // 0: only bytes bound the table

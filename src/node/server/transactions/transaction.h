@@ -32,7 +32,7 @@ class Transaction {
   bool was_turned_down = false;  // the last WATCH that has been answered
   bool bound = false;            // by a plain WATCH, whose guard no other connection would have
   bool strict = false;
-  std::optional<Instant> refused_at;        // a command, first, because its node did not serve
+  Instant refused_at = Instant::min();      // a command, first, in its node's latest outage
   std::optional<uint64_t> checked_command;  // its last WATCH, as Session::commands counts
   // These are for WatchKeeper.
   std::optional<uint64_t> logged_watch;
