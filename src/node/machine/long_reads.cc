@@ -17,7 +17,10 @@ constexpr size_t kBudgetBytesPerLane = 2 * kMiB;
 constexpr size_t kLanesMin = 8;
 constexpr size_t kLightBytes = kMiB;  // a read that streams and holds no more waits without a turn
 constexpr uint64_t kHugeRecords = 4096;
-constexpr cache::WorkLimit kMuchForOneCommand{.units = 1024, .bytes = 4 * kMiB, .records = 128};
+// A walk through a collection or a keyspace is known by what neither the command's arguments nor its bytes explain.
+constexpr cache::WorkLimit kWalk{.units = 1024, .records = 128};
+constexpr cache::WorkLimit kPerArgument{.units = 16, .records = 4};
+constexpr uint64_t kBytesPerUnit = 256;
 constexpr size_t kIdleLanesMax = 2;
 constexpr size_t kRestingKeysMax = 64;
 constexpr uint64_t kFrozenCopiesMax = 4;
@@ -38,6 +41,10 @@ void rest_on_keys(cache::RetainedSnapshot& snapshot, const Request& request, con
     if (hashes.size() <= kRestingKeysMax) hashes.push_back(hash64(key));
   });
   if (hashes.size() <= kRestingKeysMax) snapshot.rest(hashes);
+}
+
+bool is_lone_command(const Request& request) {
+  return request.steps.size() == 1 && !request.steps[0].command->has(commands::kNoScript);
 }
 
 }  // namespace
@@ -118,6 +125,7 @@ class LongReads::Read final : public ReadHold {
     if (progress == Progress::kPart || progress == Progress::kDone) reply.raw(reply_, reply_);
     if (progress == Progress::kDone) outcome = outcome_;
     if (progress == Progress::kPart) {
+      spilled_bytes_ += reply_.size();
       reply_.clear();
       if (reply_.capacity() >= kLightBytes) reply_.shrink_to_fit();
       has_sent_ = true;
@@ -179,16 +187,11 @@ class LongReads::Read final : public ReadHold {
     if (txn.streams() && txn.bytes() + reply_.size() < kLightBytes) reads_->end_turn(*this);
   }
 
-  bool is_lone_command() const {
-    const Request& request = operation_.request;
-    return request.steps.size() == 1 && !request.steps[0].command->has(commands::kNoScript);
-  }
+  bool is_lone_command() const { return machine::is_lone_command(operation_.request); }
 
-  // A script may be long for computing, or for a chain of cold keys.
   bool proves_huge() const {
-    const cache::Txn& txn = lane_->runner().txn();
-    if (is_lone_command()) return had_read_much_ || is_much(txn);
-    return txn.records_met() >= kHugeRecords || txn.peak_bytes() + reply_.size() >= kUnslicedWork.bytes;
+    return (had_read_much_ && is_lone_command()) ||
+           LongReads::is_huge(operation_.request, lane_->runner().txn(), spilled_bytes_ + reply_.size());
   }
 
   // A read that streams keeps what its cold runs have gathered, though it shares its turn. The node's cache bounds that
@@ -205,6 +208,7 @@ class LongReads::Read final : public ReadHold {
         progress_ = Progress::kPart;
         return lane_->wait();
       }
+      spilled_bytes_ += reply_.size();
       reply_.clear();
       has_sent_ = true;
       return true;
@@ -282,6 +286,7 @@ class LongReads::Read final : public ReadHold {
   bool has_sent_ = false;
 
   Bytes reply_;
+  uint64_t spilled_bytes_ = 0;  // the parts before that
   Outcome outcome_;
   std::vector<uint32_t> step_ends_;
   std::optional<commands::ScriptTrace> trace_;
@@ -323,9 +328,13 @@ void LongReads::abandon_if(Visitor<bool(const Read&)> is_lost) {
   }
 }
 
-bool LongReads::is_much(const cache::Txn& txn) {
-  return txn.streams() || txn.units() >= kMuchForOneCommand.units || txn.peak_bytes() >= kMuchForOneCommand.bytes ||
-         txn.records_met() >= kMuchForOneCommand.records;
+bool LongReads::is_huge(const Request& request, const cache::Txn& txn, uint64_t reply_bytes) {
+  const uint64_t bytes = txn.peak_bytes() + reply_bytes;
+  if (txn.records_met() >= kHugeRecords || bytes >= kUnslicedWork.bytes) return true;
+  if (!is_lone_command(request)) return false;  // a script may be long for computing, or for a chain of cold keys
+  const size_t arguments = request.steps[0].args.size();
+  return (txn.streams() && reply_bytes == 0) || txn.records_met() >= kWalk.records + arguments * kPerArgument.records ||
+         txn.units() >= kWalk.units + arguments * kPerArgument.units + bytes / kBytesPerUnit;
 }
 
 void LongReads::begin(const Request& request, const Runner::Run& how, Backend::Waiter& waiter) {

@@ -37,8 +37,9 @@ class LongReads {
   void attach(Source source);
   void detach();  // ends every read but those whose replies have begun to leave
 
-  // Whether a lone command that has got so far is long for what it reads, and not only for how often it has waited.
-  static bool is_much(const cache::Txn& txn);
+  // Whether a read that has got so far is long for what it reads, and not only for how often it has waited. It then
+  // has no deadline.
+  static bool is_huge(const Request& request, const cache::Txn& txn, uint64_t reply_bytes = 0);
 
   // Takes a snapshot now or soon, unless the waiter has one, and puts a hold there. `how` has the clocks and the seed.
   void begin(const Request& request, const Runner::Run& how, Backend::Waiter& waiter);

@@ -104,7 +104,7 @@ Backend::Read Machine::run_read(const Request& request, UnixMs clock, resp::Repl
       is_long ? Runner::End::kGaveUp
               : runner.run(&request, how, reply, outcome, [&]() -> cache::Hold& { return *cold_read(waiter).hold; });
   reply.free_rewound();  // nobody counts a client's spare room, and any number of them may be waiting
-  if (end != Runner::End::kDone && !is_long && LongReads::is_much(runner.txn())) waiter.has_read_much = true;
+  if (end != Runner::End::kDone && !is_long && LongReads::is_huge(request, runner.txn())) waiter.has_read_much = true;
   if (end == Runner::End::kCold) return Backend::Read::kCold;
   waiter.hold.reset();
   if (end == Runner::End::kNeedsSweep) return await_sweep(waiter);

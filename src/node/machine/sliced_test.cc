@@ -225,6 +225,27 @@ TEST_P(LongRead, OfLittleDataIsNeverHuge) {
   EXPECT_EQ(out, ":30000\r\n");
 }
 
+TEST_P(LongRead, OfWhatItNamesIsNotHugeBelowAScriptsBounds) {
+  struct Job {
+    int keys;
+    int bytes;
+    bool is_huge;
+  };
+  for (const auto [keys, bytes, is_huge] : {Job{20, 60'000, false}, Job{500, 10, false}, Job{5, 1'000'000, true}}) {
+    log.write(
+        {{"EVAL", fmt::format("for i = 1, {} do redis.call('SET', i, string.rep('a', {})) end", keys, bytes), "0"}});
+    rig.play(log);
+    Bytes command = "MGET";
+    for (int key = 1; key <= keys; ++key) command += fmt::format(" {}", key);
+    const testing::Parsed gather({split(command)});
+    waiter = {.wake = [](void*) {}, .takes_parts = true, .footing = GetParam()};
+    world.chaos().force("a read seems long", 1);
+    while (read(gather) != Backend::Read::kDone)
+      ASSERT_TRUE(world.run_until([&] { return !waiter.hold->waiting(); }, 10s));
+    EXPECT_EQ(waiter.has_read_much, is_huge) << keys << " keys";
+  }
+}
+
 TEST_P(LongRead, OfMuchIsHugeBeforeItWaitsForAnyDiskRead) {
   const testing::Parsed all({split("LRANGE list 0 -1")});
   ASSERT_NE(read(all), Backend::Read::kDone);

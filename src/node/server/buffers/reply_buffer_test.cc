@@ -111,6 +111,22 @@ TEST_F(Buffers, ASpooledDraftHoldsNoMemoryAndComesBackInLargeReadsThoughMemoryIs
   EXPECT_TRUE(socket.taken == part + part + "z");
 }
 
+TEST_F(Buffers, ASpooledReplyDoesNotWaitBehindOthersThatAreBeingWritten) {
+  const Bytes piece(2 * Budget::kSmallBytes, 'v');
+  const auto due = pool.spool().put(piece, 0, [] {});
+  world.run_for(1s);
+  std::vector<std::shared_ptr<Spool::Run>> others;
+  while (others.size() < 100) others.push_back(pool.spool().put(piece, 0, [] {}));
+  ASSERT_TRUE(world.run_until(
+      [&] {
+        due->take(piece.size(), socket);
+        socket.flush();
+        return due->left() == 0;
+      },
+      10s));
+  EXPECT_GT(pool.spool().unwritten_bytes(), 50 * piece.size());
+}
+
 TEST_F(Buffers, RepliesDoNotWaitForTheSpoolToWriteThem) {
   const Bytes large(100 * kKiB, 'v');
   machine.disk().hang(true);

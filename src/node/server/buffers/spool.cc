@@ -31,7 +31,10 @@ size_t adjacent_bytes(std::span<const uint32_t> slots) {
 Spool::Spool(io::Env& env, BufferPool& memory, Bytes path, uint64_t bytes_max)
     : env_(env), memory_(memory), path_(std::move(path)), slots_max_(bytes_max / kSlotBytes) {}
 
-Spool::~Spool() { worker_.reset(); }
+Spool::~Spool() {
+  writer_.reset();
+  reader_.reset();
+}
 
 size_t Spool::spare_slots() const {
   return failed_at_ < env_.loop.now() - kRestAfterFailure ? slots_max_ - used_slots() : 0;
@@ -44,7 +47,10 @@ size_t Spool::sure_room() const { return spare_slots() * kSlotBytes / 2; }
 uint64_t Spool::used_bytes() const { return used_slots() * kSlotBytes; }
 
 std::shared_ptr<Spool::Run> Spool::put(Bytes bytes, size_t from, Task wake) {
-  if (!worker_) worker_ = env_.loop.worker("spool", io::Urgency::kPrompt);
+  if (!writer_) {
+    writer_ = env_.loop.worker("spool", io::Urgency::kPrompt);
+    reader_ = env_.loop.worker("spool-reader", io::Urgency::kPrompt);
+  }
   auto run = std::make_shared<Run>(*this, std::move(bytes), from, std::move(wake));
   while (run->slots_.size() < slots_for(run->size_)) {
     if (free_slots_.empty()) free_slots_.push_back(slots_++);
@@ -52,7 +58,7 @@ std::shared_ptr<Spool::Run> Spool::put(Bytes bytes, size_t from, Task wake) {
     free_slots_.pop_back();
   }
   unwritten_bytes_ += run->size_;
-  worker_->run([this, run] { run->status_ = write(*run); }, [run] { run->on_written(); });
+  writer_->run([this, run] { run->status_ = write(*run); }, [run] { run->on_written(); });
   return run;
 }
 
@@ -102,7 +108,7 @@ void Spool::release(const Run& run) {
   if (used_slots() > 0) return;
   slots_ = 0;
   free_slots_.clear();
-  worker_->run([this] { file_.reset(); }, [] {});  // freeing its blocks can take long
+  writer_->run([this] { file_.reset(); }, [] {});  // freeing its blocks can take long
 }
 
 Spool::Run::Run(Spool& spool, Bytes bytes, size_t from, Task wake)
@@ -111,7 +117,7 @@ Spool::Run::Run(Spool& spool, Bytes bytes, size_t from, Task wake)
 }
 
 Spool::Run::~Run() {
-  if (!spool_.worker_) return;  // the spool is ending
+  if (!spool_.writer_) return;  // the spool is ending
   charge(0);
   spool_.release(*this);
 }
@@ -174,7 +180,7 @@ void Spool::Run::take(size_t bytes, io::Socket& socket) {
   read_from_ = taken_;
   charge(bytes);
   busy_ = true;
-  spool_.worker_->run([run = shared_from_this(), bytes] { run->status_ = run->spool_.read(*run, bytes); },
+  spool_.reader_->run([run = shared_from_this(), bytes] { run->status_ = run->spool_.read(*run, bytes); },
                       [run = shared_from_this()] { run->on_read(); });
 }
 

@@ -46,8 +46,10 @@ class Spool {
   size_t unwritten_bytes_ = 0;
   size_t held_bytes_ = 0;  // those, and what is being read
   Instant failed_at_ = Instant::min();
-  std::unique_ptr<io::File> file_;      // the worker's
-  std::unique_ptr<io::Worker> worker_;  // most nodes never need one
+  std::unique_ptr<io::File> file_;  // the writer opens and closes it, while no run is on disk
+  // Most nodes never need these. They are two, so that a reply which is due does not wait behind those that are not.
+  std::unique_ptr<io::Worker> writer_;
+  std::unique_ptr<io::Worker> reader_;
 };
 
 class Spool::Run : public std::enable_shared_from_this<Run> {
@@ -78,7 +80,7 @@ class Spool::Run : public std::enable_shared_from_this<Run> {
   size_t charged_bytes_ = 0;
   unsigned failed_reads_ = 0;  // in a row
   Instant reread_at_;
-  bool busy_ = true;  // the worker has the fields below, though a write only looks at `bytes_`
+  bool busy_ = true;  // a worker has the fields below, though a write only looks at `bytes_`
   bool on_disk_ = false;
 
   size_t read_from_ = 0;
