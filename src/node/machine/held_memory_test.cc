@@ -146,6 +146,19 @@ class HeldMemory : public ::testing::TestWithParam<std::tuple<Job, bool>> {
     return most;
   }
 
+  size_t held_by(View work, size_t limit) {
+    testing::Parsed parsed({work[0] >= 'a' ? script(work) : split(Bytes(work))});
+    log.write({split(fmt::format("LOCKSTEP SET work-limit-bytes {}", limit))});
+    rig.play(log);
+    world.run_for(1s);
+    rig.machine->ground().cache.set_work_bytes(limit / 2);  // as on a node with that limit
+    if (std::get<bool>(GetParam())) parsed.request.once = Once{"client", limit};
+    Bytes payload;
+    encode_request(parsed.request, payload);
+    log.propose(std::move(payload));
+    return play_and_measure();
+  }
+
   sim::World world{1};
   testing::WrittenLog log;
   testing::MachineRig rig{world, {.read_delay = 0us, .on_disk = true}};
@@ -155,19 +168,9 @@ class HeldMemory : public ::testing::TestWithParam<std::tuple<Job, bool>> {
 
 // The limit rises until the job runs, so the job is tried at the limit on both sides.
 TEST_P(HeldMemory, IsAboutWhatIsCharged) {
-  const auto& [job, is_once] = GetParam();
-  testing::Parsed parsed({job.work[0] >= 'a' ? script(job.work) : split(Bytes(job.work))});
   std::map<size_t, size_t> held;  // by limit
   for (size_t limit = kLimitMin; limit <= kLimitMax; limit += limit / 2) {
-    log.write({split(fmt::format("LOCKSTEP SET work-limit-bytes {}", limit))});
-    rig.play(log);
-    world.run_for(1s);
-    rig.machine->ground().cache.set_work_bytes(limit / 2);  // as on a node with that limit
-    if (is_once) parsed.request.once = Once{"client", limit};
-    Bytes payload;
-    encode_request(parsed.request, payload);
-    log.propose(std::move(payload));
-    held[limit] = play_and_measure();
+    held[limit] = held_by(std::get<Job>(GetParam()).work, limit);
     if (!reply_start.starts_with("-ERR too much work")) break;
   }
   ASSERT_FALSE(reply_start.starts_with('-')) << reply_start;
@@ -190,6 +193,21 @@ std::vector<std::tuple<Job, bool>> all_runs() {
 INSTANTIATE_TEST_SUITE_P(Jobs, HeldMemory, ::testing::ValuesIn(all_runs()), [](const auto& tried) {
   return Bytes(std::get<Job>(tried.param).name) + (std::get<bool>(tried.param) ? "Once" : "");
 });
+
+using HeldInVain = HeldMemory;
+
+TEST_P(HeldInVain, IsNoMoreThanTheLargestJobThatRunsHolds) {
+  constexpr size_t kLimit = 36 * kMiB;
+  const size_t by_refused = held_by(std::get<Job>(GetParam()).work, kLimit);
+  EXPECT_TRUE(reply_start.starts_with("-ERR too much work")) << reply_start;
+  EXPECT_LT(by_refused, held_by("DUMP fits", kLimit) + kFixedBytes);
+  EXPECT_TRUE(reply_start.starts_with('$')) << reply_start;
+}
+
+constexpr View kTwoLists = "call('RPUSH', 'a', v) if i <= 17 then call('RPUSH', 'fits', v) end";
+constexpr Job kDumps[] = {{"TooLongAReply", {kTwoLists, 34, 1'000'000}, "DUMP a"},
+                          {"OverTheLimit", {kTwoLists, 40, 1'000'000}, "DUMP a"}};
+INSTANTIATE_TEST_SUITE_P(Dumps, HeldInVain, ::testing::Combine(::testing::ValuesIn(kDumps), ::testing::Values(false)));
 
 }  // namespace
 }  // namespace lockstep::machine

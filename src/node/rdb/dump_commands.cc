@@ -20,13 +20,15 @@ View contents_of(Call& call, View payload) {
   return *contents;
 }
 
-// A payload is charged for when it is whole, so one that cannot fit any more is only measured. Few bytes of records may
-// make a huge one, since a page keeps what its members begin with only once.
+// A payload is charged for when it is whole, so one that cannot fit the reply any more is only measured. Few bytes of
+// records may make a huge one, since a page keeps what its members begin with only once.
 rdb::Writer::Growing while_it_fits(Call& call) {
   constexpr size_t kShrinkingBytesMax = 24;  // when its counts are filled in
-  return [&txn = call.txn(), stops = call.context().catalog.behaviour >= 3](size_t bytes) {
-    const bool fits = txn.bytes() + bytes <= txn.limit().bytes + kShrinkingBytesMax;
-    if (!fits && stops) txn.charge_bytes(bytes);
+  return [&call](size_t bytes) {
+    cache::Txn& txn = call.txn();
+    const bool is_in_limit = txn.bytes() + bytes <= txn.limit().bytes + kShrinkingBytesMax;
+    if (!is_in_limit && call.context().catalog.behaviour >= 3) txn.charge_bytes(bytes);
+    const bool fits = is_in_limit && bytes - kShrinkingBytesMax <= call.reply.room();
     if (fits) txn.expect_growth(bytes);  // its buffer may be copied
     txn.pause();
     return fits;
@@ -36,6 +38,7 @@ rdb::Writer::Growing while_it_fits(Call& call) {
 void reply_payload(Call& call, rdb::Writer& writer) {
   call.txn().charge(writer.bytes() / kSummedBytesPerUnit);
   call.txn().charge_bytes(writer.bytes());
+  if (writer.has_lost_payload()) throw resp::Reply::TooHeavy{};
   call.reply.bulk(writer.take_payload());
 }
 

@@ -44,6 +44,7 @@ class Writer final : public ValueSink {
   void end_group() { close_count(); }
 
   size_t bytes() const { return written_ + out_.size() + node_.bytes(); }
+  bool has_lost_payload() const { return written_ > 0; }
   Bytes take_payload();  // and starts another
   Status finish_file();  // tells of any failure so far
   const Status& status() const { return status_; }
