@@ -8,6 +8,8 @@ Found by: a tester of the day's fixes (a model), on real processes. It came with
 
 **Fix.** Until that commit, the leader goes by the checkpoints that the waiting nodes report, with the same quorum. It uses them for this base alone, and trims nothing.
 
-**What is left.** While too few nodes have checkpointed the order, as with two of four away, the replica still waits, and `status` says to upgrade it. To send the base sooner would leave a replica without entries that the nodes of a later recovery may need.
+**With half of the nodes away** it still waited. Half of the crew is no minority, and the rest of the quorum only serves to remember changes of replicas. So half is now enough, unless such a change is pending (`test_an_older_replica_catches_up_beside_half_of_the_nodes`).
+
+**What is left.** With over half away, the replica still waits, and `status` says to upgrade it. To send the base sooner would leave a replica without entries that the nodes of a later recovery may need.
 
 **Test.** `test_a_replica_of_0_4_0_that_missed_an_order_can_make_a_majority`.

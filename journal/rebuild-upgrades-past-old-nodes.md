@@ -20,5 +20,13 @@ not to log it. Waiting without a bound: `remove-node` knows no member that a reb
 Two ways to serve during a longer wait were weighed later, and not built. Serving without that operation leaves the limits without any node's memory. Registering as the older release needs a second join of every node
 to end it, and a replay with `--skip` takes the registered version for what the node logs.
 
-**Left.** The wait is not on disk. A node that restarts, or copies a peer, past the rebuild and before any older node has joined does not wait. An older node that is down
-at the rebuild is no member any more, like one that was dropped as absent, and must be upgraded.
+## An older node that came later
+
+A tester (a model) started it 15 s after the rebuild, and it was shut out. Nor was the wait on disk.
+
+**Fix.** A node that applies a rebuild remembers whom it unseated, and registers in the name of each that ran an older release. That is an ordinary `Join`, so old programs count it too, and the real node replaces it.
+The nodes then serve at once under the old behaviour. The seat ends like any absent node's, by a drop or `remove-node`. The 10 s remain for a node that copies a peer, and so never sees the rebuild.
+
+**Cost.** An older node that is lost holds back the upgrade until it is dropped or removed, as it did before the rebuild.
+
+**Tests.** `RebuildInAnUpgrade.AndIfItIsLateAndTheOthersHaveRestarted`. `GoesOnWithoutAnOlderMemberThatIsLost` expected the switch by itself, which was the bug. It now expects service in the same 15 s, and the switch after `remove-node`.

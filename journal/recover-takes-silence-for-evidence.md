@@ -16,6 +16,6 @@ To refuse every order beside a hung node was turned down: a zone that is cut off
 **Cost.** If only dropped nodes are left, and the other zone's machines do not answer at all, it takes [`--absent-ended`](recover-has-no-way-out.md). An order to a leader can take 2.4 s longer.
 
 **What is left.** A node that neither a replica nor the command can reach is still unknown, and one of an older release does not say how far it has come.
-A firewall that rejects calls passes for a machine without the process. After `remove-node --force` of every absent node, the order asks for no evidence.
+[Firewalls and forced removals](recover-after-a-forced-removal.md) were taken up later.
 
 **Tests.** `GivenUp.NorIfItCallsNoReplicaButAnswersTheCommand` and `LostZone.ButNotWhileTheOthersMayOnlyHang`.

@@ -9,6 +9,7 @@ Found by: a review (by a model), while putting `recover` into the model of recov
 **Fix.** An entry that is later in time than all of a log was not given up by that log's order. A then does not stand, and the others recover in an epoch above its own.
 Dating every epoch would do too, but nodes take a large step in epochs for an order, and would copy everything after each recovery.
 
-**What is left.** This rests on the replicas' clocks being right to within the time between the two recoveries.
+**Without clocks.** That rested on the replicas' clocks: with two of them a minute ahead at the order, the writes were still lost. So an order now gives up nothing until [the log shows](replica-removal-counts-as-unseen.md), or a node in touch says, that a node has seen it.
+Until then nothing was acknowledged under it, and it can give way.
 
-**Test.** `GivenUp.NothingIsThatWasWrittenAfterAnOrderOfWhichNoNodeHeard`.
+**Tests.** In `GivenUp`: `NothingIsThatWasWrittenAfterAnOrderOfWhichNoNodeHeard` and `NotEvenIfTheClocksWereAheadAtThatOrder`.

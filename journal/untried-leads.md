@@ -12,7 +12,6 @@ A lead comes from reading the code unless it says *seen*. Those marked *0.5.0* w
 - The state's time can be 50 ms past its entry's, and exports and `restore` by time compare the two.
 - The simulator moves only serving nodes, to fresh addresses, and its orders give up no writes.
 - A NAT may drop the idle link between two followers in silence. `rebuild` from an older program no longer raises the log's time. A proxy's refusal may pass for an ended node.
-- *Seen once:* a full log took 52 MB with `--retain 16mb`, where 48 are promised. A leader whose trimming hangs reached 128 MB of 48 before it handed over.
 
 **Not tried:** distant elections, `is_outvoted` with wrong clocks, damaged `crew` files since their fix, and all nodes away past the drop time and returning one by one.
 

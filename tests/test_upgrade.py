@@ -297,13 +297,44 @@ def test_a_new_command_does_not_reach_the_log_while_an_old_node_is_a_member(make
     assert client("DELEX", "gold") == 0
 
 
-def test_status_names_a_node_that_has_missed_the_upgrade_and_the_logs_start(make_cluster):
-    cluster = make_cluster(logs=1, nodes=1, log_flags=["--retain", "4mb"])
+def start_node_that_has_missed_the_upgrade_and_the_logs_start(cluster):
     for _ in range(50):
         cluster.client()("SET", "save", os.urandom(1_000_000))
     late = Node(cluster, "late", [])
     set_program(release(OLDEST_PEER), late)
     cluster.nodes.append(late)
     late.start()
+    return late
+
+
+def test_an_old_node_says_that_it_must_be_upgraded(make_cluster):
+    cluster = make_cluster(nodes=1, log_flags=["--retain", "4mb"])
+    late = start_node_that_has_missed_the_upgrade_and_the_logs_start(cluster)
+    wait_until(lambda: not late.running, "its end")
+    assert late.wait() != 0 and "upgrade this node" in late.output()
+    assert len(cluster.status()["nodes"]) == 1
+
+
+def test_so_does_one_that_was_a_member_before(make_cluster):
+    cluster = make_cluster(form=False, logs=1, log_flags=["--retain", "4mb"])
+    old = cluster.nodes[2]
+    set_program(release(OLDEST_PEER), old)
+    form_with_old_node_first(cluster, old)
+    lockstep("remove-node", old.peer_address, *cluster.admin_flags, check=True)
+    old.stop()
+    client = cluster.client()
+    await_newest_behaviour(client)
+    for _ in range(500):
+        wait_until(lambda: client.ask("SET", "save", os.urandom(100_000)) == "OK")
+    old.start()
+    wait_until(lambda: not old.running, "its end")
+    assert old.wait() != 0 and "upgrade" in old.output()
+
+
+def test_status_names_such_a_node_if_the_replicas_are_too_old_to_tell_it(make_cluster):
+    cluster = make_cluster(form=False, logs=1, nodes=1, log_flags=["--retain", "4mb"])
+    set_program(release("0.5.0"), *cluster.logs)
+    cluster.form()
+    late = start_node_that_has_missed_the_upgrade_and_the_logs_start(cluster)
     advice = f"{late.peer_address}: in need of a copy, but on an older release"
     wait_until(lambda: advice in str(cluster.status()), "the advice to upgrade it")

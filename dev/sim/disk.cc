@@ -203,6 +203,7 @@ Result<std::unique_ptr<io::File>> Disk::create(View path, io::Access access) {
 
 Status Disk::rename(View from, View to) {
   loop_.note_wait(from);
+  if (rename_delay_ > 0us) loop_.spend(rename_delay_);
   const auto found = image_.names.find(normal(from));
   const Bytes directory = parent_of(normal(to));
   if (found == image_.names.end()) return missing(from);

@@ -56,6 +56,7 @@ class Disk final : public io::Disk {
   void fail_reads(bool failing) { reads_fail_ = failing; }
   void fail_syncs(bool failing) { syncs_fail_ = failing; }
   void fail_removals(bool failing) { removals_fail_ = failing; }
+  void delay_renames(Duration delay) { rename_delay_ = delay; }
   void fail_once(View path, int error) { single_faults_.emplace(path, error); }  // the next call on it, with that errno
   // Each call of any kind then fails with this chance. A write that does leaves a part, and a file may have been
   // renamed all the same.
@@ -94,6 +95,7 @@ class Disk final : public io::Disk {
   std::set<std::pair<uint64_t, uint64_t>> bad_sectors_;  // by file and offset
   std::set<uint64_t> bad_inodes_;
   uint64_t files_made_ = 0;
+  Duration rename_delay_{};
   uint64_t changes_ = 0;
   uint64_t capacity_bytes_ = UINT64_MAX;
   std::pair<double, bool> flakiness_;  // the arguments of `fail_at_random`

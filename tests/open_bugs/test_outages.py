@@ -26,12 +26,13 @@ def test_writes_go_on_after_a_clock_jumps_while_a_replica_is_away(make_cluster):
     expect(within(15, lambda: takes_writes(cluster)), ask(cluster.nodes[0], "SET", "probe", 1))
 
 
-@open_bug("A replica of 0.4.0 that missed a `recover` does not catch up while half of the nodes are away")
-def test_an_older_replica_catches_up_beside_half_of_the_nodes(make_cluster):
-    cluster = make_cluster(nodes=2)
-    for member in (cluster.logs[1], cluster.logs[2], cluster.nodes[1]):
+@open_bug("A replica of 0.4.0 that missed a `recover` does not catch up while over half of the nodes are away")
+def test_an_older_replica_catches_up_beside_a_minority_of_the_nodes(make_cluster):
+    cluster = make_cluster()
+    for member in (cluster.logs[1], cluster.logs[2], *cluster.nodes):
         member.kill()
     cluster.logs[1].start()
+    cluster.nodes[0].start()
     wait_until(lambda: "run `lockstep recover`" in lockstep("status", *cluster.admin_flags).stdout)
     lockstep("recover", "--yes", *cluster.admin_flags, check=True)
     set_program(release("0.4.0"), cluster.logs[2])

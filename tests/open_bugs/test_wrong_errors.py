@@ -1,15 +1,11 @@
 """An error must have a cause, and name it."""
 
-import random
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
-from harness import lockstep, wait_until
-from harness.releases import OLDEST_PEER, PEERS, form_with_old_node_first, release, set_program
-
 from . import expect, open_bug
-from .clients import ask, errors_in, figure, insist, prefix, within
+from .clients import ask, errors_in, insist, prefix
 
 
 @open_bug("A transaction that watches an absent key is discarded when many other keys are flushed", steady=True)
@@ -35,23 +31,6 @@ def test_a_script_counts_the_keys_in_a_mass_expiry(make_cluster):
     reply = ask(node, "EVAL", "return redis.call('DBSIZE')", 0)
     expect(not prefix(reply), reply)
     assert reply == 0
-
-
-@open_bug("A node that is too old for the cluster waits for ever, and does not say why, if the log has been trimmed")
-def test_an_old_node_says_that_it_must_be_upgraded(make_cluster):
-    cluster = make_cluster(form=False, logs=1, log_flags=["--retain", "4mb"])
-    old = cluster.nodes[2]
-    set_program(release(OLDEST_PEER), old)
-    form_with_old_node_first(cluster, old)
-    lockstep("remove-node", old.peer_address, *cluster.admin_flags, check=True)
-    old.stop()
-    wait_until(lambda: figure(cluster.client(), "behaviour_version") > PEERS[OLDEST_PEER], "the new behaviour")
-    for _ in range(500):
-        insist(cluster.nodes[0], "SET", "save", random.randbytes(100_000))
-    old.start()
-    expect(within(30, lambda: not old.running), old.output().splitlines()[-1])
-    old.wait()
-    assert "upgrade" in old.output()
 
 
 @open_bug("In a mass expiry on a small node, a pipelined DBSIZE gets INDOUBT beside other long reads", rare=True)

@@ -18,7 +18,7 @@ class FramedLink final : public Link, io::Socket::Handler {
   void greet(Service service, View callee_name);
   // For an accepted link. `handler` hears only of its closing; after `greeted`, the link waits for `start`.
   void await_greeting(Link::Handler& handler, Callback<void(Service)> greeted);
-  void refuse(const Status& cause);  // tells the peer; destroy the link next
+  void refuse(const Status& cause) override;
 
   void start(Link::Handler& handler) override;
   void send(std::initializer_list<View> parts) override;

@@ -38,6 +38,7 @@ class Link {
   virtual void watch_drain() = 0;
   virtual void flush() = 0;
   virtual void pause_reading(bool paused) = 0;
+  virtual void refuse(const Status& /*cause*/) {}  // tells the peer, if it can; destroy the link next
   virtual Bytes peer_address() const = 0;
 
   // These are known from the peer's first message on.

@@ -10,6 +10,7 @@
 #include "log/feed/inbox.h"
 #include "log/feed/origin.h"
 #include "log/feed/outbox.h"
+#include "log/feed/petitions.h"
 #include "log/feed/placer.h"
 #include "log/feed/pulse.h"
 #include "log/feed/ring_service.h"
@@ -111,6 +112,8 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
   }
   bool may_serve_with(Position checkpoint) const override { return gate_.admits(checkpoint); }
   void find_donors(Callback<void(std::vector<Bytes>)> done) override { donors_.find(std::move(done)); }
+  void keep_seat(const Member& absent) override { petitions_.keep_seat(absent); }
+  void turn_away(const Member& outdated) override { petitions_.turn_away(outdated); }
   std::vector<Bytes> replicas() const override { return self_.replicas; }
 
  private:
@@ -332,6 +335,7 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
     if (waiting_since_ && now - *waiting_since_ > kSaveAfter) want_checkpoint(self_.caller.bookmark.stamp.position);
     const bool lagging = watch_stream(now);
     release_ring();
+    petitions_.hang_up_if_idle();
     bypass_.forget_through(inbox_.logged());
     bypass_.watch(outlook_.full ? nullptr : quickest());
     if (!uplink_) return watch_->after(kWatchInterval);
@@ -416,6 +420,7 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
   Detour detour_;
   Bypass bypass_;
   ClockReporter clock_reporter_{self_};
+  Petitions petitions_{self_};
   Pulse pulse_;
   Outbox outbox_;
   Branches branches_;

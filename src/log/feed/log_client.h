@@ -81,6 +81,9 @@ class LogClient {
   virtual bool may_serve_with(Position checkpoint) const = 0;
   // The peer addresses of serving members, the best donors of a snapshot first. Keeps asking until it has some.
   virtual void find_donors(Callback<void(std::vector<Bytes>)> done) = 0;
+  // Each is to be repeated until the roster shows its effect.
+  virtual void keep_seat(const Member& /*absent*/) {}    // registers in that node's name, unless it has a seat
+  virtual void turn_away(const Member& /*outdated*/) {}  // tells a node of release 0.4.0 that it must be upgraded
   virtual std::vector<Bytes> replicas() const {
     return {};
   }  // where the log is now, for a client that takes this one's place

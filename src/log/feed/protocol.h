@@ -156,7 +156,13 @@ struct FindDonors {
   Caller caller;
   FIELDS(caller)
 };
-using ToService = std::variant<Hello, Register, Testimony, Read, FindDonors>;
+// That member runs release 0.4.0, and the cluster has gone on to a later behaviour. From dialect 3.
+struct Outdated {
+  Address address;
+  Incarnation incarnation = 0;
+  FIELDS(address, incarnation)
+};
+using ToService = std::variant<Hello, Register, Testimony, Read, FindDonors, Outdated>;
 
 struct Offer {
   bool routed = false;  // it has a way to the leader

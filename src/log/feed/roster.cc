@@ -9,8 +9,12 @@ bool Roster::observe(const Entry& entry) {
   if (entry.control.empty()) return false;
   const auto control = deserialize<raft::Control>(entry.control);
   if (!control) return false;
-  if (std::holds_alternative<raft::Rebuild>(*control)) return !std::exchange(seats_, {}).empty();
+  if (std::holds_alternative<raft::Rebuild>(*control)) {
+    for (const auto& [incarnation, seat] : seats_) unseated_.push_back(seat.member);
+    return !std::exchange(seats_, {}).empty();
+  }
   const auto unseat = [&](View address) {
+    std::erase_if(unseated_, [&](const Member& member) { return member.peer_address == address; });
     return std::erase_if(seats_, [&](const auto& seat) { return seat.second.member.peer_address == address; }) > 0;
   };
   if (const auto* remove = std::get_if<raft::Remove>(&*control)) return unseat(remove->address);

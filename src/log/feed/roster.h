@@ -22,6 +22,8 @@ class Roster {
     FIELDS(member, next_sequence)
   };
   const std::map<Incarnation, Seat>& seats() const { return seats_; }
+  // Those whose seats a rebuild has ended, and that have not had one since. No checkpoint keeps them.
+  const std::vector<Member>& unseated() const { return unseated_; }
 
   const Bookmark& bookmark() const { return bookmark_; }  // of the last entry observed
 
@@ -34,6 +36,7 @@ class Roster {
 
   std::map<Incarnation, Seat> seats_;
   Bookmark bookmark_;
+  std::vector<Member> unseated_;
 };
 
 }  // namespace lockstep::feed

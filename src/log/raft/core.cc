@@ -44,6 +44,7 @@ void Core::step_down(Duration pre_vote_after) {
   candidate_.reset();
   pre_voter_.reset();
   follower_.emplace(state_);
+  state_.silences = {};
   heeded_until_ = state_.now.steady;
   pre_vote_at_ = state_.now.steady + pre_vote_after;
   extension_left_ = 0us;
@@ -185,14 +186,18 @@ void Core::receive(const Address& from, Message message, Records records) {
   std::visit(Cases{
                  [](const PreVote&) {},
                  [&](Opinion& opinion) {
+                   opinion.sender = incarnation;
+                   // One that has restarted is on no roll yet.
+                   if (message.extra && !(replaced && opinion.trusted)) opinion.vouched = message.extra->vouched;
                    opinion.trusted &= !replaced;
-                   if (message.extra && !replaced) opinion.vouched = message.extra->vouched;
+                   opinion.has_just_moved = message.extra && message.extra->has_just_moved.value_or(false);
                    opinion.rebuilds = std::move(rebuilds);
                    if (pre_voter_) pre_voter_->on_opinion(from, opinion);
                    if (candidate_ && message.term == state_.term()) candidate_->on_vote_syncing(from);
                  },
                  [&](const VoteRequest& request) { on_vote_request(from, incarnation, request); },
-                 [&](const Vote& vote) {
+                 [&](Vote& vote) {
+                   if (message.extra) vote.vouched = message.extra->vouched;
                    if (leader_) state_.clock.hear_voter(from, vote.time_reckoned, vote.time_floor);
                    if (candidate_ && !replaced) candidate_->on_vote(from, incarnation, vote);
                  },
@@ -225,10 +230,10 @@ void Core::receive(const Address& from, Message message, Records records) {
                  },
                  [&](const Handover&) {
                    if (leader_) leader_->on_complaint(from);
-                   const bool from_leader = follower_ && follower_->leader() == from;
+                   if (!follower_ || follower_->leader() != from || !state_.trusted) return;
+                   if (message.extra) state_.silences = message.extra->silences.value_or(Silences{});
                    // It has measured no round trip, and has no rival to make haste for.
-                   if (from_leader && state_.trusted)
-                     stand({.term = {state_.term().epoch, state_.term().round + 1}, .round_trip = kQuorumLostAfter});
+                   stand({.term = {state_.term().epoch, state_.term().round + 1}, .round_trip = kQuorumLostAfter});
                  },
              },
              message.body);

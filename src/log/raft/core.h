@@ -48,6 +48,7 @@ class Core {
 
   void set_trimmable(Position position);  // on the leader, who tells the others
   void set_shown(Position position);
+  void set_silences(Silences silences) { state_.silences = std::move(silences); }
   Position trimmable() const;
   void trim_through(Position position) { state_.log.trim_through(position); }
   // This replica is stopping: it still votes, but stands no more.

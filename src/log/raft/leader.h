@@ -51,7 +51,7 @@ class Leader {
   const std::vector<Peer>& peers() const { return peers_; }
   std::vector<Address> heard() const;  // the peers that answer
   Position stored_everywhere() const;
-  // By most data nodes. It stands in for what is trimmable, which is not known before the first commit of an epoch.
+  // By enough data nodes that one replica can do without the entries, even if they are not known to be trimmable.
   void set_checkpointed(Position position) { checkpointed_ = position; }
   // For entries on the replicas' disks, as far as any has been full.
   uint64_t least_room() const;

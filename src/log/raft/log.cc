@@ -1,6 +1,7 @@
 #include "log/raft/log.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "common/base/check.h"
 
@@ -12,9 +13,10 @@ bool is_one_of(const Control& control) {
   return (std::holds_alternative<Kinds>(control) || ...);
 }
 
-bool admits_replica(const Control& control) {
+bool admits_replica(const Control& control, std::span<const Incarnation> except) {
+  if (const auto* rejoin = std::get_if<Rejoin>(&control)) return std::ranges::count(except, rejoin->incarnation) == 0;
   const auto* lead = std::get_if<Lead>(&control);
-  return lead != nullptr ? !lead->voters.empty() : is_one_of<Rejoin>(control);
+  return lead != nullptr && !lead->voters.empty();
 }
 
 bool is_ordered_recovery(const Control& control) {
@@ -89,7 +91,7 @@ std::set<Address> Log::replicas_named() const {
   return named;
 }
 
-Position Log::last_control(bool (*wanted)(const Control&), Position otherwise) const {
+Position Log::last_control(Visitor<bool(const Control&)> wanted, Position otherwise) const {
   const auto last =
       std::find_if(controls_.rbegin(), controls_.rend(), [&](const auto& control) { return wanted(control.second); });
   return last == controls_.rend() ? otherwise : last->first;
@@ -99,7 +101,10 @@ Position Log::replicas_changed_at() const { return last_control(is_one_of<SetRep
 
 Position Log::recovery_ordered_at() const { return last_control(is_ordered_recovery, 0); }
 
-Stamp Log::replica_admitted_at() const { return stamp_at(last_control(admits_replica, base_.stamp.position)); }
+Stamp Log::replica_admitted_at(std::span<const Incarnation> except) const {
+  const auto admits = [&](const Control& control) { return admits_replica(control, except); };
+  return stamp_at(last_control(admits, base_.stamp.position));
+}
 
 Position Log::node_left_at() const { return last_control(is_one_of<Remove, Rebuild>, base_.stamp.position); }
 
@@ -117,6 +122,33 @@ std::vector<NodeStart> Log::witnesses_needed(Position shown) const {
 bool Log::has_admitted() const {
   const auto admits = [](const auto& control) { return std::holds_alternative<Admit>(control.second); };
   return base_.stamp.term != Term{} || !latest_.rebuilds.empty() || std::ranges::any_of(controls_, admits);
+}
+
+Position Log::lasts_through() const {
+  Position through = base_.stamp.position;
+  for (auto control = controls_.rbegin(); control != controls_.rend() && control->first > through; ++control) {
+    if (const auto* admit = std::get_if<Admit>(&control->second)) through = std::max(through, admit->through);
+  }
+  return through;
+}
+
+bool Log::is_recovery_order(Stamp stamp) const {
+  const auto control = controls_.find(stamp.position);
+  return control != controls_.end() && is_ordered_recovery(control->second);
+}
+
+std::optional<std::pair<Address, Seat>> Log::last_witness_removed() const {
+  if (std::ranges::any_of(latest_.seats | std::views::values, &Seat::may_serve)) return std::nullopt;
+  std::optional<std::pair<Address, Seat>> last;
+  Membership members = base_.membership;
+  for (const auto& [position, control] : controls_) {
+    const auto* remove = std::get_if<Remove>(&control);
+    const Seat* seat = remove != nullptr ? members.find_seat(remove->address) : nullptr;
+    if (seat != nullptr && seat->admitted) last = {remove->address, *seat};
+    if (is_one_of<Rebuild>(control)) last.reset();
+    members.apply(stamp_at(position), control);
+  }
+  return last;
 }
 
 const Control* Log::append(LogRecord record) {

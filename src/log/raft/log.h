@@ -40,11 +40,16 @@ class Log {
   Position replicas_changed_at() const;      // or 0, if not since the base
   Position recovery_ordered_at() const;      // likewise
   // Each is the last such entry, or the base if there was none since.
-  Stamp replica_admitted_at() const;
+  Stamp replica_admitted_at(std::span<const Incarnation> except = {}) const;
   Position node_left_at() const;
   // The members as of `shown`, and all that join later: those who must testify before a recovery.
   std::vector<NodeStart> witnesses_needed(Position shown) const;
   bool has_admitted() const;  // any node, ever
+  // As far as the log itself shows, no recovery can go on without the entries up to here. This outlasts an epoch.
+  Position lasts_through() const;
+  bool is_recovery_order(Stamp stamp) const;  // since the base
+  // If no member may serve: the last one that could, as it was when it lost its seat.
+  std::optional<std::pair<Address, Seat>> last_witness_removed() const;
 
   // Returns the entry's control, if it has one.
   const Control* append(LogRecord record);
@@ -59,7 +64,7 @@ class Log {
   void evict(size_t bytes_max, Position through) { tail_.shrink(bytes_max, through); }
 
  private:
-  Position last_control(bool (*wanted)(const Control&), Position otherwise) const;
+  Position last_control(Visitor<bool(const Control&)> wanted, Position otherwise) const;
   size_t replay(Membership& membership, Position after, Position through) const;
 
   Base base_;

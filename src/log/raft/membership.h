@@ -42,7 +42,7 @@ struct Join {
   Bytes description;   // opaque to consensus
   FIELDS(address, nonce, description)
 };
-// No later recovery can overlook the nodes that joined up to this position, so they may serve.
+// No later recovery can go on without the entries up to this position, so the nodes that joined by then may serve.
 struct Admit {
   Position through = 0;
   FIELDS(through)

@@ -16,6 +16,8 @@ struct Opinion {
   std::optional<Stamp> lost;
   std::optional<Stamp> vouched;  // it travels as an `Extra`
   std::vector<Stamp> rebuilds;   // likewise
+  bool has_just_moved = false;   // likewise
+  Incarnation sender = 0;        // from the message
   FIELDS(led, trusted, last, lost)
 };
 
@@ -30,6 +32,7 @@ struct Vote {
   bool damaged = false;  // it may have lost entries that the candidate lacks
   UnixMs time_floor = 0;
   UnixMs time_reckoned = 0;
+  std::optional<Stamp> vouched;  // it travels as an `Extra`
   FIELDS(confirming, damaged, time_floor, time_reckoned)
 };
 
@@ -70,6 +73,13 @@ struct Ack {
 // From the leader: "stand now", for the receiver has its whole log. To the leader: "you limp, and I do not".
 struct Handover {};
 
+// For how many milliseconds a leader has not heard from its absent members.
+struct Silences {
+  std::map<Address, uint64_t> replicas;
+  std::map<Position, uint64_t> nodes;  // by incarnation
+  FIELDS(replicas, nodes)
+};
+
 // The end of every message. Release 0.4.0 leaves it out until the receiver has greeted it.
 struct Extra {
   Stamp admitted;                 // the entry by which the sender is trusted, if it is
@@ -81,7 +91,9 @@ struct Extra {
   std::vector<Address> crew;           // of the base's membership
   Added<std::vector<Stamp>> rebuilds;  // of the sender's log, if it has any. Not for a replica before dialect 3
   Added<std::map<Address, Seat, std::less<>>> last_seats;  // of the base's membership. Likewise
-  FIELDS(admitted, roll, removed, no_later_than, room, vouched, crew, rebuilds, last_seats)
+  Added<Silences> silences;                                // with a leader's handover. Likewise
+  Added<bool> has_just_moved;  // another machine may still hold a memento for its address. Likewise
+  FIELDS(admitted, roll, removed, no_later_than, room, vouched, crew, rebuilds, last_seats, silences, has_just_moved)
 };
 
 struct Message {

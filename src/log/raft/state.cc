@@ -111,6 +111,12 @@ void State::send(const Address& to, Message::Body body, Incarnation asker, Recor
     extra.rebuilds = log.latest().rebuilds;  // even none, since more follows
     extra.last_seats = rebase->base.membership.last_seats;
   }
+  if (std::holds_alternative<Handover>(body) || (std::holds_alternative<Opinion>(body) && now.steady < recover_from)) {
+    extra.rebuilds = log.latest().rebuilds;
+    extra.last_seats.emplace();
+    extra.silences = silences;
+    extra.has_just_moved = now.steady < recover_from;
+  }
   effects.sends.push_back(
       {to, {term(), incarnation, asker, now.wall, std::move(body), std::move(extra)}, std::move(records)});
 }

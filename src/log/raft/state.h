@@ -80,6 +80,7 @@ struct State {
   Copies copies;                 // of all data nodes in touch
   std::vector<Address> listed;   // the replicas as its command line has them
   uint64_t room = UINT64_MAX;    // for entries on its disk, once that has been full
+  Silences silences;             // on a leader, and on the replica that it hands over to
   bool acks_unsynced = false;    // a planted bug
   Effects effects;
 

@@ -24,8 +24,21 @@ std::vector<Address> former_replicas(const State& state) {
   return {known.begin(), known.end()};
 }
 
+Position known_to_last(const State& state) {
+  Position through = std::max({state.shown, state.trimmable, state.log.lasts_through()});
+  for (const auto& [node, copy] : state.copies) {
+    if (state.log.holds(copy.last)) through = std::max(through, copy.last.position);
+  }
+  return through;
+}
+
 bool a_node_is_ahead(const State& state) {
-  const std::vector<Stamp>& rebuilds = state.log.latest().rebuilds;
+  // The other replicas may have gone on without an order of which no node has heard, and in a lower epoch. Nothing was
+  // acknowledged under it, so it gives way.
+  std::vector<Stamp> rebuilds = state.log.latest().rebuilds;
+  while (!rebuilds.empty() && state.log.is_recovery_order(rebuilds.back()) &&
+         rebuilds.back().position > known_to_last(state))
+    rebuilds.pop_back();
   return std::ranges::any_of(state.copies, [&](const auto& copy) {
     // No order gives up what is written after it, as it may be by replicas that have forgotten the order. A rebuilt log
     // has no time of its own until it has members.

@@ -16,6 +16,9 @@ std::optional<Stamp> admitted_loss(const State& state);
 // Those that were replicas and are none now. From before the base, it can name only those on its command line.
 std::vector<Address> former_replicas(const State& state);
 
+// No recovery can go on without the entries up to here: the log says so, or a data node has them.
+Position known_to_last(const State& state);
+
 // A data node in touch, joined or not, has an entry that this log lacks.
 bool a_node_is_ahead(const State& state);
 

@@ -116,9 +116,10 @@ struct Standing {
   Added<bool> clocks_disagree;                // likewise: so it refuses writes
   Added<std::vector<raft::Address>> dropped;  // likewise: the nodes that still count toward the cluster's size
   Added<std::vector<raft::Address>> former;   // replicas. Only for an asker of dialect 3
+  Added<feed::Member> last_removed;           // if no member is left that may serve. Likewise
   FIELDS(address, zone, cluster, replicas, leader, term, trusted, full, first, commit, last, log_time, wall_time,
          log_bytes, retain_bytes, checkpoint_wanted, awaited, counters, nodes, waiters, rebuilds, heard,
-         clocks_disagree, dropped, former)
+         clocks_disagree, dropped, former, last_removed)
 
   UnixMs backed_up_to = 0;  // the latest that it has been told. It is only for this replica's metrics
   uint8_t dialect = 0;      // of its greeting. It is only for the one who asks

@@ -19,6 +19,16 @@ class Disks : public lockstep::testing::LogStory {
       EXPECT_EQ(cluster().standing(i)->commit, cluster().node(0)->applied());
     }
   }
+  uint64_t peak_bytes_under_load() {
+    uint64_t peak = 0;
+    cluster().load(10ms, 200 * kKiB);
+    for (int step = 0; step < 200; ++step) {
+      world().run_for(10ms);
+      for (size_t i = 0; i < 3; ++i) peak = std::max(peak, replica(i).disk().used_bytes());
+    }
+    cluster().load(0ms, 0);
+    return peak;
+  }
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, Disks, ::testing::Range<uint64_t>(1, 4));
 
@@ -200,6 +210,21 @@ TEST_P(Disks, ThoseThatHoldOneSegmentAndNothingMoreGoOn) {
   world().run_for(3s);
   cluster().load(0ms, 0);
   EXPECT_TRUE(cluster().settles_within(15s));
+}
+
+TEST_P(Disks, AFullLogKeepsWithinItsBound) {
+  begin({.retain_bytes = 16 * kMiB});
+  for (size_t i = 0; i < 3; ++i) cluster().node(i)->set_checkpoint_time(1h);
+  EXPECT_LE(peak_bytes_under_load(), 48 * kMiB);
+  EXPECT_TRUE(cluster().standing(leader())->full);
+}
+
+TEST_P(Disks, SoDoesOneWhoseTrimmingHangs) {
+  begin({.retain_bytes = 16 * kMiB});
+  write_megabytes(20);
+  replica(leader() + GetParam()).disk().delay_renames(1min);
+  EXPECT_LE(peak_bytes_under_load(), 48 * kMiB);
+  EXPECT_TRUE(cluster().settles_within(2s));
 }
 
 // The retained log stands for the default's 2 GB, and the disk is as much slower than one of 400 MB a second.

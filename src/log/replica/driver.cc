@@ -3,16 +3,17 @@
 #include <fmt/ranges.h>
 
 #include "common/base/logging.h"
+#include "log/raft/succession.h"
 #include "log/replica/recover.h"
 
 namespace lockstep::log {
 namespace {
 
 constexpr Duration kStrandedAfter = 200ms;
-constexpr Duration kRecoveryOrderLasts = 5s;
-constexpr Duration kNodesRegisterWithin = 5s;  // of there being a leader
-constexpr Duration kLearnerKeptFor = 10s;      // after the last request to add it
-constexpr Duration kSparingFor = 5min;         // finding out whether it is still needed costs half a second of stalls
+constexpr Duration kRecoveryOrderLasts = kMementosExpireWithin;  // a voter may have to wait that out
+constexpr Duration kNodesRegisterWithin = 5s;                    // of there being a leader
+constexpr Duration kLearnerKeptFor = 10s;                        // after the last request to add it
+constexpr Duration kSparingFor = 5min;  // finding out whether it is still needed costs half a second of stalls
 constexpr Duration kDiskHangsAfter = 3s;
 constexpr Duration kPauseMin = 1s;
 constexpr int kRestsPerCheck = 9;  // so that checking old entries takes a tenth of the disk's time
@@ -111,6 +112,7 @@ void Driver::check_unread() {
 void Driver::work() {
   core_.set_time(now());
   watch_disk();
+  storage_.set_bytes_max(options_.bytes_max());
   core_.set_room(storage_.room_after(core_.trimmable()));
   core_.advance();
   follow_role();
@@ -378,6 +380,12 @@ void Driver::describe(Standing& standing, bool with_nodes) {
       node.silent_ms = (env_.loop.now() - word->at) / 1ms;
     }
   }
+}
+
+void Driver::describe_former_members(Standing& standing) const {
+  standing.set_former(raft::former_replicas(core_.state()));
+  if (const auto last = core_.log().last_witness_removed())
+    standing.last_removed = feed::Member{.peer_address = last->first, .incarnation = last->second.incarnation};
 }
 
 Result<raft::Leader*> Driver::settled_leader() {

@@ -22,6 +22,7 @@ class Driver final : private NodeService::Host {
 
   void on_synced(size_t writes);
   void describe(Standing& standing, bool with_nodes);
+  void describe_former_members(Standing& standing) const;
   // Each takes the next step, and gives Unavailable until the change is committed; so the asker repeats it.
   Status recover(const Recover& request);
   Status remove_node(const RemoveNode& request);

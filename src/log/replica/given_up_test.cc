@@ -205,6 +205,31 @@ TEST_P(GivenUp, NothingIsThatWasWrittenAfterAnOrderOfWhichNoNodeHeard) {
   EXPECT_TRUE(cluster().settles_within(10s)) << report();
 }
 
+TEST_P(GivenUp, NotEvenIfTheClocksWereAheadAtThatOrder) {
+  begin();
+  world().run_for(1s);
+  for (size_t i = 0; i < 3; ++i) {
+    node(i).pause();
+    replica(i).kill();
+  }
+  for (const size_t i : {0, 1}) {
+    replica(i).loop().step_wall_clock(1min);
+    replica(i).start();
+  }
+  ASSERT_EQ(cluster().recover(), Status());
+  for (const size_t i : {0, 1}) {
+    replica(i).kill();
+    replica(i).loop().step_wall_clock(-1min);
+  }
+  replica(1).disk().wipe();
+  for (const size_t i : {1, 2}) replica(i).start();
+  for (size_t i = 0; i < 3; ++i) node(i).resume();
+  ASSERT_TRUE(cluster().settles_within(10s));
+  replica(0).start();
+  world().run_for(3s);
+  EXPECT_TRUE(cluster().settles_within(10s)) << report();
+}
+
 TEST_P(GivenUp, ARemovalIsNotByALaterOrder) {
   begin();
   world().run_for(1s);

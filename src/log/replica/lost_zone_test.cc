@@ -16,8 +16,8 @@ class LostZone : public lockstep::testing::LogStory {
   static constexpr size_t kZones = 3;
   static constexpr size_t kNodes = 6;
 
-  void spread(size_t replicas = 3) {
-    begin({.replicas = replicas, .nodes = kNodes, .zones = kZones, .mementos = GetParam() % 2 == 0});
+  void spread(size_t replicas = 3, bool mementos = GetParam() % 2 == 0) {
+    begin({.replicas = replicas, .nodes = kNodes, .zones = kZones, .mementos = mementos});
     for (size_t zone = 0; zone < kZones; ++zone) {
       const Duration one_way = world().between(15ms, 40ms);
       for (const Bytes& here : names_in(zone)) {
@@ -188,6 +188,7 @@ TEST_P(LostZone, StatusNamesTheCommandThatEndsAWait) {
   world().run_for(with_node ? 10s : 1s);
   if (with_node) cluster().node_machine(other).power_off();
   replica(other).power_off();
+  cluster().lose_memento(other);
   replica(other).start();
   cluster().node_machine(other).start();
   ASSERT_FALSE(others_serve_within(world().between(2s, 12s)));
@@ -198,9 +199,69 @@ TEST_P(LostZone, StatusNamesTheCommandThatEndsAWait) {
   expect_all_to_serve_again();
 }
 
-TEST_P(LostZone, KnownFaultARestartBeforeItsNodesAreDroppedNeedsAnOrder) {
+TEST_P(LostZone, AReplicaMayRestartBeforeItsNodesAreDropped) {
+  spread(GetParam() % 4 == 0 ? 5 : 3, true);
+  lose(lost);
+  world().run_for(world().between(0s, 3s));
+  const size_t other = (lost + 1) % kZones;
+  replica(other).kill();
+  if (world().rng().chance(0.5)) cluster().node_machine(other).restart();
+  if (world().rng().chance(0.5)) world().run_for(world().between(0s, 3s));
+  replica(other).start();
+  EXPECT_TRUE(others_serve_within(15s)) << report();
+  expect_all_to_serve_again();
+}
+
+TEST_P(LostZone, ButNotOnAnOldDisk) {
+  spread(3, true);
+  lose(lost);
+  replica(lost + 1).kill();
+  replica(lost + 1).disk().restore(old_disks[(lost + 1) % kZones]);
+  world().run_for(1s);  // or the leader would still make up for what it lacks
+  replica(lost + 1).start();
+  EXPECT_FALSE(others_serve_within(8s));
+  expect_all_to_serve_again();
+}
+
+// The first machine's memento is sound, but knows nothing of what its stand-in has stored.
+TEST_P(LostZone, NorAfterAnotherMachineHasStoodInForIt) {
+  begin({.mementos = true});
+  world().run_for(1s);
+  const size_t ahead = leader();
+  const size_t behind = (ahead + 1) % 3;
+  const size_t moved = (ahead + 2) % 3;
+  sim::Machine& first = replica(moved);
+  const auto cut_off_behind = [&](bool with_node) {
+    std::vector<Bytes> others{"admin"};
+    for (sim::Machine* machine :
+         {&replica(ahead), &replica(moved), &cluster().node_machine(1), &cluster().node_machine(2)})
+      others.emplace_back(machine->name());
+    world().network().partition({Bytes(replica(behind).name())}, others);
+    if (with_node) world().network().partition({"node0"}, others);
+  };
+  first.kill();
+  cluster().replace_replica(moved, first.disk().copy());
+  const uint64_t way = GetParam() % 3;  // by an ordinary admission, a recovery, or an order
+  if (way == 0) ASSERT_TRUE(trusted_within(moved, 1s));
+  cut_off_behind(way != 1);
+  if (way == 2) recover().IgnoreError();
+  const uint64_t acknowledged = cluster().node(1)->acknowledged();
+  cluster().load(20ms, 50);
+  ASSERT_TRUE(cluster().poll_until([&] { return cluster().node(1)->acknowledged() > acknowledged + 5; }, 15s));
+  for (sim::Machine* machine :
+       {&replica(ahead), &replica(moved), &cluster().node_machine(1), &cluster().node_machine(2)})
+    machine->kill();
+  cluster().reinstate_replica(moved, first);
+  first.start();
+  for (const Bytes& name : {first.name(), replica(behind).name(), Bytes("node0")}) world().network().reset_all(name);
+  world().run_for(5s);
+  EXPECT_FALSE(cluster().leader().has_value()) << report();
+}
+
+TEST_P(LostZone, KnownLimitARebootBeforeItsNodesAreDroppedNeedsAnOrder) {
   spread();
   lose(lost);
+  cluster().lose_memento((lost + 1) % kZones);
   replica(lost + 1).restart();
   EXPECT_KNOWN_FAULT(!others_serve_within(15s), "the replica cannot show that its disk has not gone back");
 }
@@ -218,6 +279,7 @@ TEST_P(LostZone, OneThatReturnsAfterAnOrderGivesUpWhatASnapshotLacked) {
   cut_off(sleeper);
   const bool by_order = world().rng().chance(0.5);
   world().run_for(by_order ? 1s : 8s);
+  if (by_order) cluster().lose_memento(restored);
   replica(restored).restart();
   world().run_for(5s);
   if (by_order) ASSERT_EQ(recover(), Status());
@@ -321,6 +383,76 @@ TEST_P(LostZone, TheRemovalOfAReplicaAdmitsNobodyUntilANodeHasSeenIt) {
   EXPECT_FALSE(cluster().settles_within(5s));
   EXPECT_EQ(cluster().recover(true), Status());
   EXPECT_TRUE(cluster().settles_within(5s)) << report();
+}
+
+TEST_P(LostZone, NorDoesTheRemovalOfTheNodesThatHang) {
+  return_as_others_hang(3);
+  recover().IgnoreError();
+  for (const View gone : {"node2:7000", "node3:7000"}) cluster().command(RemoveNode{Bytes(gone), true}).IgnoreError();
+  ASSERT_EQ(cluster().standing(stays, true)->nodes.size(), 2);
+  EXPECT_THAT(recover().message(), HasSubstr("may only hang"));
+  EXPECT_FALSE(cluster().settles_within(3s));
+  const bool are_killed = GetParam() % 2 == 0;
+  if (are_killed) std::ranges::for_each(hanging, &sim::Machine::kill);
+  EXPECT_EQ(cluster().recover(!are_killed), Status());
+  EXPECT_TRUE(cluster().settles_within(5s)) << report();
+}
+
+TEST_P(LostZone, NorAFirewallThatRefusesCallsToAllNodes) {
+  return_as_others_hang(3);
+  world().add_machine("firewall");
+  for (size_t i = 0; i < 4; ++i) world().network().divert(cluster().node_machine(i).name(), "firewall");
+  recover().IgnoreError();
+  EXPECT_THAT(recover().message(), HasSubstr("may only hang"));
+  EXPECT_FALSE(cluster().settles_within(3s));
+}
+
+TEST_P(LostZone, AFinishedRemovalOfAReplicaKeepsNobodyOutAfterARecovery) {
+  begin({.nodes = 4, .mementos = true});
+  world().run_for(1s);
+  stays = leader();
+  replica(stays + 1).kill();
+  for (const size_t i : {0, 1}) cluster().node_machine(i).kill();
+  world().run_for(7s);
+  cluster().add_replica();
+  ASSERT_EQ(cluster().command(ChangeReplica{cluster().addresses()[3], true}), Status());
+  ASSERT_EQ(cluster().command(ChangeReplica{cluster().addresses()[(stays + 1) % 3], false}), Status());
+  for (const size_t i : {2, 3}) cluster().node_machine(i).kill();
+  for (const size_t i : {stays, (stays + 2) % 3}) replica(i).restart();
+  for (const size_t i : {0, 1}) cluster().node_machine(i).start();
+  EXPECT_TRUE(cluster().settles_within(15s)) << report();
+}
+
+TEST_P(LostZone, StatusSaysThatOnlyAbsentNodesHaveWhatWasTrimmed) {
+  begin({.nodes = 4});
+  world().run_for(1s);
+  const size_t away = leader() + 1;
+  replica(away).kill();
+  for (const size_t i : {0, 1}) cluster().node_machine(i).kill();
+  world().run_for(7s);
+  write_megabytes(10);
+  ASSERT_TRUE(cluster().settles_within(2s));
+  for (const size_t i : {2, 3}) cluster().node_machine(i).kill();
+  replica(away).start();
+  for (const size_t i : {0, 1}) cluster().node_machine(i).start();
+  world().run_for(4s);
+  EXPECT_THAT(report(), HasSubstr("No running data node has"));
+  EXPECT_THAT(report(), Not(HasSubstr("remove-node")));
+  EXPECT_THAT(service().status().message(), HasSubstr("no running data node has"));
+}
+
+TEST_P(LostZone, HandoversDoNotPutOffTheDrop) {
+  begin();
+  world().run_for(1s);
+  const size_t first = leader();
+  replica(first + 1).kill();
+  cluster().node_machine(2).kill();
+  for (const size_t next : {first + 2, first}) {
+    world().run_for(2100ms);
+    ASSERT_EQ(cluster().command(MoveLeader{cluster().addresses()[next % 3]}), Status());
+  }
+  world().run_for(1700ms);
+  EXPECT_EQ(cluster().standing(first, true)->nodes.size(), 2);
 }
 
 TEST_P(LostZone, NoOrderMakesAnEmptyDiskCount) {

@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "common/base/logging.h"
+#include "log/raft/succession.h"
 #include "log/replica/moves.h"
 
 namespace lockstep::log {
@@ -17,6 +18,9 @@ constexpr Duration kRemovalRememberedFor = 5s;
 constexpr Duration kRestartsWithin = 15s;
 constexpr Duration kLostWithReplicaAfter = 5s;
 constexpr Duration kMembersRejoinWithin = 2s;  // of each other
+constexpr Duration kReportsWithin = 500ms;
+constexpr Duration kNewLeaderFoundWithin = 1s;
+constexpr uint64_t kGatheredBytes = 4 * kMiB;  // proposals that were taken, and are in no entry yet
 constexpr size_t kCopiesMin = 2;
 
 // Of a disk with that room, what leaves enough for the writes that are on their way when the log closes.
@@ -25,7 +29,12 @@ uint64_t usable(uint64_t room) { return room - std::min<uint64_t>(room / 2, 32 *
 }  // namespace
 
 MemberManager::MemberManager(raft::Core& core, const Storage& storage, const Census& census, const Options& options)
-    : core_(core), storage_(storage), census_(census), options_(options), began_(now()) {
+    : core_(core),
+      storage_(storage),
+      census_(census),
+      options_(options),
+      began_(now()),
+      inherited_(core.state().silences) {
   outlook_.shortcut = options_.address;
   // Or a restart would need a snapshot, and a replica of 0.4.0 would wait for a base (raft::Leader::stream).
   outlook_.checkpoint_wanted = std::max(core_.log().base().stamp.position, core_.log().recovery_ordered_at());
@@ -121,18 +130,21 @@ raft::Confirmation MemberManager::vouch_for(raft::Confirmation confirmed) {
 
 void MemberManager::work() {
   // The first commit may need a replica that waits for this (raft::Leader::stream).
-  if (!leader().established() && core_.log().recovery_ordered_at() > 0)
-    leader().set_checkpointed(checkpointed_by_quorum());
+  if (std::ranges::any_of(leader().peers(),
+                          [](const auto& peer) { return peer.last_ack.forgets_orders && !peer.trusted; }))
+    leader().set_checkpointed(dispensable_at_one_replica());
   if (!leader().established() || leader().handing_over()) return;
   if (now() >= review_at_) {
     // Nobody was absent while this replica was paused, or its clock jumped.
     if (now() - review_at_ > Census::kUnreachableAfter) {
       began_ = now();
       unheard_since_.clear();
+      if (review_at_ != Instant()) inherited_ = {};
     }
     review_at_ = now() + kReviewInterval;
     core_.set_shown(stored_everywhere());
     note_holders();
+    record_shown();
     find_trimmable();
     note_silences();
     muster_crew();
@@ -155,8 +167,15 @@ bool MemberManager::a_witness_has_ended(std::span<const feed::Incarnation> ended
     if (!seat.may_serve()) return seat.usurper || std::ranges::any_of(trail_of(address, members), may_serve);
     return std::ranges::count(ended, seat.incarnation) > 0 && trail_of(address, members).back() == address;
   };
-  return std::ranges::any_of(members.seats, has_ended) ||
-         std::ranges::none_of(members.seats | std::views::keys, may_serve);
+  if (std::ranges::any_of(members.seats, has_ended)) return true;
+  // A removal does not end a process, and a log that lacks the removal still takes it for a member.
+  if (const auto last = core_.log().last_witness_removed()) {
+    const auto is_from_there = [&](const auto& member) {
+      return member.first == last->first || feed::provenance_in(member.second.description).is_from(last->first);
+    };
+    return std::ranges::count(ended, last->second.incarnation) > 0 || std::ranges::any_of(members.seats, is_from_there);
+  }
+  return std::ranges::none_of(members.seats | std::views::keys, may_serve);
 }
 
 void MemberManager::vouch_for_restarts(std::span<const feed::Incarnation> ended) {
@@ -178,12 +197,9 @@ bool MemberManager::all_nodes_wait() const {
 // The members would then still bear witness for the set of replicas that it was in.
 bool MemberManager::a_replica_left_unseen() const {
   const raft::Log& log = core_.log();
-  const raft::State& state = core_.state();
   const Position change = log.replicas_changed_at();
-  const auto has_change = [&](const raft::Copy& copy) { return copy.last.position >= change && log.holds(copy.last); };
-  return change > std::max(state.shown, state.trimmable) &&
+  return change > core_.state().shown && change > raft::known_to_last(core_.state()) &&
          std::ranges::any_of(log.latest().seats | std::views::values, &raft::Seat::admitted) &&
-         std::ranges::none_of(state.copies | std::views::values, has_change) &&
          log.membership_at(change - 1).replicas.size() > log.latest().replicas.size();
 }
 
@@ -205,6 +221,14 @@ void MemberManager::admit() {
   }
 }
 
+// A new epoch forgets what was shown. But it matters after a change of replicas or an order, so then the log keeps it.
+void MemberManager::record_shown() {
+  const raft::Log& log = core_.log();
+  const Position turn = std::max(log.replicas_changed_at(), log.recovery_ordered_at());
+  if (turn > log.lasts_through() && turn <= core_.state().shown && log.has_admitted())
+    leader().append(raft::Admit{core_.state().shown});
+}
+
 void MemberManager::note_holders() {
   raft::CountCopies counted;
   holders_.clear();
@@ -221,13 +245,25 @@ void MemberManager::note_holders() {
   newcomers_round_.reset();
 }
 
-Position MemberManager::checkpointed_by_quorum() const {
-  const raft::Crew crew(core_.log());
+Position MemberManager::checkpointed_by(const raft::Crew& crew, size_t count) const {
   std::vector<Position> checkpoints;
   for (const auto& [address, checkpoint] : checkpoints_on_distinct_disks(crew)) checkpoints.push_back(checkpoint);
-  if (checkpoints.size() < crew.quorum()) return 0;
+  if (count == 0 || checkpoints.size() < count) return 0;
   std::ranges::sort(checkpoints, std::greater{});
-  return checkpoints[crew.quorum() - 1];
+  return checkpoints[count - 1];
+}
+
+Position MemberManager::checkpointed_by_quorum() const {
+  const raft::Crew crew(core_.log());
+  return checkpointed_by(crew, crew.quorum());
+}
+
+// Half of the crew is no minority. The rest of the quorum is for remembering a change of replicas (raft/succession.h).
+Position MemberManager::dispensable_at_one_replica() const {
+  const raft::Crew crew(core_.log());
+  const Position by_quorum = checkpointed_by_quorum();
+  if (core_.log().replicas_changed_at() > std::max(by_quorum, core_.state().trimmable)) return by_quorum;
+  return checkpointed_by(crew, raft::half_of(crew.size()));
 }
 
 void MemberManager::find_trimmable() {
@@ -263,8 +299,10 @@ void MemberManager::watch_space() {
   const auto is_far_behind = [&](Position position) {
     return exceeds(position, options_.retain_bytes / 2, usable(leader().least_room()) / 2);
   };
-  const bool full = base_is_exposed_ || exceeds(trimmable, options_.retain_bytes + options_.headroom_bytes(),
-                                                usable(leader().room_of_majority()));
+  const uint64_t to_come = storage_.set_aside_bytes() + leader().backlog_bytes() + kGatheredBytes;
+  const bool full =
+      base_is_exposed_ || exceeds(trimmable, options_.bytes_max() - std::min(to_come, options_.bytes_max() / 2),
+                                  usable(leader().room_of_majority()));
   if (full && !outlook_.full)
     log_warning("the log is full, and refuses writes until most data nodes have checkpointed");
   if (!full && outlook_.full) log_info("the log takes writes again");
@@ -329,6 +367,19 @@ Duration MemberManager::silence_of(const raft::Seat& seat) const {
   return now() - (word != nullptr ? std::max(word->at, began_) : unheard_since_.at(seat.incarnation));
 }
 
+Duration MemberManager::absence_of(const raft::Seat& seat) const {
+  const Census::Word* word = census_.find(seat);
+  const auto before = inherited_.nodes.find(seat.incarnation);
+  const bool lasts = before != inherited_.nodes.end() && (word == nullptr || word->at < began_);
+  return silence_of(seat) + std::chrono::milliseconds(lasts ? before->second : 0);
+}
+
+Duration MemberManager::absence_of(const raft::Leader::Peer& peer) const {
+  const auto before = inherited_.replicas.find(peer.address);
+  const bool lasts = before != inherited_.replicas.end() && peer.incarnation == 0;
+  return now() - peer.heard + std::chrono::milliseconds(lasts ? before->second : 0);
+}
+
 void MemberManager::note_silences() {
   std::map<feed::Incarnation, Instant> unheard;
   for (const auto& [address, seat] : core_.log().latest().seats) {
@@ -336,6 +387,14 @@ void MemberManager::note_silences() {
       unheard[seat.incarnation] = unheard_since_.try_emplace(seat.incarnation, now()).first->second;
   }
   unheard_since_ = std::move(unheard);
+  raft::Silences silences;
+  for (const auto& [address, seat] : core_.log().latest().seats) {
+    if (absence_of(seat) > kReportsWithin) silences.nodes[seat.incarnation] = absence_of(seat) / 1ms;
+  }
+  for (const raft::Leader::Peer& peer : leader().peers()) {
+    if (absence_of(peer) > kReportsWithin) silences.replicas[peer.address] = absence_of(peer) / 1ms;
+  }
+  core_.set_silences(std::move(silences));
 }
 
 // Until its first checkpoint in a seat, a directory may still say that it is of the seat before.
@@ -416,7 +475,7 @@ void MemberManager::muster_crew() {
 
 bool MemberManager::a_replica_is_lost() const {
   return std::ranges::any_of(core_.leader()->peers(), [&](const raft::Leader::Peer& peer) {
-    return core_.log().latest().has_replica(peer.address) && now() - peer.heard > kLostWithReplicaAfter;
+    return core_.log().latest().has_replica(peer.address) && absence_of(peer) > kLostWithReplicaAfter;
   });
 }
 
@@ -446,7 +505,9 @@ void MemberManager::drop_absent() {
   std::vector<raft::Address> absent;
   for (const auto& [address, seat] : members.seats) {
     const bool may_go = !seat.holder || (members.in_crew(address) && running >= half);
-    if (may_go && silence_of(seat) > patience) absent.push_back(address);
+    // The last leader may have been the one that was out of reach.
+    if (may_go && absence_of(seat) > patience && silence_of(seat) > std::min(patience, kNewLeaderFoundWithin))
+      absent.push_back(address);
   }
   for (const raft::Address& address : absent) {
     if (!check_removal(address).ok()) break;

@@ -52,8 +52,12 @@ class MemberManager {
   std::map<View, Position> checkpoints_on_distinct_disks(const raft::Crew& crew) const;
   bool a_replica_left_unseen() const;
   void admit();
+  void record_shown();
   void note_holders();
   Duration silence_of(const raft::Seat& seat) const;
+  // These include what the last leader had counted when it handed over.
+  Duration absence_of(const raft::Seat& seat) const;
+  Duration absence_of(const raft::Leader::Peer& peer) const;
   void note_silences();
   bool has_arrived(const raft::Seat& seat) const;
   std::optional<bool> was_left_for(const raft::Seat& seat, const raft::Seat& later) const;
@@ -62,7 +66,9 @@ class MemberManager {
   void muster_crew();
   bool a_replica_is_lost() const;
   void drop_absent();
+  Position checkpointed_by(const raft::Crew& crew, size_t count) const;
   Position checkpointed_by_quorum() const;
+  Position dispensable_at_one_replica() const;
   void find_trimmable();
   void watch_base();
   void watch_space();
@@ -84,6 +90,7 @@ class MemberManager {
   Position unadmitted_ = UINT64_MAX;  // the first such seat, at the latest
   Position last_vouched_start_ = 0;
   std::map<feed::Incarnation, Instant> unheard_since_;
+  raft::Silences inherited_;
   bool base_is_exposed_ = false;  // a rebuild or a restore took it from one node, and too few have it yet
   Instant all_join_by_;           // after that
   feed::Outlook outlook_;

@@ -32,6 +32,7 @@ struct Options {
   size_t segment_bytes() const { return std::min<uint64_t>(retain_bytes / 8, 16 * kMiB); }
   // How far past `retain_bytes` the log may grow while it waits for checkpoints, before it refuses writes.
   uint64_t headroom_bytes() const { return std::max<uint64_t>(retain_bytes / 8, 32 * kMiB); }
+  uint64_t bytes_max() const { return retain_bytes + headroom_bytes(); }
 };
 
 }  // namespace lockstep::log

@@ -38,6 +38,16 @@ Bytes table(const std::vector<std::vector<Bytes>>& rows) {
 
 }  // namespace
 
+bool lacks_donor(const Standing& leader) {
+  bool any = false;
+  for (const NodeStanding& node : leader.nodes) {
+    if (!node.vitals || std::chrono::milliseconds(node.silent_ms) >= Census::kUnreachableAfter) continue;
+    if (std::max(node.vitals->report.applied, node.vitals->report.checkpointed) + 1 >= leader.first) return false;
+    any = true;
+  }
+  return any;
+}
+
 Overview::Overview(Survey survey) : survey_(std::move(survey)), leader_(leader_in(survey_)), best_(leader_) {
   for (const auto& [address, standing] : survey_) {
     if (leader_ == nullptr && standing.ok() && standing->cluster != 0 &&
@@ -191,10 +201,11 @@ void Overview::explain_replicas(std::vector<Bytes>& problems) const {
           fmt::format("{} is no replica of this cluster. Stop it, or run `lockstep replica add`.", address));
     } else if (best_ != nullptr && standing->dialect < 2 && !best_->rebuilds.empty() &&
                standing->last < best_->rebuilds.back()) {
-      problems.push_back(fmt::format(
-          "Replica {} runs release 0.4.0 and has missed an operator's order, so it may not catch up until most data "
-          "nodes have checkpointed. If this lasts, upgrade it.",
-          address));
+      problems.push_back(
+          fmt::format("Replica {} runs release 0.4.0 and has missed an operator's order, so it may not catch up until "
+                      "half of the data "
+                      "nodes have checkpointed. If this lasts, upgrade it.",
+                      address));
     } else if (leader_ != nullptr && !standing->trusted) {
       problems.push_back(fmt::format("Replica {} is catching up, at position {}, and does not vote yet.", address,
                                      standing->last.position));
@@ -241,7 +252,16 @@ void Overview::explain_nodes(std::vector<Bytes>& problems) const {
       not_checkpointed.push_back(address);
   }
   if (best_->dropped) not_checkpointed.insert(not_checkpointed.end(), best_->dropped->begin(), best_->dropped->end());
-  if (best_->full && not_checkpointed.empty()) {
+  if (leader_ != nullptr && lacks_donor(*leader_)) {
+    std::vector<Bytes> absent = by_state["unreachable"];
+    if (best_->dropped) absent.insert(absent.end(), best_->dropped->begin(), best_->dropped->end());
+    problems.push_back(fmt::format(
+        "No running data node has the writes that the log has trimmed, so none can catch up. Start the node that has "
+        "them{}. If all such disks are lost, restore a backup.",
+        absent.empty() ? "" : ", such as " + some_of(absent)));
+    if (unadmitted.empty()) return;
+    by_state.clear();
+  } else if (best_->full && not_checkpointed.empty()) {
     problems.emplace_back(
         "The log refuses writes until enough data nodes hold the data. After a restore or a rebuild, start the node "
         "that has it, and the others.");

@@ -6,6 +6,9 @@
 
 namespace lockstep::log {
 
+// Nodes are in touch with that leader, but all are from before the log's start, so none can catch up.
+bool lacks_donor(const Standing& leader);
+
 class Overview {
  public:
   explicit Overview(Survey survey);

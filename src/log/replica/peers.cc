@@ -70,6 +70,8 @@ void Peers::send(raft::Envelope envelope) {
   if (line->channel.link().peer_dialect() < 3 && envelope.message.extra) {
     envelope.message.extra->rebuilds.reset();
     envelope.message.extra->last_seats.reset();
+    envelope.message.extra->silences.reset();
+    envelope.message.extra->has_just_moved.reset();
   }
   line->channel.send(Packet(std::move(envelope.message)), raft::slices_of(envelope.records));
 }

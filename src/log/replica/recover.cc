@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "log/replica/census.h"
+#include "log/replica/overview.h"
 #include "log/replica/roll_call.h"
 
 namespace lockstep::log {
@@ -35,12 +36,19 @@ RecoveryPlan plan_for(const raft::Address& address, const Standing& replica, Byt
                       bool absent_ended) {
   std::vector<feed::Incarnation> ended;
   std::vector<View> names;
-  for (const NodeStanding& node : replica.nodes) {
+  std::vector<NodeStanding> nodes = replica.nodes;
+  if (replica.last_removed) nodes.push_back({*replica.last_removed});
+  // If calls to nodes that are known to run are refused too, then a firewall or a proxy does that.
+  const bool refusals_count = std::ranges::none_of(replica.waiters, [&](const Waiter& running) {
+    if (a_node_needs_admission(replica)) roll_call.call(running.address, replica.cluster);
+    return roll_call.response_of(running.address) == RollCall::Response::kRefusal;
+  });
+  for (const NodeStanding& node : nodes) {
     if (std::ranges::count(replica.waiters, node.member.peer_address, &Waiter::address) > 0) continue;
-    roll_call.call(node.member, replica.cluster);
+    roll_call.call(node.member.peer_address, replica.cluster);
     const RollCall::Response response = roll_call.response_of(node.member.peer_address);
-    const bool is_absent = response == RollCall::Response::kNone && !is_heard(node);
-    if (response == RollCall::Response::kRefusal || (absent_ended && is_absent)) {
+    const bool is_absent = response != RollCall::Response::kAnswer && !is_heard(node);
+    if ((refusals_count && response == RollCall::Response::kRefusal) || (absent_ended && is_absent)) {
       ended.push_back(node.member.incarnation);
       names.push_back(node.member.peer_address);
     }
@@ -134,6 +142,9 @@ bool has_serving_node(const Standing& leader) {
 
 Result<Bytes> state_of_service(const Standing& leader) {
   if (has_serving_node(leader)) return "The cluster goes on.";
+  if (lacks_donor(leader))
+    return failure(
+        "the log goes on, but no running data node has the writes that it has trimmed; see `lockstep status`");
   if (std::ranges::any_of(leader.nodes, [](const NodeStanding& node) { return node.admitted && is_heard(node); }))
     return "The log goes on, but the data nodes are still catching up; see `lockstep status`.";
   if (std::ranges::all_of(leader.nodes, &NodeStanding::admitted))

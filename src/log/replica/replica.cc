@@ -2,7 +2,6 @@
 
 #include "common/base/logging.h"
 #include "common/base/throttled_warning.h"
-#include "log/raft/succession.h"
 #include "log/replica/driver.h"
 
 namespace lockstep::log {
@@ -210,8 +209,7 @@ class LogReplica final : public Replica {
                      if (driver_ && driver_->disk_hangs()) return answer(absl::UnavailableError("its disk hangs"));
                      backed_up_to_ = std::max(backed_up_to_, inquire.backed_up_to.value_or(0));
                      Standing own = standing(inquire.with_nodes);
-                     if (driver_ && caller.channel.link().peer_dialect() >= 3)
-                       own.set_former(raft::former_replicas(driver_->core().state()));
+                     if (driver_ && caller.channel.link().peer_dialect() >= 3) driver_->describe_former_members(own);
                      caller.channel.send(AdminReply(std::move(own)));
                    },
                    [&](const Form& order) { answer(form(order, true)); },

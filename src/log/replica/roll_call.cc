@@ -13,11 +13,11 @@ bool is_refusal(const Status& cause) {
 
 }  // namespace
 
-void RollCall::call(const feed::Member& member, ClusterId cluster) {
-  const auto [callee, is_new] = callees_.try_emplace(member.peer_address, Callee{cluster});
+void RollCall::call(const raft::Address& node, ClusterId cluster) {
+  const auto [callee, is_new] = callees_.try_emplace(node, Callee{cluster});
   if (!is_new) return;
-  callee->second.call = std::make_unique<feed::ServiceCall>(loop_, endpoint_, member.peer_address,
-                                                            static_cast<Listener&>(*this), wire::Service::kRing);
+  callee->second.call =
+      std::make_unique<feed::ServiceCall>(loop_, endpoint_, node, static_cast<Listener&>(*this), wire::Service::kRing);
   callee->second.call->send(feed::Hello{});
 }
 
@@ -30,6 +30,11 @@ bool RollCall::awaits_answers() const {
 std::optional<raft::Address> RollCall::node_ahead_of(raft::Stamp last) const {
   const auto ahead = std::ranges::find_if(callees_, [&](const auto& callee) { return callee.second.last > last; });
   return ahead == callees_.end() ? std::nullopt : std::optional(ahead->first);
+}
+
+RollCall::Response RollCall::response_of(const raft::Address& callee) const {
+  const auto found = callees_.find(callee);
+  return found == callees_.end() ? Response::kNone : found->second.response;
 }
 
 void RollCall::on_reply(feed::ServiceCall& call, feed::FromService reply, raft::Slice /*bulk*/) {

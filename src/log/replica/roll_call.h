@@ -12,12 +12,12 @@ class RollCall final : private feed::ServiceCall::Listener {
  public:
   RollCall(io::Loop& loop, wire::Endpoint& endpoint) : loop_(loop), endpoint_(endpoint) {}
 
-  void call(const feed::Member& member, ClusterId cluster);  // unless it has been called
+  void call(const raft::Address& node, ClusterId cluster);  // unless it has been called
   bool awaits_answers() const;
 
   std::optional<raft::Address> node_ahead_of(raft::Stamp last) const;
   enum class Response : uint8_t { kNone, kAnswer, kRefusal };
-  Response response_of(const raft::Address& callee) const { return callees_.at(callee).response; }
+  Response response_of(const raft::Address& callee) const;
 
  private:
   struct Callee {

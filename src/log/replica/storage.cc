@@ -262,6 +262,8 @@ Frame Storage::next_frame() const {
 }
 
 bool Storage::begin_frame() {
+  if (trimmed_bytes_ > 0 && bytes() + trimmed_bytes_ + set_aside_bytes() + (kLanes * kFrameBytesEnough) > bytes_max_)
+    return false;
   const bool overlaps = !flights_.empty();
   // A disk that is short of room has none to spare for the padding of more frames.
   if (overlaps && (!may_overlap_ || flights_.size() == kLanes || !overlap_.allows() || room() != UINT64_MAX))
@@ -377,6 +379,8 @@ uint64_t Storage::room_after(Position trimmable) const {
 }
 
 size_t Storage::segment_bytes() const { return std::min<uint64_t>(segment_bytes_, segment_bytes_within(room())); }
+
+uint64_t Storage::set_aside_bytes() const { return (2 * segment_bytes()) + kReserveBytesMax; }
 
 void Storage::finish_write() {
   writing_ = false;
@@ -536,6 +540,7 @@ void Storage::move_root(const raft::Base& base, Place start, Task done) {
                     prepare_spare();
                   }
                   done();
+                  write_next();
                 });
 }
 

@@ -37,6 +37,9 @@ class Storage {
   void read(Position from, Callback<void(Result<raft::Records>)> done) { try_to_read(from, std::move(done), 1); }
   void allow_overlap(bool allowed) { may_overlap_ = allowed; }  // of frames; at first they may
 
+  // Entries wait for trimmed segments to leave the disk, if the directory would otherwise pass this.
+  void set_bytes_max(uint64_t bytes) { bytes_max_ = bytes; }
+
   // Since when the disk has owed a write, a read or work on segments, and finished none of that kind.
   Instant awaited_since() const { return std::min({writing_since_, reading_since_, upkeep_due_}); }
 
@@ -47,6 +50,7 @@ class Storage {
   uint64_t room_after(Position trimmable) const;  // for later entries; a segment is freed only as a whole
   size_t segment_bytes() const;                   // of new ones, which are smaller while room is short
   uint64_t bytes() const { return bytes_from(0); }
+  uint64_t set_aside_bytes() const;  // at most: the rest of the last segment, the spare and the reserve
   // The position through which to trim to free the oldest segment, unless that is the one being written.
   std::optional<Position> next_trim() const;
   void trim(const raft::Base& base);  // at that position
@@ -123,6 +127,7 @@ class Storage {
   uint64_t roots_begun_ = 0;
   uint64_t newest_root_written_ = 0;  // by that count. It is the keeper's
   std::vector<uint64_t> unremoved_;   // trimmed segments. They are the keeper's too
+  uint64_t bytes_max_ = UINT64_MAX;
   uint64_t room_ = 0;
   Instant room_until_;
 

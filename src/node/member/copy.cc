@@ -7,6 +7,7 @@
 #include "node/machine/capacity.h"
 #include "node/machine/request_parts.h"
 #include "node/member/checkpoint_mark.h"
+#include "node/member/older_members.h"
 
 namespace lockstep::node {
 namespace {
@@ -354,7 +355,7 @@ void Copy::note_unseating(Instant at) { members_return_by_ = at + kMembersReturn
 // A rebuild unseats every member, so the first to join again would be all of them, and upgrade past the others.
 bool Copy::awaits_older_members() const {
   const machine::Checkpoint& state = machine_->state();
-  return loop_.now() < members_return_by_ && machine::can_upgrade(state);
+  return machine::can_upgrade(state) && (loop_.now() < members_return_by_ || !unseated_older_members(state).empty());
 }
 
 bool Copy::is_newcomer() const {

@@ -8,6 +8,7 @@
 #include "node/machine/behaviour.h"
 #include "node/member/checkpoint_mark.h"
 #include "node/member/directory.h"
+#include "node/member/older_members.h"
 #include "node/storage/store/loans.h"
 
 namespace lockstep::node {
@@ -406,6 +407,7 @@ void Node::tick() {
   count_other_copies();
   if (usable()) copy_->machine().write_if_due();
   announce();
+  if (outbox_if_current() != nullptr) mind_older_members(copy_->machine().state(), *log_);
   say_too_slow();
   ask_for_slowdown();
   ticker_->after(kTick);

@@ -6,7 +6,6 @@
 #include "node/machine/behaviour.h"
 #include "sim/cluster/connection.h"
 #include "sim/cluster/seeds.h"
-#include "testing/known_fault.h"
 
 namespace lockstep::node {
 namespace {
@@ -189,13 +188,24 @@ TEST_P(RebuildInAnUpgrade, KeepsTheOldBehaviourThoughTheOlderMemberIsLastToJoin)
   expect_all_to_serve_with(kOlderVersion);
 }
 
-TEST_P(RebuildInAnUpgrade, KnownFaultAnOlderMemberThatJoinsLateFindsTheBehaviourSwitched) {
+TEST_P(RebuildInAnUpgrade, AndIfItIsLateAndTheOthersHaveRestarted) {
+  expect_all_to_serve_with(kOlderVersion);
+  for (sim::Member& node : cluster_.nodes()) {
+    node.crash(false);
+    node.start();
+  }
   world_.run_for(15s);
   ASSERT_TRUE(older_member_joins());
-  EXPECT_KNOWN_FAULT(cluster_.node(0).node()->behaviour() > kOlderVersion, "it is awaited for only 10 s");
+  expect_all_to_serve_with(kOlderVersion);
 }
 
 TEST_P(RebuildInAnUpgrade, GoesOnWithoutAnOlderMemberThatIsLost) {
+  expect_all_to_serve_with(kOlderVersion);
+  std::optional<Status> removal;
+  cluster_.admin().command(log::RemoveNode{"older:7000"}, [](View) {}, [&](const Status& status) { removal = status; });
+  ASSERT_TRUE(world_.run_until([&] { return removal.has_value(); }, 15s));
+  EXPECT_EQ(removal, Status());
+  world_.run_for(11s);
   expect_all_to_serve_with(machine::kBehaviourVersion);
 }
 
