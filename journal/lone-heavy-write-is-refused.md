@@ -10,3 +10,4 @@ In that time it must bounce, and wait for the slowest node to end the last write
 **The test was wrong too.** "The first try has it" is a claim about elapsed time, and a machine can be slow without starving anybody, as when it shares its cores' other hardware threads.
 That claim is now made in simulated time, by `SlowCores.HeavyWritesThatAreSentOneAtATimeAllRunAtTheFirstTry`. The system tests keep their claims about outcomes.
 [The test of large writes beside loaders](reads-in-doubt.md#loaders-on-starved-cores) has moved likewise, to `SlowCores.LargeWritesAreServedBesideLoadersThatCrowdTheWayToTheLog`.
+A [later review](changed-tests.md) found those less strict, and put the system tests back beside them.

@@ -11,12 +11,14 @@ from typing import Any
 import pytest
 
 from harness import Cluster, Error, encode
-from harness.busy_machine import Starvation, outcome
+from harness.busy_machine import Starvation, outcome, outcome_in_time
 from harness.slow_disk import slow_disk
 
 # Spins for ARGV[1] steps, then notes its number. A million steps are about 25,000 units.
 SPIN = "local x = 0 for i = 1, ARGV[1] do x = x + i % 7 end "
 NOTE = SPIN + "return redis.call('RPUSH', KEYS[1], ARGV[2])"
+LOADS = [(1, 30, 10_000_000), (100, 1, 10_000_000), (100, 50, 500_000), (30, 2000, 5000)]  # clients, depth, steps
+REFUSALS = {"TRYAGAIN", "NOTRUN"}
 
 
 @pytest.fixture(scope="module")
@@ -32,7 +34,7 @@ def leases_lost(cluster: Cluster) -> list[str]:
 
 def refusals(starvation: Starvation) -> set[str]:
     """A node that is not let run cannot apply in time what it has logged."""
-    return {"TRYAGAIN", "NOTRUN", *(["INDOUBT"] if starvation.seen else [])}
+    return {*REFUSALS, *(["INDOUBT"] if starvation.seen else [])}
 
 
 def beside_bystanders(cluster: Cluster, pipelines: Sequence[Sequence[Any]]) -> list[list[Any]]:
@@ -52,45 +54,56 @@ def beside_bystanders(cluster: Cluster, pipelines: Sequence[Sequence[Any]]) -> l
     return [load.result() for load in loads]
 
 
-@pytest.mark.parametrize(
-    "clients, depth, steps", [(1, 30, 10_000_000), (100, 1, 10_000_000), (100, 50, 500_000), (30, 2000, 5000)]
-)
-def test_each_pipeline_runs_in_order_as_far_as_it_was_acknowledged(cluster, clients, depth, steps):
-    cluster.client()("FLUSHALL")
+def run_pipelines(cluster: Cluster, clients: int, depth: int, steps: int) -> tuple[int, set[str]]:
+    """Checks their order. Returns how many writes were acknowledged, and the errors that the others got."""
     pipelines = [[("EVAL", NOTE, 1, f"ran:{c}", steps, n) for n in range(depth)] for c in range(clients)]
-    acknowledged = 0
-    with Starvation(cluster) as starvation:
-        answers = beside_bystanders(cluster, pipelines)
-    for number, replies in enumerate(answers):
+    acknowledged, all_errors = 0, set()
+    for number, replies in enumerate(beside_bystanders(cluster, pipelines)):
         done = list(itertools.takewhile(lambda reply: not isinstance(reply, Error), replies))
         errors = [reply.prefix for reply in replies[len(done) :]]
         ran = cluster.client(strict=True)("LRANGE", f"ran:{number}", 0, -1)
         assert done == list(range(1, len(done) + 1))
-        assert set(errors) <= refusals(starvation)
         assert ran == [b"%d" % n for n in range(len(ran))]
         assert len(done) <= len(ran) <= len(done) + errors.count("INDOUBT")
         acknowledged += len(done)
+        all_errors.update(errors)
+    return acknowledged, all_errors
+
+
+@pytest.mark.parametrize(
+    "clients, depth, steps", [*LOADS, pytest.param(1, 300, 10_000_000, marks=pytest.mark.unsteady)]
+)
+def test_each_pipeline_runs_in_order_as_far_as_it_was_acknowledged(cluster, clients, depth, steps):
+    cluster.client()("FLUSHALL")
+    with Starvation(cluster) as starvation:
+        acknowledged, errors = run_pipelines(cluster, clients, depth, steps)
+    assert errors <= refusals(starvation)
     if acknowledged == 0:  # a starved node may need all of a crowd's time for one, but it must take that one alone
         assert starvation.seen
         assert outcome(cluster.client(), "EVAL", NOTE, 1, "alone", steps, 0) == 1
 
 
+def errors_of_a_crowds_writes_that_never_ran(cluster: Cluster, attempt: int) -> set[str]:
+    crowd = [cluster.client() for _ in range(200)]
+    keys = [f"{attempt}:{number}" for number in range(len(crowd))]
+    for client, key in zip(crowd, keys):
+        client.send("EVAL", SPIN + "return redis.call('INCR', KEYS[1])", 1, key, 10_000_000)
+        time.sleep(0.005)  # so that their deadlines pass at different moments of the turns
+    replies = [client.read() for client in crowd]
+    for client in crowd:
+        client.close()
+    runs = cluster.client(strict=True)("MGET", *keys)
+    never_ran = [reply for reply, ran in zip(replies, runs) if ran is None]
+    assert all(isinstance(reply, Error) for reply in never_ran)
+    return {reply.prefix for reply in never_ran}
+
+
 def test_writes_of_a_costly_crowd_that_never_ran_are_refused(make_cluster):
     cluster = make_cluster(nodes=1, logs=1)
     for attempt in range(4):  # about every second one showed the fault
-        crowd = [cluster.client() for _ in range(200)]
-        keys = [f"{attempt}:{number}" for number in range(len(crowd))]
         with Starvation(cluster) as starvation:
-            for client, key in zip(crowd, keys):
-                client.send("EVAL", SPIN + "return redis.call('INCR', KEYS[1])", 1, key, 10_000_000)
-                time.sleep(0.005)  # so that their deadlines pass at different moments of the turns
-            replies = [client.read() for client in crowd]
-        for client in crowd:
-            client.close()
-        runs = cluster.client(strict=True)("MGET", *keys)
-        never_ran = [reply for reply, ran in zip(replies, runs) if ran is None]
-        assert all(isinstance(reply, Error) for reply in never_ran)
-        assert {reply.prefix for reply in never_ran} <= refusals(starvation)
+            errors = errors_of_a_crowds_writes_that_never_ran(cluster, attempt)
+        assert errors <= refusals(starvation)
 
 
 def test_long_reads_from_many_clients_are_all_answered(cluster):
@@ -110,8 +123,8 @@ def test_a_large_board_is_copied_and_trimmed_in_256_mb(make_cluster):
     client = cluster.client()
     for first in range(0, 600_000, 5000):
         client("ZADD", "board", *[word for rank in range(first, first + 5000) for word in (rank, f"player:{rank}")])
-    assert outcome(client, "ZRANGESTORE", "top", "board", -400_000, -1) == 400_000
-    assert outcome(client, "ZREMRANGEBYRANK", "board", 0, 299_999) == 300_000
+    assert outcome_in_time(cluster, client, "ZRANGESTORE", "top", "board", -400_000, -1) == 400_000
+    assert outcome_in_time(cluster, client, "ZREMRANGEBYRANK", "board", 0, 299_999) == 300_000
     assert [client("ZRANK", key, "player:300000") for key in ("board", "top")] == [0, 100_000]
 
 

@@ -36,7 +36,7 @@ def test_deleting_many_large_cold_values(make_cluster):
         client("SET", name, os.urandom(100_000))
     for first in range(0, 1_500_000, 1000):
         client("MSET", *(word for key in range(first, first + 1000) for word in (b"%d" % key, b"v" * 100)))
-    assert outcome(client, "UNLINK", *names) == 2000
+    assert client("UNLINK", *names) == 2000
     assert client("UNLINK", *longer) == 600
 
 

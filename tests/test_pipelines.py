@@ -4,6 +4,7 @@ import os
 import signal
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -54,6 +55,17 @@ def test_a_long_pipeline_of_large_pops_runs_whole(make_cluster):
     replies = client.pipeline([("ZPOPMIN", "jobs", 100)] * 6000)
     assert not [reply for reply in replies if isinstance(reply, Error)]
     assert [int(job) for reply in replies for job in reply[::2]] == list(range(600_000))
+
+
+def test_large_writes_are_served_beside_loaders_that_crowd_the_way_to_the_log(make_cluster):
+    cluster = make_cluster(nodes=1, logs=1)
+    write = ("EVAL", "for i = 1, 1e6 do end return 1", 0, b"x" * 8000)
+    with ThreadPoolExecutor(3) as pool, cluster.client() as client:
+        loads = [pool.submit(stream, cluster.client(), [write] * 1000) for _ in range(3)]
+        while not all(load.done() for load in loads):
+            assert client("SET", "save", b"v" * 100_000) == "OK"
+    errors = {reply.prefix: str(reply) for load in loads for reply in load.result()[0] if reply != 1}
+    assert not errors
 
 
 def test_reads_and_writes_by_turns_do_not_take_a_round_of_the_log_each(pair):

@@ -30,17 +30,8 @@ def fill(cluster, name):
 
 
 def test_many_draws_from_cold_keys_in_a_transaction_that_reads(small):
-    """300 take 18,000 reads of the disk. Where those outlast a read's deadline, it draws until then, and then fewer."""
     fill(small, "player:%d")
-    draws = 300
-    while True:
-        sent = time.monotonic()
-        reply = small.client().pipeline([("MULTI",), *[("RANDOMKEY",)] * draws, ("EXEC",)])[-1]
-        if not str(reply).startswith(PASSING):
-            break
-        if time.monotonic() - sent >= 4.5:
-            draws //= 2
-    assert isinstance(reply, list) and len(set(reply)) > draws * 5 // 6
+    assert len(set(insist(small, ("MULTI",), *[("RANDOMKEY",)] * 300, ("EXEC",)))) > 250
 
 
 def test_many_draws_from_cold_keys_in_a_transaction_that_writes(small):

@@ -6,7 +6,7 @@ from contextlib import closing
 import pytest
 
 from harness import Cluster
-from harness.busy_machine import outcome
+from harness.busy_machine import outcome, outcome_in_time
 
 KEYS = 100_000
 FILL = "for i = 1, ARGV[1] do redis.call('SADD', KEYS[1], i) end return redis.call('SCARD', KEYS[1])"
@@ -37,9 +37,9 @@ def test_just_under_the_limit_all_of_it_happens_and_just_over_nothing(cluster):
 
     for node in cluster.nodes:
         client = node.client(strict=True)
-        assert "too much work" in str(outcome(client, "EVAL", FILL, 1, "s", over))
+        assert "too much work" in str(outcome_in_time(cluster, client, "EVAL", FILL, 1, "s", over))
         assert client("EXISTS", "s") == 0
-        assert outcome(client, "EVAL", FILL, 1, "s", under) == under
+        assert outcome_in_time(cluster, client, "EVAL", FILL, 1, "s", under) == under
         cluster.agreed_digest()
         client("DEL", "s")
     assert figures(cluster, "leases_lost") == before

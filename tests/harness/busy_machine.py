@@ -5,7 +5,7 @@ import threading
 import time
 import uuid
 from pathlib import Path
-from typing import Any
+from typing import Any, Optional
 
 from .cluster import Cluster
 from .resp import Argument, Client, Error
@@ -48,7 +48,12 @@ class Starvation:
                     self.seen = True
 
 
-def outcome(client: Client, *command: Argument, resent_after: tuple[str, ...] = ("TRYAGAIN", "INDOUBT")) -> Any:
+def outcome(
+    client: Client,
+    *command: Argument,
+    passing_errors: Optional[list[Error]] = None,
+    resent_after: tuple[str, ...] = ("TRYAGAIN", "INDOUBT"),
+) -> Any:
     """A write's own reply, however long it takes: it is sent again under ONCE while it is refused or in doubt."""
     name, end = str(uuid.uuid4()), time.monotonic() + 60
     while True:
@@ -57,3 +62,14 @@ def outcome(client: Client, *command: Argument, resent_after: tuple[str, ...] = 
         if not isinstance(reply, Error) or reply.prefix not in resent_after:
             return reply
         assert time.monotonic() < end, reply
+        if passing_errors is not None:
+            passing_errors.append(reply)
+
+
+def outcome_in_time(cluster: Cluster, client: Client, *command: Argument) -> Any:
+    """The first try has it, unless the machine was starved."""
+    passing_errors: list[Error] = []
+    with Starvation(cluster) as starvation:
+        reply = outcome(client, *command, passing_errors=passing_errors)
+    assert starvation.seen or not passing_errors
+    return reply

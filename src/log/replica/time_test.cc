@@ -14,11 +14,12 @@ class Time : public lockstep::testing::LogStory {
     EXPECT_LT(cluster().ledger().time_lead_max, 150);
   }
   // Those machines stand still with their clocks, and the first node writes as they wake.
-  void expect_stamp_on_time_after_standstill(const std::vector<sim::Machine*>& frozen, Duration length) {
+  void expect_stamp_on_time_after_standstill(const std::vector<sim::Machine*>& frozen, Duration length,
+                                             bool followers_delayed = true) {
     world().run_for(1500ms);  // for the node to have its shortcut
     const size_t first = leader();
     for (const size_t other : {first + 1, first + 2}) {
-      world().network().stall(replica(other).name(), replica(first).name(), length + 20ms);
+      if (followers_delayed) world().network().stall(replica(other).name(), replica(first).name(), length + 20ms);
     }
     for (sim::Machine* machine : frozen) machine->pause();
     world().run_for(length);
@@ -32,6 +33,11 @@ class Time : public lockstep::testing::LogStory {
     ASSERT_TRUE(cluster().poll_until([&] { return cluster().node(0)->idle(); }, 3s));
     while (!cluster().ledger().history.at(written).has_writes) ++written;  // past a change of members
     EXPECT_GT(cluster().ledger().history.at(written).time, sent - 125);
+  }
+  void jump_with_every_node(size_t wrong) {
+    replica(wrong).loop().step_clocks(1h);
+    for (size_t i = 0; i < 3; ++i) cluster().node_machine(i).loop().step_clocks(1h);
+    world().run_for(1s);
   }
   // With the third replica down, all clocks go on by 11 minutes but those of one replica and of the first nodes.
   void stand_still_for_long(size_t first, size_t frozen, size_t frozen_nodes) {
@@ -51,15 +57,28 @@ TEST_P(Time, AMachineWithAReplicaAndEveryNodeHasOneVote) {
       world().run_for(1s);
       const size_t first = leader();
       if (third_down) replica(first + 2).kill();
-      replica(first + wrong).loop().step_clocks(1h);
-      for (size_t i = 0; i < 3; ++i) cluster().node_machine(i).loop().step_clocks(1h);
-      world().run_for(2s);
+      jump_with_every_node(first + wrong);
+      if (third_down) world().run_for(1s);
       // Among two replicas that looks just like a standstill of the other, so writes wait for the third.
       EXPECT_EQ(cluster().node(0)->client().clocks_disagree(), third_down);
       if (third_down) replica(first + 2).start();
       expect_service_on_time();
     }
   }
+}
+
+TEST_P(Time, KnownFaultItsJumpStopsWritesWhileTheThirdReplicaIsDown) {
+  bool stops = false;
+  for (const size_t wrong : {0, 1}) {
+    begin();
+    world().run_for(1s);
+    const size_t first = leader();
+    replica(first + 2).kill();
+    jump_with_every_node(first + wrong);
+    stops |= !cluster().settles_within(2s);
+    EXPECT_LT(cluster().ledger().time_lead_max, 150);
+  }
+  EXPECT_KNOWN_FAULT(stops, "no sound node bears the other replica out");
 }
 
 TEST_P(Time, AWriteThatWaitedWhileTheLeaderAndItsNodeStoodStillIsStampedOnTime) {
@@ -69,6 +88,43 @@ TEST_P(Time, AWriteThatWaitedWhileTheLeaderAndItsNodeStoodStillIsStampedOnTime) 
     ASSERT_TRUE(cluster().settles_within(2s));
     expect_stamp_on_time_after_standstill({&replica(leader()), &cluster().node_machine(0)}, length);
   }
+}
+
+TEST_P(Time, SoIsOneFromANodeThatRanMeanwhileWhateverItsWallClockSays) {
+  for (const Duration error : {Duration(0s), Duration(-250ms), Duration(-1h), Duration(1h)}) {
+    begin();
+    cluster().node_machine(0).loop().set_wall_error(error);
+    replica(leader() + 2).kill();  // or another would lead
+    ASSERT_TRUE(cluster().settles_within(2s));
+    expect_stamp_on_time_after_standstill({&replica(leader())}, 200ms);
+  }
+}
+
+TEST_P(Time, OneFollowerOverrulesALeaderAndANodeThatStoodStill) {
+  for (const Duration length : {300ms, 450ms, 900ms}) {
+    begin();
+    replica(leader() + 2).kill();  // or two followers would move log time by themselves
+    ASSERT_TRUE(cluster().settles_within(2s));
+    expect_stamp_on_time_after_standstill({&replica(leader()), &cluster().node_machine(0)}, length,
+                                          /*followers_delayed=*/false);
+  }
+}
+
+// One that overtook another would not count, and would be sent again only after seconds.
+TEST_P(Time, ANodesWritesStayInOrderWhileTheyWaitForARound) {
+  begin();
+  world().network().timing().delay = {10ms, 10ms};
+  world().network().timing().split_chance = 0;
+  world().run_for(2s);
+  cluster().node(0)->take_slowest_write();
+  cluster().load(1ms, 10);
+  for (int step = 1; step <= 200; ++step) {
+    cluster().node_machine(0).loop().set_wall_error(step % 2 * 1s);
+    world().run_for(7ms);
+  }
+  cluster().load(0ms, 0);
+  ASSERT_TRUE(cluster().settles_within(2s));
+  EXPECT_THAT(cluster().node(0)->take_slowest_write(), ::testing::AllOf(::testing::Gt(50ms), ::testing::Lt(65ms)));
 }
 
 TEST_P(Time, WithOneMachineOfThreeDownAnothersJumpIsKnownByTheSoundNode) {

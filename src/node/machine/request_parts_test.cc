@@ -28,6 +28,24 @@ TEST(ARequestInParts, RunsWholeThoughACheckpointLiesBetweenThem) {
   EXPECT_FALSE(rig.machine->cache().sizes().contains(keyspace::kPartSpace));
 }
 
+TEST(ARequestInParts, IsForgottenOnceItsNodeHasLeftAndAnotherSendsOne) {
+  sim::World world(1);
+  const testing::WrittenLog log;
+  testing::MachineRig rig(world, {});
+  rig.play(log);
+  cache::Cache& cache = rig.machine->ground().cache;
+  cache::Hold hold(cache, [] {});
+  for (const feed::Incarnation origin : {2, 1}) {
+    split_into_parts(Bytes(3 * kMiB, 'v'), 7, [&](View detail, bool is_join) {
+      const Bytes part = static_cast<char>(Kind::kPlace) + Bytes(detail);
+      while (!is_join &&
+             PartJoiner().advance(part, origin, rig.machine->state().roster, cache, hold) == PartJoiner::Step::kCold)
+        world.run_for(100ms);
+    });
+    EXPECT_EQ(cache.sizes().at(keyspace::kPartSpace).records, 3);
+  }
+}
+
 // One node has sent three parts of a request when another, which has sent nine, restarts.
 class PartsOfTwoNodes : public ::testing::Test {
  protected:

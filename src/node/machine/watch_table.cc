@@ -13,10 +13,11 @@ using Scope = WatchTable::Watch::Scope;
 constexpr UnixMs kReviewMs = 100;
 constexpr UnixMs kCountedGapMsMax = 250;  // so that a stall of the log makes no holder seem silent
 constexpr UnixMs kForgetMs = 1000;
-constexpr UnixMs kUnheardMs = 1000;  // then a holder is called anyway, so that its silence is noticed
-constexpr UnixMs kUnaskedMs = 5000;  // and this much later it is silent, though no transaction waits for it
-constexpr UnixMs kForgivenMs = 600;  // of silence. No client has timed out or been moved by then
-constexpr UnixMs kInquiryMs = 5000;  // longer than any transaction waits
+constexpr UnixMs kUnheardMs = 1000;        // then a holder is called anyway, so that its silence is noticed
+constexpr UnixMs kUnaskedMs = 5000;        // and this much later it is silent, though no transaction waits for it
+constexpr UnixMs kUnaskedGapMsMax = 2000;  // of that in one stall. A quiet log still needs only three entries
+constexpr UnixMs kForgivenMs = 600;        // of silence. No client has timed out or been moved by then
+constexpr UnixMs kInquiryMs = 5000;        // longer than any transaction waits
 constexpr size_t kKeyBytesOfReads = WatchTable::kKeyBytesMax / 4;  // that the scope kRead keeps in a crowded table
 constexpr size_t kNoteKindsOfBehaviour4 = 2;
 
@@ -186,6 +187,8 @@ void WatchTable::on_time(UnixMs now, uint32_t behaviour) {
   for (auto& [node, holder] : holders_) {
     if (holder.silent_since) continue;
     if (holder.waited_ms && behaviour < 5) *holder.waited_ms += gap;
+    if (holder.waited_ms && behaviour >= 5 && now - before > kUnaskedGapMsMax)
+      holder.since += now - before - kUnaskedGapMsMax;
     const bool is_overdue = behaviour >= 5 && holder.waited_ms && now - holder.since >= kUnaskedMs;
     if (holder.waited_ms >= kAnswerMs || is_overdue) holder.silent_since = now;
     if (!holder.waited_ms && now - holder.since >= kUnheardMs) call(holder, behaviour);

@@ -154,7 +154,7 @@ TEST_P(Watches, AStallOfTheLogMakesNoHolderSilent) {
   watch({"gold"});
   change("gold");
   ask(10);
-  table.on_time(now += behaviour == 4 ? 100'000 : 4000, behaviour);  // from 5, its silence counts after 5 s
+  table.on_time(now += 100'000, behaviour);
   keep_bouncing(300);
   EXPECT_EQ(buy(), Verdict::kContested);
 }

@@ -15,10 +15,11 @@ namespace {
 // One client keeps rewriting most of the capacity through a node with a fast disk.
 class SlowDisk {
  public:
-  SlowDisk() {
+  explicit SlowDisk(Duration idle_first = 0s) {
     cluster_.node(0).retire();
     for (int node = 0; node < 3; ++node) sim::add_node(cluster_, 64 * kMiB, 32 * kMiB);
     EXPECT_TRUE(world_.run_until([&] { return cluster_.healthy(); }, 15s));
+    if (idle_first > 0s) world_.run_for(idle_first);
     for (int key = 0; key < kKeys; ++key) write();
     cluster_.node(kSlow).machine.disk().timing() = {{35ms, 35ms}, {35ms, 35ms}, {20ms, 20ms}};
   }
@@ -65,6 +66,18 @@ TEST(SlowDisk, KnownFaultItDoesSoDuringADigestToo) {
   SlowDisk digesting;
   digesting.ask_for_digest();
   EXPECT_KNOWN_FAULT(digesting.writes_until_loading(), "nobody waits for it then either");
+}
+
+// A pair of runs differs by hundreds of writes either way, so only a bias shows that a digest holds up merges.
+TEST(SlowDisk, ADigestDoesNotMakeThatSoonerFromEveryStart) {
+  set_least_severity(Severity::kFatal);
+  const auto is_sooner = [](Duration idle_first) {
+    const int without = SlowDisk(idle_first).writes_until_loading().value_or(INT_MAX);
+    SlowDisk digesting(idle_first);
+    digesting.ask_for_digest();
+    return digesting.writes_until_loading().value_or(INT_MAX) < without;
+  };
+  EXPECT_FALSE(std::ranges::all_of(std::array{0ms, 100ms, 200ms, 300ms, 400ms, 500ms, 600ms, 700ms}, is_sooner));
 }
 
 TEST(SlowDisk, KnownFaultALongReadWaitsBehindManyThatNobodyReads) {

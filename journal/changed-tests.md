@@ -1,0 +1,67 @@
+# Which tests were eased since 0.5.0
+
+By: a review (a model), which wrote none of the changes.
+
+A test may not be eased, and one that is replaced must be as strict. So we read every removed or altered line of the tests and their helpers since 0.5.0, and the lines added to the simulator's checks.
+"Passes" means one run on two cores of a busy machine, unless it says otherwise.
+
+## Weaker, and put back
+
+| Test | What had been eased | Now |
+| --- | --- | --- |
+| `Watches.AStallOfTheLogMakesNoHolderSilent` | A stall of 4 s under behaviour 5, not 100 | It failed. [The system is fixed](log-stall-silences-a-watchs-holder.md) |
+| `Time.AMachineWithAReplicaAndEveryNodeHasOneVote` | With the third replica down, it brought that back before it asked for service. All cases got a second more | **It fails, where 0.5.0 served.** That is the price of [not taking a standstill for a jump](../docs/architecture/log.md#log-time). The strict form is `Time.KnownFaultItsJumpStopsWritesWhileTheThirdReplicaIsDown`. The other cases have their first time |
+| Three tests of `time_test.cc`: a leader's standstill beside a node's wrong wall clock, one follower against a standstill, and the order of writes that wait for a round | Deleted with the witness, though what they assert is still promised | They pass, under names without the witness |
+| `ARequestInParts.IsForgottenOnceItsNodeHasLeft...` | Replaced by a test of behaviour 5 alone, though behaviour 4 still runs the old code | It passes, beside the new one |
+| `test_just_under_the_limit...`, `test_a_large_board...`, and `outcome_in_time` in `busy_machine.py` | The first try no longer had to succeed on a machine that is not starved | They pass. The first [once failed in CI](lone-heavy-write-is-refused.md), for a cause that is fixed |
+| `test_large_writes_are_served_beside_loaders...` | Replaced by a simulated test with 300 writes for each loader, not 1,000 | It passed 7 runs of 7. The simulated one stays |
+| `SlowDisk.KnownFaultItDoesSoSoonerDuringADigest` | No longer compared a run with a digest and one without | From eight starts the digest made it sooner by -153, 345, 445, -318, -48, 99, -64 and -40 writes, so one pair is noise. `ADigestDoesNotMakeThatSoonerFromEveryStart` compares up to eight, and would see only a bias. The test that demands no `LOADING` at all stays, and fails |
+
+## Changed with the behaviour
+
+| Test | How the behaviour changed | The interface |
+| --- | --- | --- |
+| `Story.AWriteTakesFiveOrSixHops`, `Tree.AWriteClimbsInTwoHops...`; `Time.OnlyTheWritesFromTheLeadersMachineWaitForARound` is gone | [Every write waits for a round](witness-stands-still-with-the-leader.md). The bounds moved by exactly two hops | promises no latency |
+| `link_test.cc`, `history/network.py`, the simulator's machine ids | Links no longer name machines. The check of dialects stays | says nothing |
+| `reach_test.cc`: three tests of clean stops are gone; `test_stopped_nodes_count_until_they_are_removed` | A stop is no longer told to the log, so it is a kill, which `AnAbsentMajorityIsDroppedOnlyByAnOperator` covers | demands it |
+| `reach_test.cc`: two tests of seats | A node moves with its directory. A new one no longer takes a silent one's place, as `Crew.NewNodesDoNotTakeThePlacesOfSilentOnes` checks | demands it |
+| `Watches.ASilentHolderLeavesThemBehind...` | Under behaviour 5 the 700 ms count only while a transaction waits, and otherwise it takes 5 s. A node that was away leaves its watches behind by itself. Behaviour 4 keeps its bounds | names no time |
+| `WatchLeftBehind.AFinishedOneEnds...` | A minute or a bare `WATCH` [no longer ends a finished watch](watches-end-on-evidence.md). Its room is bounded and tested | allows it |
+| `Redirection.AnAddressThatWasSentAway...` | One `MOVED` gets one refusal of a scan, not one on every new connection. Programs that share an address [are guarded less](../docs/known-issues.md#clients-in-cluster-mode-can-be-left-with-two-masters) than in 0.5.0 | wants each key once, and no needless refusal |
+| `test_an_import_that_others_leave_no_room...` | Its first story is now refused beforehand, which a new test checks. The others' keys come during the import, and the assertions are the same | says nothing |
+| `test_a_whole_servers_file_flushes_everything` | `--flush` refuses a file that may be a shard's after other shards' imports, so the test first makes the cluster forget those | says nothing |
+| `test_a_script_that_sees_more_than_its_empty_pop...` | The restore names three writes that do something else, and exits with 1. The data is judged as before | says nothing |
+| `node_test.cc`, `test_drift.py`, `test_inspect.py`, `recovery_test.cc` | A copy is chosen by a file that is there, not by one that is missing | says nothing |
+| `test_command_line.py` | Errors repeat no value that might be a secret | says nothing |
+| `SavedCopies.*` | Followers keep copies by the log's bytes | says nothing |
+| `chart/pods.py` | The Secret is made in the cluster, and has a test of its own | says nothing |
+| `libraries/drivers/driver.js` | It follows the manual's new lines, which end a timer of ioredis 5. With the lines of 0.5.0, that library still repeats writes after a clean restart | says nothing |
+
+## As strict, or stricter
+
+| Test | Why |
+| --- | --- |
+| `invariants.cc`: a leader's log | It asked more than Raft promises. An entry must be in the leaders from the term that committed it on, not the term that made it |
+| `invariants.cc`: trimming | Stopped and dropped nodes now count. The exception for a rebuilt log covers a story that is new |
+| `ThreeNodes.OneWhoseTablesWereDamaged...` | The old form fails today only because the catch-up replaces every table, so that nothing needs repair. Each of the up to three absences has all checks of the data, and exactly one repair is still demanded |
+| `Story` in `first_run_test.cc` | One line keeps the watch from being renewed, which is the tests' premise. No assertion changed |
+| `log_clock_test.cc`, `cold_work_test.cc`, `draws_test.cc` | Known faults became ordinary tests |
+| `disks_test.cc`, `budget_test.cc`, `rebuilt_log_test.cc`, `wrong_clocks_test.cc`, the rest of `slow_disk_test.cc` and `slow_cores_test.cc` | A known fault now fails once it is gone |
+| `test_upgrade.py`, `test_import_again.py`, `test_log.py`, `test_watches.py`, `test_python_clients.py`, `test_pipelines.py`, `once_test.cc`, `expiry_test.cc`, `wrong_clocks.cc`, the simulator's workloads, faults and disks | More cases, and the same assertions. A seed now draws another story |
+| `test_change_feed.py`, `test_libraries.py`, `test_ports.py`, `test_skipping*.py`, `test_watches_in_upgrade.py`, `range_fetch_test.cc`, `replica_test.cc`, `lost_zone_test.cc`, `reply_buffer_test.cc`, `dev/testing/` | Helpers were moved, renamed or extended |
+
+## Checks that were eased before 0.5.0
+
+| Check | Now |
+| --- | --- |
+| Large jobs are sent again after `LOADING`; pipelines that waited before their node knew its pace | The second is back as `SlowCores.AlsoThoseThatHaveWaitedBeforeTheirNodeKnewItsPace`. The first is not |
+| One slower node in a costly crowd | Back with its first bounds, as a known fault |
+| Costly pipelines of 100 and 50 writes; reads whose writes turn huge; a late reply in the simulator | Back, and they pass in `make test` |
+| Node.js scripts have 120 s | Back, but for the one script that came with the 300 s |
+| Reads in doubt at a lapse; late replies on a starved machine; ioredis after a crash; cluster clients in a failover; GLIDE's scans | The strict forms are in `tests/open_bugs/test_strict_checks.py`. `make test` keeps the allowances |
+| A pipeline of 300 heavy scripts | Put back now, and it passes. It took 123 s, so only `make open-bugs` runs it |
+| One `UNLINK` of 2,000 cold keys; 300 draws from cold keys in one read | Put back now, and they pass |
+| A starved machine excuses `INDOUBT` in costly crowds | The strict forms are now in `tests/unsteady/test_costly_work.py`, and pass. `make test` keeps the allowance |
+| The history test brings a replica back when clocks stop the writes | Still so. `test_writes_go_on_after_a_clock_jumps_while_a_replica_is_away` is the strict form, and fails |
+| A read may share a write's doubt for 0.35 s of a silent log, not 0.05; deadlines start afresh with headway | Not put back: the interface now allows both. The first is a known issue |
+| A lone `DUMP` keeps to 14 MB | Not put back: a lone read may now read any stored value. One in a transaction has the old bound |
