@@ -65,3 +65,18 @@ A test may not be eased, and one that is replaced must be as strict. So we read 
 | The history test brings a replica back when clocks stop the writes | Still so. `test_writes_go_on_after_a_clock_jumps_while_a_replica_is_away` is the strict form, and fails |
 | A read may share a write's doubt for 0.35 s of a silent log, not 0.05; deadlines start afresh with headway | Not put back: the interface now allows both. The first is a known issue |
 | A lone `DUMP` keeps to 14 MB | Not put back: a lone read may now read any stored value. One in a transaction has the old bound |
+
+## Tests that came after 0.5.0
+
+Of these we read the removed and renamed ones, and every change from c2c07291 on.
+
+| Test | Verdict |
+| --- | --- |
+| `test_a_killed_feed_resumes_whatever_the_sizes_of_the_writes` | **Weaker.** Its successor has four times the log, and never resumes. Back in `tests/unsteady/`, and passed 12 runs of 12 |
+| `test_a_followers_store_keeps_up_with_overwrites` | **Weaker in time:** twice the writes for half the size. The first form is beside that one, and passed as often |
+| `LostZone.AnOrderOutlastsACampaignThatCountsOnAHungNode` | Stricter, by [its author's runs](recover-gives-up-during-a-campaign.md), which we did not repeat |
+| `SizeCheck.ADiskIsTooSmallForRestoredData...`, `Resolving.TheLastAddressServes...` | They went with fixes that were undone |
+| `LostLog.DoesNotCloseAWatchingClientAtABlockingPop` | Reversed, as the interface demands |
+| `RebuildInAnUpgrade.GoesOnWithoutAnOlderMemberThatIsLost` | The cluster serves as before, but now keeps the old behaviour until `remove-node` |
+| Two tests of `recover` in `test_log.py` | Their first story now needs no order, which a new test checks. They take a harder one |
+| Tests of open bugs that became ordinary ones, in `slow_cores_test.cc`, `locator_test.cc`, `lost_zone_test.cc`, `test_upgrade.py`, `test_import_claims.py`, `test_secrets_in_errors.py` and `tests/unsteady/` | As strict. One that cannot show a rebooted replica's disk to be current is still expected to fail |
