@@ -29,6 +29,6 @@ The source repeated a `SORT` whose `GET` pattern met a key that only the cluster
 
 A source gives only a key's present value. So the transaction has to span the import's whole backlog, and is parted once that passes the cluster's limits.
 It was not kept: it also replaces keys before the earlier commands' probes have been judged, so a doubt may fail to spread to a key that was copied from them. A brief wrong value could then become a lasting one.
-It is worth trying again with that order mended. Then give the open test such a pattern too: its plain `SORT` gives the right value, and it fails only because the key is written twice.
+[A later fix](import-shows-wrong-values.md) mended that order.
 
 Nothing was tried for a transaction that is past the cluster's limits.

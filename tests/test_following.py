@@ -9,8 +9,10 @@ from contextlib import ExitStack, contextmanager
 import pytest
 
 from datasets import FAR, contents
-from harness import RedisServer, free_port, lockstep, wait_until
+from exporting import await_output, feed, lines_of
+from harness import PROGRAM, Process, RedisServer, free_port, lockstep, wait_until
 from importing import addresses, cut_over, field_deadlines, held, start_following
+from test_export_faults import PASS, Gate
 
 FIRST, LAST = map(int, os.environ.get("FOLLOWING_SEEDS", "0-3").split("-"))
 SOON_MS = 1000
@@ -189,6 +191,51 @@ def test_readers_see_the_sources_transactions_whole(redis_server, client, follow
                 ann, bob = map(int, reply)
                 assert ann + bob == 0
         cut_over(importer)
+
+
+def test_a_fetched_value_arrives_with_its_transaction(make_cluster, redis_server, tmp_path):
+    cluster, source = make_cluster(logs=1, nodes=1), redis_server.client()
+    run(cluster.client(), "SET name:1 foreign")
+    run(source, "RPUSH list 1")
+    with start_following(redis_server, cluster, tmp_path, "--replace") as importer:
+        await_output(importer, "following")
+        with feed(cluster, tmp_path, "feed") as changes:
+            await_output(changes, "printing")
+            run(source, "MULTI; SET first 1; SORT list GET name:* STORE names; EXEC")
+            cut_over(importer)
+            cluster.client()("SET", "end", 1)
+            await_output(changes, '"end"')
+    write, _ = (line["commands"] for line in lines_of(changes))
+    assert [0, "SET", "first", "1"] in write and [0, "RPUSH", "names", ""] in write[-2:]
+
+
+def test_keys_in_doubt_are_fetched_behind_a_source_that_never_pauses(make_cluster, redis_server, tmp_path):
+    cluster, source = make_cluster(logs=1, nodes=1), redis_server.client()
+    gate = Gate(cluster.nodes[0].port)
+    run(cluster.client(), "SET name:1 foreign")
+    run(source, "RPUSH list 1; CONFIG SET repl-diskless-sync-delay 0")
+    command = [PROGRAM, "import", "--from", redis_server.address, "--to", gate.address, "--follow", "--replace"]
+    filler = ("SET", "filler", "x" * 200_000)
+
+    def keep_busy(transaction):
+        redis_server.client().pipeline([filler] * transaction.count(b"filler"))
+        return PASS
+
+    with Process([*command, "--scratch-dir", tmp_path], tmp_path / "import.log") as importer:
+        await_output(importer, "following")
+        gate.delay, gate.judge = 0.01, keep_busy
+        source.pipeline([*[filler] * 20, "SORT list GET name:* STORE names".split(), *[filler] * 20])
+        wait_until(lambda: cluster.client()("LRANGE", "names", 0, -1) == [b""], "the source's value", 20)
+
+
+def test_a_claim_keeps_a_deleted_entry_pending_if_the_source_does(redis_server, client, following):
+    """REDIS_SERVER may name a Redis 6.2, which does."""
+    source = redis_server.client()
+    run(source, "XADD jobs 1 a b; XGROUP CREATE jobs team 0; XREADGROUP GROUP team ann STREAMS jobs >; XDEL jobs 1")
+    with following(redis_server) as importer:
+        run(source, "XCLAIM jobs team bob 0 1")
+        cut_over(importer)
+    assert client("STRICT", "XPENDING", "jobs", "team") == source("XPENDING", "jobs", "team")
 
 
 def test_a_transaction_past_the_limits_arrives_in_parts(redis_server, shared_cluster, following):

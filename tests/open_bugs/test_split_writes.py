@@ -51,6 +51,17 @@ def test_an_import_keeps_a_large_transaction_whole(make_cluster, redis_server, t
     follow_import([*MANY, ("SET", "last", 1)], cluster, redis_server, tmp_path)
 
 
-@open_bug("Readers see a wrong value until an import has fetched the result of a write that it cannot repeat")
-def test_an_import_brings_a_fetched_value_with_its_transaction(make_cluster, redis_server, tmp_path):
-    follow_import([("SORT", "list", "STORE", "last")], make_cluster(logs=1, nodes=1), redis_server, tmp_path)
+@open_bug("Readers see a wrong value until an import has fetched a key that expired before a write to it arrived")
+def test_an_import_shows_no_value_that_the_source_never_had(make_cluster, redis_server, tmp_path):
+    cluster, source = make_cluster(logs=1, nodes=1), redis_server.client()
+    with feed(cluster, tmp_path, "feed") as changes, start_following(redis_server, cluster, tmp_path) as importer:
+        await_output(changes, "printing")
+        await_output(importer, "following")
+        source.pipeline([("SET", "gold", 100, "PX", 1500), ("WAIT", 1, 500)])
+        importer.pause()
+        assert source.pipeline([("INCR", "gold"), ("PERSIST", "gold")]) == [101, 1]
+        wait_until(lambda: not insist(cluster.nodes[0], "EXISTS", "gold"))
+        importer.resume()
+        cut_over(importer)
+        await_output(changes, '"101"')
+        expect('"gold","1"' not in changes.output(), changes.output())

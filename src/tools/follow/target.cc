@@ -3,6 +3,7 @@
 #include "common/base/logging.h"
 #include "common/base/numbers.h"
 #include "node/script/for_redis.h"
+#include "tools/transfer/bookmark.h"
 #include "tools/transfer/effect.h"
 
 namespace lockstep::follow {
@@ -20,7 +21,6 @@ constexpr auto kErrorsOfSize = std::to_array<View>(
 constexpr size_t kUnsentBytesMax = 4 * kMiB;  // of a write that is too large to be in memory
 constexpr size_t kOwn = SIZE_MAX;
 constexpr size_t kOwnRename = SIZE_MAX - 1;
-constexpr View kKeyPrefix = "lockstep:export:";
 
 class Transaction {
  public:
@@ -113,7 +113,7 @@ int highest_database(Batch batch) {
 Target::Target(transfer::Errand& errand, transfer::Destination destination, ClusterId source)
     : errand_(errand),
       destination_(std::move(destination)),
-      key_(fmt::format("{}{:016x}", kKeyPrefix, source)),
+      key_(transfer::bookmark_key_of(fmt::format("{:016x}", source))),
       run_id_(errand.env().loop.entropy()),
       node_silence_max_(kNodeSilenceMax) {}
 
@@ -149,7 +149,7 @@ void Target::condemn(View note) {
 
 void Target::expect_no_loop(Batch logged) const {
   if (!is_standby()) return;
-  const Bytes key_of_reverse = Bytes(kKeyPrefix) + standby_id_;
+  const Bytes key_of_reverse = transfer::bookmark_key_of(standby_id_);
   logged.each([&](const keyspace::Effects::Command& command, size_t /*place*/) {
     if (command.words[0] == "SET" && command.words[1] == key_of_reverse)
       fail(
@@ -302,8 +302,7 @@ std::optional<Result<Target::Outcome>> Target::transact(Batch batch, const Stagi
 
   failing_since_.reset();
   if (batch.size() > 0) node_silence_max_ = kNodeSilenceMax;
-  const std::vector<resp::Value>& time = results.back().items;
-  time_ = parse_integer(time[0].text).value_or(0) * 1000 + parse_integer(time[1].text).value_or(0) / 1000 + 1;
+  time_ = transfer::milliseconds_in(results.back().items) + 1;
   Outcome outcome;
   for (size_t step = 0; step < steps; ++step) {
     const size_t place = transaction.places[step];
@@ -330,7 +329,7 @@ bool Target::connect() {
   if (!is_standby() && transfer::info_field(info, "cluster_enabled") == "1")
     fail("{} is in cluster mode. Give --to a server that is not", address());
   may_admit_ = is_standby() && parse_integer(transfer::info_field(info, "behaviour_version")).value_or(0) >= 5;
-  if (Bytes(kKeyPrefix) + standby_id_ == key_)
+  if (transfer::bookmark_key_of(standby_id_) == key_)
     fail("{} is a node of the cluster that is being exported. Give --to another server", address());
   return true;
 }

@@ -55,6 +55,8 @@ Bytes Client::ask(std::initializer_list<View> args) {
   return reply;
 }
 
+void Client::close(const Status& cause) { closed_.Update(cause); }
+
 Status Client::status() {
   if (closed_.ok() && errand_.now() - heard_ > silence_max_) closed_ = failure("{} has stopped answering", address_);
   return closed_;
@@ -90,6 +92,10 @@ View info_field(View info, View name) {
   if (line == View::npos) return {};
   const View rest = info.substr(line + name.size() + 2);
   return rest.substr(0, rest.find('\r'));
+}
+
+UnixMs milliseconds_in(std::span<const resp::Value> time) {
+  return parse_integer(time[0].text).value_or(0) * 1000 + parse_integer(time[1].text).value_or(0) / 1000;
 }
 
 int64_t number_in(View field, View name) {

@@ -10,6 +10,7 @@
 #include "common/base/size.h"
 #include "common/io/address.h"
 #include "node/rdb/reader.h"
+#include "tools/transfer/bookmark.h"
 #include "tools/transfer/inspector.h"
 #include "tools/transfer/mirror.h"
 #include "tools/transfer/pieces.h"
@@ -70,6 +71,10 @@ class Loader final : public rdb::FileSink {
   }
   void finish() {
     for (Lane& lane : lanes_) lane.uploader.finish();
+  }
+
+  void expect_unharmed() {
+    for (Lane& lane : lanes_) lane.uploader.expect_not_overtaken();
   }
 
   rdb::ValueSink& key(const rdb::Key& key) override {
@@ -281,6 +286,7 @@ std::optional<Handover> copy(Errand& errand, io::File& file, View name, View mar
   Pass check(errand, file, name);
   const Limits limits = uploader != nullptr ? uploader->limits() : Limits();
   Inspector inspector(limits, [&] { check.show("checking", inspector.keys()); });
+  if (live != nullptr && uploader != nullptr) inspector.refuse_bookmark(bookmark_key_of(uploader->cluster_id()));
   check.run(inspector);
   const cache::SpaceSize size = rehearse(errand, file, name, limits, inspector);
   judge(inspector, options);
@@ -333,6 +339,7 @@ std::optional<Handover> copy(Errand& errand, io::File& file, View name, View mar
         message_of(failed.cause));
   }
   claim->expect_unharmed(*uploader);
+  loader.expect_unharmed();  // last, so that `uploader` notices any later loss of the lanes' writes
   fmt::print("imported {} keys and {} libraries in {:.1f} s\n", loader.keys, loader.libraries,
              std::chrono::duration<double>(errand.now() - start).count());
   std::fflush(stdout);
@@ -341,7 +348,7 @@ std::optional<Handover> copy(Errand& errand, io::File& file, View name, View mar
 
 }  // namespace
 
-void run_import(Errand& errand, const ImportOptions& options) {
+void run_import(Errand& errand, ImportOptions options) {
   if (options.flush && options.replace) fail("give --flush or --replace, not both");
   if (options.check_only && options.follow) fail("give --check or --follow, not both");
   Result<std::unique_ptr<io::File>> file = errand.env().disk.open(options.source, io::Access::kBuffered);
@@ -360,6 +367,7 @@ void run_import(Errand& errand, const ImportOptions& options) {
   std::unique_ptr<Claim> claim;
   if (!options.check_only) {
     uploader = std::make_unique<Uploader>(errand, options.destination);
+    options.destination.cluster_id = uploader->cluster_id();
     ImportList(*uploader).keep_older_imports();
     if (!options.flush && !options.replace) expect_no_keys(*uploader, live ? &source : nullptr);
     claim = std::make_unique<Claim>(errand, options.destination, options.name, options.source, ask_slots);

@@ -19,6 +19,6 @@ struct ImportOptions {
   bool flush = false;
 };
 
-void run_import(Errand& errand, const ImportOptions& options);
+void run_import(Errand& errand, ImportOptions options);
 
 }  // namespace lockstep::transfer

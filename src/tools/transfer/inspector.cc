@@ -4,6 +4,7 @@
 #include "common/base/size.h"
 #include "node/data/keyspace/string.h"
 #include "node/script/program.h"
+#include "tools/transfer/bookmark.h"
 
 namespace lockstep::transfer {
 namespace {
@@ -29,6 +30,7 @@ Bytes Inspector::over_limit(View what) const {
 
 rdb::ValueSink& Inspector::key(const rdb::Key& key) {
   count_step();
+  if (key.database == 0 && key.name == refused_bookmark_) fail_for_exported_source(key.name);
   key_ = key;
   ++keys_;
   shard_file_.note_key(key);

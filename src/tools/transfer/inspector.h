@@ -20,6 +20,8 @@ class Inspector final : public rdb::FileSink, private rdb::Discard {
   void library(View source) override;
   void property(View name, View value) override;
 
+  void refuse_bookmark(Bytes key) { refused_bookmark_ = std::move(key); }  // see bookmark.h
+
   const ShardFile& shard_file() const { return shard_file_; }
   uint64_t keys() const { return keys_; }
   uint64_t problems() const { return problems_; }
@@ -51,6 +53,7 @@ class Inspector final : public rdb::FileSink, private rdb::Discard {
   std::vector<Bytes> named_;
   std::vector<bool> rejected_;
   ShardFile shard_file_;
+  std::optional<Bytes> refused_bookmark_;
 };
 
 }  // namespace lockstep::transfer

@@ -3,13 +3,15 @@
 // *probe*, which asks at the same instant whether it is still there. If not, the key is in *doubt*; so are the keys of
 // a command that failed, cannot be run here, or names a key that was left out or is in doubt. A key in doubt is fetched
 // whole, together with the source's offset at that moment, and replaced when the stream of writes has reached exactly
-// that offset.
+// that offset. Where a doubt is known before the command is sent, that command and those behind it are *held* back for a
+// moment, so that the cluster applies them together with the replacement, and readers see no wrong value.
 #include "tools/transfer/mirror.h"
 
 #include "common/base/logging.h"
 #include "common/base/size.h"
 #include "node/commands/arguments.h"
 #include "node/rdb/reader.h"
+#include "tools/transfer/bookmark.h"
 #include "tools/transfer/effect.h"
 #include "tools/transfer/inspector.h"
 #include "tools/transfer/pieces.h"
@@ -21,6 +23,8 @@ using commands::Command;
 using commands::is_word;
 
 constexpr Duration kBetweenClaimChecks = 5s;
+constexpr Duration kBetweenRoundsMax = 1s;  // of fetches, behind a source that never pauses
+constexpr Duration kHoldMax = 500ms;
 constexpr size_t kKeysPerFetch = 128;
 constexpr size_t kFetchedBytesMax = 64 * kMiB;  // past it, the other doubts wait for the next round
 constexpr size_t kWholeFetchBytesMax = kMiB;    // more than this is replaced in pieces
@@ -54,9 +58,11 @@ class Mirror {
         keys_(std::move(handover.keys)),
         database_(handover.database),
         left_out_(std::move(handover.left_out)),
-        offset_(link.snapshot_offset()) {
+        offset_(link.snapshot_offset()),
+        judged_(offset_) {
     source_.expect_stream(link.stream_id());
-    judge_replies();
+    uploader_.report_to(
+        [this](int database, resp::Args args, const resp::Value& reply) { judge(database, args, reply); });
   }
 
   void run() {
@@ -93,15 +99,11 @@ class Mirror {
       return fmt::format("{}: {} writes since the snapshot",
                          level ? "in step" : rough_size(link_.backlog_bytes()) + " behind", writes_);
     });
-    if (!in_transaction_ && errand_.now() - claim_checked_ > kBetweenClaimChecks) {
-      claim_.expect_unharmed(uploader_);
-      claim_checked_ = errand_.now();
-    }
     const Bytes bytes = link_.take();
     const bool level = link_.backlog_bytes() == 0;
     if (!parser_.feed(bytes, [&](View command) { on_command(command); })) fail("the source sent something garbled");
     if (!level) return;
-    if (!in_transaction_) uploader_.finish();
+    send_unless_held();
     if (link_.backlog_bytes() == 0 && !link_.status().ok()) {
       fail("{}. The cluster has {}; to go on following, start again with {}", message_of(link_.status()),
            whole_ ? fmt::format("its writes up to offset {}", *whole_) : "not caught up",
@@ -111,21 +113,32 @@ class Mirror {
     errand_.wait([&] { return link_.backlog_bytes() > 0 || std::exchange(waited, true); });
   }
 
+  void send_unless_held() {
+    if (errand_.now() > held_until_) held_.clear();
+    if (in_transaction_ || !held_.empty()) return;
+    uploader_.finish();
+    judged_ = offset_;
+    if (errand_.now() - claim_checked_ <= kBetweenClaimChecks) return;
+    claim_.expect_unharmed(uploader_);
+    claim_checked_ = errand_.now();
+  }
+
   // Fetches the keys that are in doubt now. Returns whether there is more to do at once.
   bool begin_round() {
     for (size_t bytes = 0; !doubted_.empty() && bytes < kFetchedBytesMax;) {
-      const int database = doubted_.begin()->first;
+      const int database = doubted_.begin()->first.first;
       std::vector<Bytes> keys;
-      while (!doubted_.empty() && doubted_.begin()->first == database && keys.size() < kKeysPerFetch) {
-        keys.push_back(doubted_.begin()->second);
-        awaited_.insert(doubted_.extract(doubted_.begin()));
+      while (!doubted_.empty() && doubted_.begin()->first.first == database && keys.size() < kKeysPerFetch) {
+        keys.push_back(doubted_.begin()->first.second);
+        awaited_.insert(doubted_.extract(doubted_.begin()).key());
       }
       for (Source::Values& some : source_.fetch(database, keys)) {
         bytes += bytes_in(some);
         fetched_.push_back(std::move(some));
       }
     }
-    round_settles_ = doubted_.empty() ? std::optional(offset_) : std::nullopt;
+    round_settles_ = doubted_.empty() ? std::optional(judged_) : std::nullopt;
+    round_due_ = errand_.now() + kBetweenRoundsMax;
     replace_due();
     return fetched_.empty() && !doubted_.empty();
   }
@@ -133,24 +146,40 @@ class Mirror {
   void replace_due() {
     const auto is_due = [&] { return !fetched_.empty() && fetched_.front().offset <= offset_; };
     if (is_due()) {
-      uploader_.finish();            // so that the commands before are judged while these keys are still suspect
-      uploader_.report_to(nullptr);  // if a replacement fails, another would too
-      for (; is_due(); fetched_.pop_front()) {
-        if (bytes_in(fetched_.front()) <= kWholeFetchBytesMax) uploader_.begin_whole();
-        for (const Source::Value& value : fetched_.front().values) replace(fetched_.front().database, value);
-        uploader_.end_whole();
-      }
-      uploader_.finish();
-      judge_replies();
+      for (; is_due(); fetched_.pop_front()) replace_all(fetched_.front());
+      send_unless_held();
     }
     if (!fetched_.empty() || !round_settles_) return;
-    uploader_.finish();
-    if (std::exchange(whole_, round_settles_) != round_settles_) link_.acknowledge(*whole_);
-    round_settles_.reset();
+    uploader_.then([this, settled = *std::exchange(round_settles_, std::nullopt)] {
+      if (std::exchange(whole_, settled) != settled) link_.acknowledge(settled);
+    });
+  }
+
+  // The keys stay suspect until the commands before have been judged, or a doubt would not spread to their copies.
+  // From then on, no doubt that those commands have raised matters.
+  void replace_all(const Source::Values& fetched) {
+    if (bytes_in(fetched) <= kWholeFetchBytesMax) {
+      uploader_.begin_whole();
+      if (!held_.empty()) uploader_.join_next();
+    }
+    uploader_.set_reported(false);  // if a replacement fails, another would too
+    std::vector<Name> names;
+    for (const Source::Value& value : fetched.values) {
+      replace(fetched.database, value);
+      names.emplace_back(fetched.database, value.key);
+    }
+    uploader_.set_reported(true);
+    if (!in_transaction_) uploader_.end_whole();
+    uploader_.then([this, names = std::move(names), offset = fetched.offset] {
+      for (const Name& name : names) {
+        awaited_.erase(awaited_.find(name));
+        if (const auto found = doubted_.find(name); found != doubted_.end() && found->second < offset) doubted_.erase(found);
+      }
+    });
   }
 
   void replace(int database, const Source::Value& value) {
-    awaited_.erase({database, value.key});
+    held_.erase({database, value.key});
     const rdb::Key key{static_cast<uint64_t>(database), value.key, value.deadline};
     Inspector inspector(uploader_.limits(), [] {});
     rdb::ValueSink& inspected = inspector.key(key);
@@ -204,6 +233,10 @@ class Mirror {
     }
     offset_ += encoded.size();
     if (!fetched_.empty()) replace_due();
+    if (in_transaction_ || errand_.now() < round_due_) return;
+    round_due_ = errand_.now() + kBetweenRoundsMax;
+    send_unless_held();
+    if (fetched_.empty()) begin_round();
   }
 
   void repeat(resp::Args args, size_t bytes) {
@@ -219,6 +252,7 @@ class Mirror {
     if (name == "function|load") return uploader_.add(0, {"FUNCTION", "LOAD", "REPLACE", args.back()});
     if (name.starts_with("function")) return uploader_.add(0, args);
 
+    if (name == "set" && database_ == 0 && args[1] == bookmark_key_) fail_for_exported_source(bookmark_key_);
     const Effect effect(*command, database_, args);
     bool runs = exists(database_) && bytes <= uploader_.limits().element_bytes_max();
     for (const Effect::Key& key : effect.keys) {
@@ -227,7 +261,7 @@ class Mirror {
     }
     if (!runs) {
       if (effect.keys.empty() && is_here(database_)) leave_out_command(args, "it cannot be run here");
-      for (const Effect::Key& key : effect.keys) doubt(key);
+      for (const Effect::Key& key : effect.keys) hold(key);
       return;
     }
     if (name == "flushdb") return flush(database_, database_ + 1, args);
@@ -240,9 +274,10 @@ class Mirror {
     }
     if (!effect.blind) prepare(effect);
     if (name == "zremrangebylex") probe_scores(args[1]);
-    uploader_.add(database_, args, args.size() / 2, !effect.blind && effect.keys.size() > 1);
+    const bool may_drop_entry = name == "xclaim" && source_.keeps_deleted_entries_pending();
+    uploader_.add(database_, args, args.size() / 2, may_drop_entry || (!effect.blind && effect.keys.size() > 1));
     note(effect);
-    if (effect.is_unsure) doubt_written(effect);
+    if (effect.is_unsure) hold_written(effect);
     const bool may_empty = !effect.blind && (!command->has(commands::kGrows) || effect.keys.size() > 1);
     if (keys_.shared() && may_empty) probe_for_emptied(effect);
   }
@@ -283,7 +318,7 @@ class Mirror {
         uploader_.tie_next();
       };
       if ((traits & SourceKeys::kHeld) == 0) {
-        written ? precede(std::array{View("DEL"), key}, false) : doubt_written(effect);
+        written ? precede(std::array{View("DEL"), key}, false) : hold_written(effect);
         continue;
       }
       if (traits != SourceKeys::kHeld) precede(std::array{View("EXISTS"), key}, true);
@@ -359,16 +394,11 @@ class Mirror {
   }
 
   void swap_doubts(int one, int other) {
-    std::set<Name> unsure = doubted_;
-    unsure.insert(awaited_.begin(), awaited_.end());
+    std::set<Name> unsure(awaited_.begin(), awaited_.end());
+    for (const auto& [name, since] : doubted_) unsure.insert(name);
     for (const auto& [database, key] : unsure) {
-      if (database == one || database == other) doubted_.insert({{one, key}, {other, key}});
+      if (database == one || database == other) doubted_.insert({{{one, key}, 0}, {{other, key}, 0}});
     }
-  }
-
-  void judge_replies() {
-    uploader_.report_to(
-        [this](int database, resp::Args args, const resp::Value& reply) { judge(database, args, reply); });
   }
 
   // Replies come in the order of their commands, so a probe's doubt is known when its command is judged.
@@ -394,7 +424,8 @@ class Mirror {
     const Effect effect(command, database, args);
     if (failed && effect.keys.empty()) return judge_keyless(command, args, reply.text);
     const auto suspect = [&](const Effect::Key& key) { return is_suspect(Name(key.database, key.name)); };
-    if (failed || std::ranges::any_of(effect.keys, suspect)) doubt_written(effect);
+    const bool has_dropped_entry = command.name == "xclaim" && reply.items.empty();
+    if (failed || has_dropped_entry || std::ranges::any_of(effect.keys, suspect)) doubt_written(effect);
   }
 
   void judge_keyless(const Command& command, resp::Args args, View error) {
@@ -409,7 +440,7 @@ class Mirror {
   void doubt_unknown(resp::Args args) {
     if (!exists(database_)) return;
     const std::vector<Bytes> keys = source_.keys_of(args);
-    for (const Bytes& key : keys) doubt({database_, key, false});
+    for (const Bytes& key : keys) hold({database_, key, false});
     if (keys.empty()) leave_out_command(args, "it cannot be run here");
   }
 
@@ -421,8 +452,23 @@ class Mirror {
 
   void doubt(const Effect::Key& key) {
     if (!exists(key.database)) return;
-    doubted_.emplace(key.database, key.name);
+    doubted_.try_emplace(Name(key.database, key.name), 0);
     if (key.written) keys_.add(key.database, key.name, SourceKeys::kHeld);
+  }
+
+  void hold_written(const Effect& effect) {
+    for (const Effect::Key& key : effect.keys) {
+      if (key.written) hold(key);
+    }
+  }
+
+  // Doubts a key of the present command.
+  void hold(const Effect::Key& key) {
+    doubt(key);
+    if (!is_here(key.database)) return;
+    doubted_[Name(key.database, key.name)] = offset_;
+    if (held_.empty()) held_until_ = errand_.now() + kHoldMax;
+    held_.emplace(key.database, key.name);
   }
 
   void leave_out_command(resp::Args args, View cause) {
@@ -447,6 +493,7 @@ class Mirror {
   Instant claim_checked_ = errand_.now();
   const ImportOptions& options_;
   Source& source_;
+  Bytes bookmark_key_ = bookmark_key_of(uploader_.cluster_id());
   SourceKeys keys_;
   resp::ReplyParser parser_;
   int database_;
@@ -458,12 +505,16 @@ class Mirror {
 
   // Offsets in the source's stream of writes.
   uint64_t offset_;                        // of the next command
+  uint64_t judged_;  // the replies to all before it have been seen
   std::optional<uint64_t> whole_;          // all before it is in the cluster, with no doubt left
   std::optional<uint64_t> round_settles_;  // what that will be when this round is over
 
   std::map<Name, Emptying> emptying_;
-  std::set<Name> doubted_;
-  std::set<Name> awaited_;  // fetched, and not yet replaced
+  std::map<Name, uint64_t> doubted_;  // with the offset of the last command that was held for it, or 0
+  std::multiset<Name> awaited_;       // fetched, and not yet replaced in the cluster
+  std::set<Name> held_;               // for which commands are held, until their replacements have been added
+  Instant held_until_;
+  Instant round_due_ = errand_.now() + kBetweenRoundsMax;
   std::deque<Source::Values> fetched_;
 };
 

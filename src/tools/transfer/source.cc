@@ -79,6 +79,11 @@ Client& Source::in_database(int database) {
   return *client_;
 }
 
+bool Source::keeps_deleted_entries_pending() {
+  if (!client_) in_database(selected_);
+  return !has_expiretime_;
+}
+
 bool Source::is_cut_off() {
   return info_field(in_database(selected_).ask({"INFO", "replication"}), "master_link_status") == "down";
 }
@@ -96,6 +101,7 @@ std::vector<Source::Values> Source::fetch(int database, const std::vector<Bytes>
       resp::encode_request({"DUMP", key}, out);
       resp::encode_request({has_expiretime_ ? "PEXPIRETIME" : "PTTL", key}, out);
     }
+    if (!has_expiretime_) resp::encode_request({"TIME"}, out);
     resp::encode_request({"EXEC"}, out);
   }
   client.send(out);
@@ -107,13 +113,15 @@ std::vector<Source::Values> Source::fetch(int database, const std::vector<Bytes>
 }
 
 Source::Values Source::receive_values(Client& client, int database, std::span<const Bytes> keys) {
-  for (size_t left = 2 + 2 * keys.size(); left > 0; --left) {
+  const size_t answers = 1 + 2 * keys.size() + (has_expiretime_ ? 0 : 1);
+  for (size_t left = 1 + answers; left > 0; --left) {
     const Bytes queued = must(client.receive());
     if (queued.starts_with('-')) fail("{} refused to give keys: {}", address_, parse(queued).text);
   }
   const Bytes bytes = must(client.receive());
   const resp::Value reply = parse(bytes);
-  if (reply.items.size() != 1 + 2 * keys.size()) fail("{} gave too few replies", address_);
+  if (reply.items.size() != answers || (!has_expiretime_ && reply.items.back().items.size() != 2))
+ fail("{} gave too few replies", address_);
   Values fetched{database, offset_in(reply.items[0].text)};
   for (size_t i = 0; i < keys.size(); ++i) {
     for (const resp::Value& answer : std::span(reply.items).subspan(1 + 2 * i, 2)) {
@@ -121,7 +129,7 @@ Source::Values Source::receive_values(Client& client, int database, std::span<co
     }
     Value& value = fetched.values.emplace_back(keys[i], Bytes(reply.items[1 + 2 * i].text));
     const int64_t time = reply.items[2 + 2 * i].number;
-    if (time >= 0) value.deadline = time + (has_expiretime_ ? 0 : errand_.env().loop.wall_ms());
+    if (time >= 0) value.deadline = time + (has_expiretime_ ? 0 : milliseconds_in(reply.items.back().items));
   }
   return fetched;
 }

@@ -28,6 +28,8 @@ class Source {
   bool is_cut_off();  // whether it is a replica that has lost its primary
   uint64_t offset();  // where its stream of writes ends now
 
+  bool keeps_deleted_entries_pending();  // when they are claimed, as Redis did before 7
+
   struct Value {
     Bytes key;
     Bytes payload;  // empty if the key is absent

@@ -55,7 +55,7 @@ Uploader::Uploader(Errand& errand, Destination destination)
       destination_(std::move(destination)),
       id_(fmt::format("import-{:016x}{:016x}", errand.env().loop.entropy(), errand.env().loop.entropy())) {
   // An address that is wrong from the start is told at once, not retried. Only a node that serves knows the limits.
-  bool has_found_node = false;
+  bool has_found_node = !cluster_id().empty();
   for (const Instant since = errand.now();; client_.reset()) {
     client().send({"INFO", "server", "lockstep"});
     const Result<Bytes> info = client().receive();
@@ -63,8 +63,10 @@ Uploader::Uploader(Errand& errand, Destination destination)
     if (info.ok() && info_field(*info, "state").empty()) fail("{} is not a Lockstep node", client().address());
     if (info.ok() && info_field(*info, "state") == "serving") {
       limits_ = Limits::in(*info);
-      if (const std::optional<int64_t> time = parse_integer(info_field(*info, "server_time_usec")))
-        clock_error_ = errand.env().loop.wall_ms() - *time / 1000;
+      destination_.cluster_id = info_field(*info, "cluster_id");
+      started_ = errand.now();
+      start_time_ = parse_integer(info_field(*info, "server_time_usec")).value_or(0) / 1000;
+      read_clock();
       return;
     }
     has_found_node = has_found_node || info.ok();
@@ -76,9 +78,31 @@ Uploader::Uploader(Errand& errand, Destination destination)
   }
 }
 
+// INFO has only the clock of the node's machine, which has to do for a user that may not ask for the TIME.
+void Uploader::read_clock() {
+  const Bytes bytes = ask({"TIME"});
+  const std::vector<resp::Value> time = parse(bytes).items;
+  if (time.size() != 2) return;
+  started_ = errand_.now();
+  start_time_ = milliseconds_in(time);
+}
+
 Client& Uploader::client() {
-  if (!client_) client_.emplace(errand_, destination_.nodes[node_], destination_.login, kSilenceMax);
+  if (!client_) {
+    check_cluster(client_.emplace(errand_, destination_.nodes[node_], destination_.login, kSilenceMax));
+    has_reconnected_ = true;
+  }
   return *client_;
+}
+
+void Uploader::check_cluster(Client& fresh) {
+  if (cluster_id().empty()) return;
+  fresh.send({"INFO", "lockstep"});
+  const Result<Bytes> info = fresh.receive();
+  if (!info.ok() || info_field(*info, "cluster_id") == cluster_id()) return;
+  const Status cause = failure("{} is not a node of cluster {}, with which this import began", fresh.address(), cluster_id());
+  if (!std::exchange(has_met_stranger_, true)) log_warning("{}", message_of(cause));
+  fresh.close(cause);
 }
 
 // Uploaders of one name share an id, and ONCE refuses any number that is far below the highest. The cluster's clock
@@ -87,6 +111,7 @@ Client& Uploader::client() {
 void Uploader::take_over(View name, Purpose purpose) {
   constexpr uint64_t kJumpMin = kNumbersPerMs / 2;
   id_ = fmt::format("import-{:016x}", hash64(name));
+  confirmed_ = 0;
   last_number_ = static_cast<uint64_t>(cluster_time()) * kNumbersPerMs;
   Bytes reply = run_nothing(last_number_);
   for (uint64_t step = kNumbersPerMs; is_used(reply) && last_number_ + step < INT64_MAX / 2; step *= 2)
@@ -193,6 +218,7 @@ std::set<Bytes, std::less<>> Uploader::scan(int database, Visitor<void(View key)
 
 std::optional<Result<Bytes>> Uploader::scan_once(int database, Visitor<void(View key)> visit, Instant& progressed) {
   Client scanner(errand_, client().address(), destination_.login, kSilenceMax);
+  check_cluster(scanner);
   scanner.send({"SELECT", IntegerText(database).view()});
   Result<Bytes> selected = scanner.receive();
   if (!selected.ok() || selected->starts_with('-')) return selected;
@@ -234,7 +260,12 @@ void Uploader::add(int database, resp::Args args, size_t elements, bool watched)
   }
   gathered_bytes_ += encoded.size();
   gathered_elements_ += elements + 1;
-  gathered_.push_back({bond, database, watched, std::move(encoded)});
+  gathered_.push_back({bond, database, watched, std::move(encoded), is_reported_});
+}
+
+void Uploader::then(std::function<void()> task) {
+  std::vector<Command>& last = gathered_.empty() ? in_flight_ : gathered_;
+  last.empty() ? task() : last.back().then.push_back(std::move(task));
 }
 
 void Uploader::note_parted(Bond bond) {
@@ -294,8 +325,24 @@ void Uploader::retry_or_fail(const Result<Bytes>& reply, Instant since) {
   errand_.sleep(kRetryAfter);
 }
 
-// EXEC's reply; or, if that only says that a command was not queued, the reason why not.
 Bytes Uploader::outcome(Commands commands, Attempt attempt) {
+  Bytes reply = await_outcome(commands, attempt);
+  if (std::exchange(has_reconnected_, false) && confirmed_ != 0) expect_history();
+  if (reply.starts_with('*')) confirmed_ = attempt.number;
+  return reply;
+}
+
+// A rebuild or a recovery of the log may have given up writes that were confirmed. Their numbers are then free again.
+void Uploader::expect_history() {
+  Command other{.bond = Bond::kNone, .database = 0, .watched = false};
+  resp::encode_request({"SELECT", "0"}, other.encoded);
+  const Commands probe(&other, 1);
+  if (await_outcome(probe, send(probe, confirmed_)).starts_with('*'))
+    fail("the cluster has lost writes of this import, as a rebuild of its log may. Run it again with --flush or --replace");
+}
+
+// EXEC's reply; or, if that only says that a command was not queued, the reason why not.
+Bytes Uploader::await_outcome(Commands commands, Attempt attempt) {
   bool in_doubt = false;
   for (const Instant since = errand_.now();; attempt = send(commands, attempt.number)) {
     Result<Bytes> reply = Bytes();
@@ -348,12 +395,16 @@ void Uploader::settle(Commands commands, Attempt attempt) {
 }
 
 void Uploader::report(const Command& command, const resp::Value& reply) {
-  if (command.may_miss_key && reply.text == commands::kNoSuchKey) return;
-  if (reply.type != resp::Type::kError && !command.watched) return;
-  const std::vector<View> args = arguments_of(command.encoded);
-  if (report_) return report_(command.database, args, reply);
-  fail("the cluster refused {} {}: {}", args[0],
-       quoted(args[std::min<size_t>(args[0] == "LOCKSTEP" ? 2 : 1, args.size() - 1)]), reply.text);
+  const bool is_excused = command.may_miss_key && reply.text == commands::kNoSuchKey;
+  if (!is_excused && (reply.type == resp::Type::kError || command.watched)) {
+    const std::vector<View> args = arguments_of(command.encoded);
+    if (!report_ || !command.is_reported) {
+      fail("the cluster refused {} {}: {}", args[0],
+           quoted(args[std::min<size_t>(args[0] == "LOCKSTEP" ? 2 : 1, args.size() - 1)]), reply.text);
+    }
+    report_(command.database, args, reply);
+  }
+  for (const std::function<void()>& task : command.then) task();
 }
 
 }  // namespace lockstep::transfer

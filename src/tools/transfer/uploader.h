@@ -13,6 +13,7 @@ namespace lockstep::transfer {
 struct Destination {
   std::vector<Bytes> nodes;
   Login login;
+  Bytes cluster_id;  // once it is known. An address can come to lead to another cluster, such as a restored one
 
   // The index of the node to try after that one. A cluster port's MOVED names it, and it is added if need be.
   size_t node_after(size_t current, View reply);
@@ -44,6 +45,9 @@ class Uploader {
     add(database, resp::Args(args), elements, watched);
   }
   void finish();  // waits until all has been applied
+  // Is called once all that has been added is applied and reported. It must not call the uploader.
+  void then(std::function<void()> task);
+  void set_reported(bool is_reported) { is_reported_ = is_reported; }  // or else a failure of later commands throws
 
   // The commands between these are applied at once, unless the cluster cannot take them so.
   void begin_whole() { whole_ = true; }
@@ -51,11 +55,13 @@ class Uploader {
     whole_ = false;
     next_bond_ = Bond::kNone;
   }
+  void join_next() { next_bond_ = gathered_.empty() ? Bond::kNone : Bond::kWhole; }  // to those that are not sent yet
   void tie_next() { next_bond_ = Bond::kTied; }  // to the last command: both are applied at once, or both fail
   void excuse_missing_key() { gathered_.back().may_miss_key = true; }  // is no failure of the command just added
 
   const Limits& limits() const { return limits_; }  // as they were at the start
-  UnixMs cluster_time() const { return errand_.env().loop.wall_ms() - clock_error_; }
+  const Bytes& cluster_id() const { return destination_.cluster_id; }
+  UnixMs cluster_time() const { return start_time_ + (errand_.now() - started_) / 1ms; }  // by which keys expire
 
   uint64_t count_keys();
   bool may_scan();  // a user with rules may not
@@ -71,7 +77,9 @@ class Uploader {
     int database;
     bool watched;
     Bytes encoded;
+    bool is_reported = true;
     bool may_miss_key = false;
+    std::vector<std::function<void()>> then;
   };
   using Commands = std::span<const Command>;
   struct Attempt {
@@ -89,22 +97,31 @@ class Uploader {
   Attempt send(Commands commands, uint64_t number);
   void settle(Commands commands, Attempt attempt);
   Bytes outcome(Commands commands, Attempt attempt);
+  Bytes await_outcome(Commands commands, Attempt attempt);
+  void expect_history();
   Bytes run_nothing(uint64_t number) { return outcome({}, send({}, number)); }
   bool withdraw(uint64_t number);
   void report(const Command& command, const resp::Value& reply);
   void retry_or_fail(const Result<Bytes>& reply, Instant since);
   Client& client();
+  void check_cluster(Client& fresh);  // closes it unless it leads there
+  void read_clock();
 
   Errand& errand_;
   Destination destination_;
   Report report_;
   Bytes id_;
   Limits limits_;
-  UnixMs clock_error_ = 0;  // of this machine, by the cluster's
+  Instant started_;
+  UnixMs start_time_ = 0;
   uint64_t last_number_ = 0;
+  uint64_t confirmed_ = 0;  // the last number that is known to have run
+  bool has_reconnected_ = false;
+  bool has_met_stranger_ = false;
   size_t node_ = 0;
   std::optional<Client> client_;
 
+  bool is_reported_ = true;
   bool whole_ = false;
   Bond next_bond_ = Bond::kNone;
   bool has_parted_ = false;
