@@ -1,6 +1,7 @@
 """The Helm chart is valid, and its pods make a cluster. `make chart-test` installs Helm, and names it in HELM."""
 
 import os
+import shutil
 import subprocess
 import sys
 
@@ -62,6 +63,19 @@ def test_an_operation_to_skip_keeps_its_last_zero(tmp_path, capfd):
     with pytest.raises(subprocess.CalledProcessError):
         files("-f", tmp_path / "values.yaml")
     assert "in quotes" in capfd.readouterr().err
+
+
+@needs_helm
+@pytest.mark.parametrize(
+    "name, status, forms", [("game-form", {}, True), ("game-form-2", {"succeeded": 1}, False), ("other-form", {}, False)]
+)
+def test_an_upgrade_forms_the_cluster_only_if_the_install_has_failed_to(tmp_path, name, status, forms):
+    """A value stands in for the Jobs that Helm would look up."""
+    form = shutil.copytree(CHART, tmp_path / "chart") / "templates/form.yaml"
+    form.write_text(form.read_text().replace('(lookup "batch/v1" "Job" .Release.Namespace "").items', ".Values.jobs"))
+    (tmp_path / "jobs.yaml").write_text(yaml.dump({"jobs": [{"metadata": {"name": name}, "status": status}]}))
+    rendered = helm("template", "game", tmp_path / "chart", "--is-upgrade", "-f", tmp_path / "jobs.yaml")
+    assert ("name: game-form" in rendered) == forms
 
 
 @needs_helm
