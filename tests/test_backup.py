@@ -704,16 +704,17 @@ def test_a_following_backup_that_was_damaged_is_no_success(make_cluster, tmp_pat
         assert "can restore" not in follower.output()
 
 
-def test_a_following_backup_outlasts_one_bad_read(make_cluster, tmp_path):
+@pytest.mark.parametrize("files", ["*.table", "*.log"])
+def test_a_following_backup_outlasts_one_bad_read(make_cluster, tmp_path, files):
     cluster, backup = make_cluster(logs=1, nodes=1), tmp_path / "backup"
     cluster.client()("SET", "gold", 1)
     with following(cluster, backup) as follower:
         wait_until(lambda: "following" in follower.output())
-        path = max(backup.rglob("*.table"))
-        saved = path.read_bytes()
-        path.write_bytes(bytes([saved[0] ^ 1]) + saved[1:])
-        wait_until(lambda: "checking it again" in follower.output() or not follower.running)
-        path.write_bytes(saved)
+        with max(backup.rglob(files)).open("r+b", buffering=0) as file:
+            first = file.read(1)
+            os.pwrite(file.fileno(), bytes([first[0] ^ 1]), 0)
+            wait_until(lambda: "checking it again" in follower.output() or not follower.running)
+            os.pwrite(file.fileno(), first, 0)
         assert follower.running and follower.stop() == 0, follower.output()
 
 

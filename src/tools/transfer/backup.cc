@@ -174,18 +174,20 @@ void follow_log(Origin& origin, const Bytes& directory, const Archive& archive, 
   const std::vector<Bytes> snapshot_files = must(errand.env().disk.list(archive.snapshot_directory()));
   errand.stop_gently();
   log_info("following the log; the backup has {}", archive.describe());
-  std::optional<Check> reading(std::in_place, errand, directory);
+  std::optional<Check> reading;
   std::optional<Instant> failing_since;
   while (!errand.asked_to_stop()) {
     recorder.record_for(kBetweenCommits);
-    archive.check_presence(snapshot_files);
-    if (reading->has_failed() && !failing_since) {
-      log_warning("the backup could not be read back whole; checking it again");
-      failing_since = errand.now();
+    try {
+      archive.check_presence(snapshot_files);
+      if (reading && reading->has_passed()) failing_since.reset();
+      if (!reading || errand.now() >= reading->next_due()) reading.emplace(errand, directory);
+    } catch (const Failed&) {
+      if (!failing_since) log_warning("the backup could not be read back whole; checking it again");
+      failing_since = failing_since.value_or(errand.now());
+      if (errand.now() - *failing_since >= kRecheckFor) throw;
+      if (reading && reading->has_failed()) reading.reset();
     }
-    if (reading->has_failed() && errand.now() - *failing_since < kRecheckFor) reading.emplace(errand, directory);
-    if (reading->has_passed()) failing_since.reset();
-    if (errand.now() >= reading->next_due()) reading.emplace(errand, directory);
     if (!failing_since) recorder.report(origin);
   }
   // The log may be down, and then this is the last word on how far the backup reaches.
