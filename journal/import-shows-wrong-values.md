@@ -15,7 +15,7 @@ The command was sent at once, and its key was replaced in a later transaction, a
 A command whose result is in doubt before it is sent is held back with those behind it, and goes in one transaction with the fetched value. Fetches also begin once a second, level or not.
 
 [The first attempt](import-splits-transactions.md) took a key for sound as soon as its replacement was gathered, so a doubt could fail to spread to a copy of it. Now it stays suspect until the replacement's own reply, which comes after all earlier ones.
-At that moment the doubts of earlier commands are void too, which spares a second fetch.
+At that moment the doubts of earlier commands are void too, which spares a second fetch. That was wrong for a name that the replacement leaves alone, with `--replace`: a random test on Valkey found a renamed key left behind, before the fix landed (`test_a_name_is_emptied_that_only_the_source_could_rename`).
 
 A hold ends after half a second, or when a batch is full. Without those bounds, a source that stores a `SORT` under a new name all the time would be held for ever. Leaving such a command out instead was considered: it would part transactions whose local result is right, as it nearly always is.
 

@@ -209,6 +209,16 @@ def test_a_fetched_value_arrives_with_its_transaction(make_cluster, redis_server
     assert [0, "SET", "first", "1"] in write and [0, "RPUSH", "names", ""] in write[-2:]
 
 
+def test_a_name_is_emptied_that_only_the_source_could_rename(redis_server, client, following):
+    source = redis_server.client()
+    run(client, "SADD foreign 1")
+    run(source, "RPUSH list 1; SADD taken 1")
+    with following(redis_server, "--replace") as importer:
+        run(source, "MULTI; SUNIONSTORE taken foreign; SORT list STORE sorted; RENAMENX sorted taken; EXEC")
+        cut_over(importer)
+    assert sorted(client("STRICT", "KEYS", "*")) == [b"foreign", b"list", b"taken"]
+
+
 def test_keys_in_doubt_are_fetched_behind_a_source_that_never_pauses(make_cluster, redis_server, tmp_path):
     cluster, source = make_cluster(logs=1, nodes=1), redis_server.client()
     gate = Gate(cluster.nodes[0].port)

@@ -51,10 +51,10 @@ class Client final : private io::Socket::Handler {
   Instant heard_;
 };
 
-bool is_passing(View reply);               // an error that the same request may not get later, or at another node
-resp::Value parse(View reply);             // of a whole reply, into which it points
-View info_field(View info, View name);     // empty if there is none
+bool is_passing(View reply);            // an error that the same request may not get later, or at another node
+resp::Value parse(View reply);          // of a whole reply, into which it points
+View info_field(View info, View name);  // empty if there is none
 UnixMs milliseconds_in(std::span<const resp::Value> time);  // of the two items of TIME's reply
-int64_t number_in(View field, View name);  // of INFO, such as `keys=5,expires=2`; or 0
+int64_t number_in(View field, View name);                   // of INFO, such as `keys=5,expires=2`; or 0
 
 }  // namespace lockstep::transfer

@@ -3,8 +3,8 @@
 // *probe*, which asks at the same instant whether it is still there. If not, the key is in *doubt*; so are the keys of
 // a command that failed, cannot be run here, or names a key that was left out or is in doubt. A key in doubt is fetched
 // whole, together with the source's offset at that moment, and replaced when the stream of writes has reached exactly
-// that offset. Where a doubt is known before the command is sent, that command and those behind it are *held* back for a
-// moment, so that the cluster applies them together with the replacement, and readers see no wrong value.
+// that offset. Where a doubt is known before the command is sent, that command and those behind it are *held* back for
+// a moment, so that the cluster applies them together with the replacement, and readers see no wrong value.
 #include "tools/transfer/mirror.h"
 
 #include "common/base/logging.h"
@@ -163,15 +163,17 @@ class Mirror {
       if (!held_.empty()) uploader_.join_next();
     }
     uploader_.set_reported(false);  // if a replacement fails, another would too
-    std::vector<Name> names;
+    std::vector<std::pair<Name, uint64_t>> exact_as_of;
     for (const Source::Value& value : fetched.values) {
+      // Such a name is left alone, but a reply may yet show that a value of the source's has stayed under it.
+      const bool is_spared = value.payload.empty() && !keys_.holds(fetched.database, value.key);
       replace(fetched.database, value);
-      names.emplace_back(fetched.database, value.key);
+      exact_as_of.emplace_back(Name(fetched.database, value.key), is_spared ? 0 : fetched.offset);
     }
     uploader_.set_reported(true);
     if (!in_transaction_) uploader_.end_whole();
-    uploader_.then([this, names = std::move(names), offset = fetched.offset] {
-      for (const Name& name : names) {
+    uploader_.then([this, exact_as_of = std::move(exact_as_of)] {
+      for (const auto& [name, offset] : exact_as_of) {
         awaited_.erase(awaited_.find(name));
         if (const auto found = doubted_.find(name); found != doubted_.end() && found->second < offset) doubted_.erase(found);
       }
@@ -505,7 +507,7 @@ class Mirror {
 
   // Offsets in the source's stream of writes.
   uint64_t offset_;                        // of the next command
-  uint64_t judged_;  // the replies to all before it have been seen
+  uint64_t judged_;                        // the replies to all before it have been seen
   std::optional<uint64_t> whole_;          // all before it is in the cluster, with no doubt left
   std::optional<uint64_t> round_settles_;  // what that will be when this round is over
 

@@ -121,7 +121,7 @@ Source::Values Source::receive_values(Client& client, int database, std::span<co
   const Bytes bytes = must(client.receive());
   const resp::Value reply = parse(bytes);
   if (reply.items.size() != answers || (!has_expiretime_ && reply.items.back().items.size() != 2))
- fail("{} gave too few replies", address_);
+    fail("{} gave too few replies", address_);
   Values fetched{database, offset_in(reply.items[0].text)};
   for (size_t i = 0; i < keys.size(); ++i) {
     for (const resp::Value& answer : std::span(reply.items).subspan(1 + 2 * i, 2)) {

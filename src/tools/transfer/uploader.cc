@@ -100,7 +100,8 @@ void Uploader::check_cluster(Client& fresh) {
   fresh.send({"INFO", "lockstep"});
   const Result<Bytes> info = fresh.receive();
   if (!info.ok() || info_field(*info, "cluster_id") == cluster_id()) return;
-  const Status cause = failure("{} is not a node of cluster {}, with which this import began", fresh.address(), cluster_id());
+  const Status cause =
+      failure("{} is not a node of cluster {}, with which this import began", fresh.address(), cluster_id());
   if (!std::exchange(has_met_stranger_, true)) log_warning("{}", message_of(cause));
   fresh.close(cause);
 }
@@ -338,7 +339,9 @@ void Uploader::expect_history() {
   resp::encode_request({"SELECT", "0"}, other.encoded);
   const Commands probe(&other, 1);
   if (await_outcome(probe, send(probe, confirmed_)).starts_with('*'))
-    fail("the cluster has lost writes of this import, as a rebuild of its log may. Run it again with --flush or --replace");
+    fail(
+        "the cluster has lost writes of this import, as a rebuild of its log may. Run it again with --flush or "
+        "--replace");
 }
 
 // EXEC's reply; or, if that only says that a command was not queued, the reason why not.
