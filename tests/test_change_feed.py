@@ -46,7 +46,10 @@ def test_random_commands_have_the_same_effect_in_redis(cluster, redis_server, tm
             in_target = comparable(target)
             del in_target[0, redis_server.client()("KEYS", "lockstep:export:*")[0]]
             assert in_target == comparable(cluster.client(strict=True))
+        assert "compared" not in export.output()
+        redis_server.client()("DEL", "nothing")  # so that it compares every key
         finish(export)
+        assert "will be compared" in export.output() and "could not be compared" not in export.output()
     with feed(cluster, tmp_path, "all", "--from", 0) as changes:
         await_output(changes, '"round","7"')
         finish(changes)

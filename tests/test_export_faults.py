@@ -9,6 +9,7 @@ from contextlib import suppress
 
 import pytest
 
+from datasets import contents, fill
 from exporting import await_output, exporter, feed, finish, without_bookmark
 from harness import Error, RedisServer, free_port, wait_until
 from harness.certificates import make_certificate
@@ -213,6 +214,35 @@ def test_a_target_whose_keys_were_deleted_is_no_success(make_cluster, server, tm
         await_output(export, "following")
         assert server.client()("DEL", "gold") == 1
         assert export.stop() == 1 and "lacks at least 1" in export.output()
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        "SET number:0 1",
+        "PERSIST compressible",
+        "LSET list:300 150 other",
+        "ZINCRBY zset:edges 1 d",
+        "XGROUP SETID stream:3 idle $",
+        "RENAME set:3 stray",
+        "SET stray 1",
+    ],
+)
+def test_nor_is_one_whose_values_were_changed(make_cluster, server, tmp_path, change):
+    cluster = make_cluster(logs=1, nodes=1)
+    fill(cluster.client(), 300)
+    with exporter(cluster, server.address, tmp_path) as export:
+        await_output(export, "following")
+        finish(export)
+        assert "compared" not in export.output()
+        server.client()(*change.split())
+        changed = contents(server.client())
+        for run in 2, 3:
+            export.start()
+            await_output(export, "following", run)
+            assert export.stop() == (change != "SET stray 1"), export.output()
+    assert export.output().count("differ from the cluster's") == (0 if change == "SET stray 1" else 2)
+    assert without_bookmark(server.client()).items() <= changed.items()
 
 
 @pytest.mark.parametrize("keeps_policy", [False, True])

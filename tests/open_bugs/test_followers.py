@@ -45,13 +45,3 @@ def test_a_feed_keeps_to_its_memory(make_cluster, tmp_path):
         await_output(changes, '"last"')
         peak_kb = int(Path(f"/proc/{changes.pid}/status").read_text().split("VmHWM:")[1].split()[0])
         expect(peak_kb <= 64 << 10, f"{peak_kb} kB")
-
-
-@open_bug("An export does not see a value that another client has changed in its target", steady=True)
-def test_a_target_with_a_changed_value_is_no_success(make_cluster, redis_server, tmp_path):
-    cluster = make_cluster(logs=1, nodes=1)
-    insist(cluster.nodes[0], "SET", "gold", 1)
-    with exporter(cluster, redis_server.address, tmp_path) as export:
-        await_output(export, "following")
-        redis_server.client()("SET", "gold", 2)
-        expect(export.stop() != 0 or redis_server.client()("GET", "gold") == b"1", export.output())

@@ -288,6 +288,7 @@ std::vector<machine::Figure> Node::figures() const {
                      {"lockstep", "snapshot_bytes_sent", copy_->donor().bytes_sent(), true},
                      {"lockstep", "audits_agreed", copy_->audits_agreed(), true},
                      {"lockstep", "applied_operations", applier.counters().operations, true},
+                     {"lockstep", "applied_writes", applier.counters().writes, true},
                      {"lockstep", "scouted_operations", applier.counters().prepared, true},
                      {"lockstep", "dry_runs", applier.counters().dry_runs, true},
                      {"lockstep", "rehearsals", applier.counters().rehearsals, true},

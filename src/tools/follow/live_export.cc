@@ -38,11 +38,12 @@ struct Progress {
   int staged_in = -1;             // the database that has the staging key, if any has
   Vitals vitals;                  // the target's, from before any write past `exact` was sent
   size_t skips = SIZE_MAX;        // how many operations up to `entry` were left out, if that is known
+  OtherWriters others;
 
   Bytes note() const {
-    return fmt::format("{} {} {} {} {} {} {} {} {} {} {} {} {}", exact, entry.position, entry.term.epoch,
+    return fmt::format("{} {} {} {} {} {} {} {} {} {} {} {} {} {} {} {}", exact, entry.position, entry.term.epoch,
                        entry.term.round, version, commands_of_next, staged_in, vitals.evicted_keys, vitals.run,
-                       int{vitals.may_evict}, vitals.sets, vitals.failed_writes, skips);
+                       int{vitals.may_evict}, vitals.sets, vitals.failed_writes, skips, others.run, others.writes, static_cast<int>(others.sign));
   }
   static std::optional<Progress> parse(const Bytes& note) {
     Progress read;
@@ -53,6 +54,9 @@ struct Progress {
     if (!is_of_first_format) in >> read.staged_in >> read.vitals.evicted_keys;
     if (!in.eof()) in >> read.vitals.run >> read.vitals.may_evict >> read.vitals.sets >> read.vitals.failed_writes;
     if (!in.eof()) in >> read.skips;
+    int sign = 0;
+    if (!in.eof()) in >> read.others.run >> read.others.writes >> sign;
+    read.others.sign = static_cast<OtherWriters::Sign>(sign);
     if (is_of_first_format && read.commands_of_next > 0)  // it counted a write's commands another way
       fail("an export of release 0.5.0 stopped in the middle of a write. Let that release send the rest of it first");
     return in ? std::optional(read) : std::nullopt;
@@ -96,15 +100,7 @@ class LiveExport {
 
   void finish(Position end) {
     while (position() < std::max(end, sent_->entry.position)) step();
-    int64_t missing = 0;
-    do {
-      missing = count_missing_keys(target_, repair(), kKeysScannedAtEndMax);
-      send_gathered();
-      read_vitals();
-    } while (has_doubts());
-    if (missing > 0)
-      fail("{} lacks at least {} of the cluster's keys. Let nobody else write there, empty it, and run this again",
-           target_.address(), missing);
+    while (!settle()) continue;
     fmt::print("{} has every write up to position {}\n", target_.address(), position());
     follower_.save();
   }
@@ -136,6 +132,7 @@ class LiveExport {
     if (follower_.skips_up_to(sent_->entry.position).size() > sent_->skips)
       fail("{} has the effect of an operation that is now skipped. Empty it, and run this again", target_.address());
     vitals_ = sent_->vitals;
+    others_ = sent_->others;
     earlier_failures_ = read_vitals();
     if (sent_->staged_in < 0 || sent_->commands_of_next > 0) return;
     gather({{sent_->staged_in, {"DEL", target_.staging_key()}}});  // of a repair, which begins anew
@@ -155,6 +152,7 @@ class LiveExport {
     const Position present = position();
     for (; follower_.applied() < present; follower_.save_if_due()) follower_.wait();
     const Copy copy = follower_.copy();
+    others_ = target_.other_writers();
     read_vitals();
     if (!target_.was_empty()) gather({{.words = {"FLUSHALL"}}});  // of what an interrupted copy has left
     if (target_.has_libraries()) gather({{.words = {"FUNCTION", "FLUSH"}}});
@@ -188,7 +186,39 @@ class LiveExport {
     }
     if (vitals_.counts_anew_since(before))
       gap_ = std::max(gap_, before.may_evict || vitals_.may_evict ? Gap::kMayHaveEvicted : Gap::kUnwatched);
+    const bool was_alone = others_.sign == OtherWriters::Sign::kNone;
+    others_.note(target_.other_writers());
+    if (was_alone && others_.sign != OtherWriters::Sign::kNone)
+      log_warning("another client may have written to {}, so every key will be compared at the end", target_.address());
     return target_.is_standby() ? Failures::kOfLibraries : vitals_.failures_since(before);
+  }
+
+  // Returns whether no key is in doubt any more, and then fails unless the target is known to have them all.
+  bool settle() {
+    const Copy copy = repair();
+    const int64_t missing = count_missing_keys(target_, copy, kKeysScannedAtEndMax);
+    send_gathered();
+    read_vitals();
+    if (has_doubts()) return false;
+    if (missing > 0)
+      fail("{} lacks at least {} of the cluster's keys. Let nobody else write there, empty it, and run this again",
+           target_.address(), missing);
+    if (others_.sign != OtherWriters::Sign::kNone) expect_equal_values(copy);
+    return true;
+  }
+
+  // What differs is not overwritten, since the application may have moved there.
+  void expect_equal_values(const Copy& copy) {
+    const Differences found = compare_values(errand_, target_, copy);
+    if (found.changed > 0 || (found.unread > 0 && others_.sign == OtherWriters::Sign::kSeen)) {
+      send_gathered();
+      fail("{} of the keys in {} {}, such as {}. Let nobody else write there, empty it, and run this again",
+           found.changed > 0 ? found.changed : found.unread, target_.address(),
+           found.changed > 0 ? "differ from the cluster's" : "may have been changed, and cannot be compared", quoted(View(found.first)));
+    }
+    if (found.unread > 0) log_warning("{} keys could not be compared, such as {}", found.unread, quoted(View(found.first)));
+    others_.sign = OtherWriters::Sign::kNone;
+    send_gathered();
   }
 
   bool has_doubts() const { return !stale_.empty() || !unconfirmed_.empty() || gap_ != Gap::kNone; }
@@ -330,6 +360,7 @@ class LiveExport {
       after->commands_of_next = last.goes_on ? after->commands_of_next + batch.size() : 0;
       if (!last.goes_on) after->version = last.version;
     }
+    if (after) after->others = others_;
     if (after) after->skips = follower_.skips_up_to(after->entry.position).size();
     const Result<Target::Outcome> outcome = target_.run(batch, staging, after ? after->note() : Bytes(kCopying), retry);
     if (!outcome.ok() && !absl::IsAborted(outcome.status())) read_vitals();  // it may have evicted first
@@ -389,6 +420,7 @@ class LiveExport {
   StaleKeys stale_;
   StaleKeys unconfirmed_;  // a write to them has failed unseen only if somebody else has given them another type
   Vitals vitals_;
+  OtherWriters others_;
   Gap gap_ = Gap::kNone;
   Failures earlier_failures_ = Failures::kAtLimits;  // among the writes of the run before this one
   std::optional<Staging::Key> staged_;

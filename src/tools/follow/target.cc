@@ -19,6 +19,7 @@ constexpr Duration kStalenessMax = 2s;    // of what a Lockstep node shows
 constexpr auto kErrorsOfSize = std::to_array<View>(
     {"-ERR request too large", "-ERR too much work", "-ERR transaction too large", "-OOM one command"});
 constexpr size_t kUnsentBytesMax = 4 * kMiB;  // of a write that is too large to be in memory
+constexpr char kAfterCount = '+';
 constexpr size_t kOwn = SIZE_MAX;
 constexpr size_t kOwnRename = SIZE_MAX - 1;
 
@@ -43,8 +44,10 @@ class Transaction {
     add(command.database, args_, place);
     rename_if_finished(place + 1);
   }
-  void finish(View bookmark) {
-    add_own({"SET", key_, bookmark});
+  // The bookmark also gets the count of the exports' writes, up to its own. A standby counts a transaction as one.
+  void finish(View bookmark, int64_t& own_writes, bool is_for_standby) {
+    own_writes += 1 + (is_for_standby ? 0 : writes_);
+    add_own({"SET", key_, fmt::format("{}{}{}", own_writes, kAfterCount, bookmark)});
     add_own({"TIME"});
     encode_request({"EXEC"}, requests);
   }
@@ -67,6 +70,7 @@ class Transaction {
       places.push_back(kOwn);
     }
     encode_request(args, requests);
+    writes_ += Vitals::is_counted(commands::lookup(args)) ? 1 : 0;
     places.push_back(place);
   }
 
@@ -75,6 +79,7 @@ class Transaction {
   const Staging& staging_;
   bool for_redis_;
   int selected_ = 0;
+  int64_t writes_ = 0;
   std::vector<View> args_;
 };
 
@@ -184,6 +189,39 @@ Vitals Target::vitals() {
   return is_standby() ? Vitals() : Vitals::in(ask({"INFO", "server", "memory", "stats", "commandstats"}));
 }
 
+OtherWriters Target::other_writers() {
+  const Bytes info = ask({"INFO", "server", is_standby() ? "lockstep" : "commandstats"});
+  const Vitals counts = Vitals::in(info);
+  const int64_t writes = is_standby() ? parse_integer(transfer::info_field(info, "applied_writes")).value_or(0) : counts.writes;
+  return {.run = writes == 0 ? 0 : counts.run, .writes = writes - own_writes_};
+}
+
+std::vector<std::optional<Target::Dump>> Target::dumps_of(int database, std::span<const Bytes> keys) {
+  if (keys.empty()) return {};
+  Bytes requests;
+  encode_request({"SELECT", IntegerText(database).view()}, requests);
+  for (const Bytes& key : keys) {
+    for (const View question : {"DUMP", "PEXPIRETIME"})
+      is_standby() ? encode_request({"STRICT", question, key}, requests) : encode_request({question, key}, requests);
+  }
+  encode_request({"SELECT", "0"}, requests);
+  encode_request({"TIME"}, requests);
+  std::optional<std::vector<Bytes>> replies;
+  while (!replies) replies = exchange(requests, 2 * keys.size() + 3);
+  failing_since_.reset();
+  const std::vector<resp::Value> time = parse(replies->back()).items;
+  std::vector<std::optional<Dump>> dumps(keys.size());
+  if (time.size() != 2 || is_error(replies->front())) return dumps;
+  time_ = transfer::milliseconds_in(time) + 1;
+  for (size_t index = 0; index < keys.size(); ++index) {
+    const std::span answers = std::span(*replies).subspan(1 + 2 * index, 2);
+    if (std::ranges::any_of(answers, is_error)) continue;
+    const UnixMs deadline = parse(answers[1]).number;
+    dumps[index] = {Bytes(parse(answers[0]).text), deadline < 0 ? std::nullopt : std::optional(deadline)};
+  }
+  return dumps;
+}
+
 bool Target::has_libraries() { return !parse(ask({"FUNCTION", "LIST"})).items.empty(); }
 
 std::vector<Bytes> Target::types_of(std::span<const Staging::Key> keys) {
@@ -242,7 +280,14 @@ std::optional<Bytes> Target::watch() {
   if (!replies) return std::nullopt;
   if (const auto error = std::ranges::find_if(*replies, is_error); error != replies->end())
     fail("{} refused to watch and read {}: {}", address(), key_, quoted(parse(*error).text));
-  return watched_ = parse(replies->back()).text;
+  note_watched(parse(replies->back()).text);
+  return watched_;
+}
+
+void Target::note_watched(View value) {
+  const size_t mark = value.substr(0, value.find(' ')).find(kAfterCount);
+  own_writes_ = mark == View::npos ? 0 : parse_integer(value.substr(0, mark)).value_or(0);
+  watched_ = value.substr(mark + 1);
 }
 
 // A transaction goes on after a SELECT that fails, and would write to another database.
@@ -289,10 +334,11 @@ std::optional<Result<Target::Outcome>> Target::transact(Batch batch, const Stagi
     if (!replies) return std::nullopt;
     return refusal_of(*std::ranges::find_if(*replies, is_error));
   }
-  transaction.finish(bookmark);
+  int64_t own_writes = own_writes_;
+  transaction.finish(bookmark, own_writes, is_standby());
   encode_watch(key_, transaction.requests);  // for the next one
   const size_t steps = transaction.places.size();
-  if (send_up_to(steps + 4)) watched_ = parse(replies->back()).text;
+  if (send_up_to(steps + 4)) note_watched(parse(replies->back()).text);
   if (!replies) return std::nullopt;
   if (const auto error = std::ranges::find_if(*replies, is_error); error < replies->end() - 2)
     return refusal_of(*error);
@@ -301,6 +347,7 @@ std::optional<Result<Target::Outcome>> Target::transact(Batch batch, const Stagi
     return reconnect(failure("{} discards this export's transactions", address()));
 
   failing_since_.reset();
+  own_writes_ = own_writes;
   if (batch.size() > 0) node_silence_max_ = kNodeSilenceMax;
   time_ = transfer::milliseconds_in(results.back().items) + 1;
   Outcome outcome;

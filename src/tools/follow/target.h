@@ -38,10 +38,16 @@ class Target {
   bool is_standby() const { return !standby_id_.empty(); }
   const Bytes& bookmark_key() const { return key_; }
   Vitals vitals();  // none for a standby, whose nodes each count for themselves and evict nothing
+  OtherWriters other_writers();  // as of now, with no sign
   Bytes keyspace() { return ask({"INFO", "server", "keyspace"}); }  // and its time
   std::vector<Bytes> types_of(std::span<const Staging::Key> keys);
+  struct Dump {
+    Bytes payload;  // empty if the key is absent
+    std::optional<UnixMs> deadline;
+  };
+  std::vector<std::optional<Dump>> dumps_of(int database, std::span<const Bytes> keys);  // none for one that it refuses
   bool has_libraries();                                // a user that may not list them has none
-  UnixMs time() const { return time_; }                // by its own clock, no earlier than the last transaction
+  UnixMs time() const { return time_; }  // by its own clock, no earlier than the last transaction or dump
   Duration round_trip() const { return round_trip_; }  // the shortest so far
   const Bytes& address() const { return destination_.nodes[current_]; }
 
@@ -49,6 +55,7 @@ class Target {
   // These give nothing after a passing fault.
   std::optional<std::vector<Bytes>> exchange(View requests, size_t count);
   std::optional<Bytes> watch();  // the bookmark, which is empty if there is none
+  void note_watched(View value);
   std::optional<Status> check_database(int database);
   std::optional<Result<Outcome>> transact(Batch batch, const Staging& staging, const Bytes& bookmark);
   std::optional<Result<Outcome>> refusal_of(const Bytes& error);
@@ -72,6 +79,7 @@ class Target {
   bool was_empty_ = false;
   bool has_been_full_ = false;
   Bytes bookmark_;
+  int64_t own_writes_ = 0;  // that the target has counted of exports, as of the bookmark that was last read or written
   std::optional<Bytes> watched_;  // what the key held when this connection began to watch it
   int checked_database_ = 0;      // the highest that this connection has found
   UnixMs time_ = 0;

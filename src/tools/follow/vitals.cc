@@ -3,7 +3,6 @@
 #include <ranges>
 
 #include "common/base/numbers.h"
-#include "node/commands/command.h"
 #include "tools/transfer/client.h"
 
 namespace lockstep::follow {
@@ -23,11 +22,26 @@ Vitals Vitals::in(View info) {
     const View line(part.begin(), part.end());
     if (!line.starts_with(kPrefix)) continue;
     const commands::Command* command = commands::find_command(line.substr(0, line.find(':')).substr(kPrefix.size()));
-    // An export sends no scripts, and a reader's EVALSHA often fails.
-    if (command != nullptr && command->has(commands::kWrite) && !command->name.starts_with("eval"))
-      vitals.failed_writes += number_in(line, "failed_calls");
+    if (!is_counted(command)) continue;
+    vitals.writes += number_in(line, "calls");
+    vitals.failed_writes += number_in(line, "failed_calls");
   }
   return vitals;
+}
+
+bool Vitals::is_counted(const commands::Command* command) {
+  return command != nullptr && command->has(commands::kWrite) && !command->name.starts_with("eval") &&
+         !command->name.starts_with("fcall");
+}
+
+void OtherWriters::note(const OtherWriters& reading) {
+  if (run == 0 || reading.run != run || reading.writes < writes) {
+    sign = std::max(sign, Sign::kUnwatched);
+  } else if (reading.writes > writes) {
+    sign = Sign::kSeen;
+  }
+  run = reading.run;
+  writes = reading.writes;
 }
 
 bool Vitals::counts_anew_since(const Vitals& earlier) const {

@@ -1,7 +1,7 @@
-// What a Redis or Valkey has counted since its start. Two readings tell an export what it has not seen between them.
+// What a target has counted since its start. Two readings tell an export what it has not seen between them.
 #pragma once
 
-#include "common/base/bytes.h"
+#include "node/commands/command.h"
 
 namespace lockstep::follow {
 
@@ -16,6 +16,9 @@ enum class Failures : uint8_t {
 struct Vitals {
   static Vitals in(View info);  // INFO server memory stats commandstats
 
+  // Whether its calls count as writes. Those of a script count by themselves, and a reader's EVALSHA often fails.
+  static bool is_counted(const commands::Command* command);
+
   bool is_known() const { return evicted_keys >= 0; }
   bool counts_anew_since(const Vitals& earlier) const;  // after a restart, a failover or CONFIG RESETSTAT
   bool has_evicted_since(const Vitals& earlier) const;
@@ -25,7 +28,20 @@ struct Vitals {
   uint64_t run = 0;  // a hash of the process's id, or 0 if that is not known
   bool may_evict = false;
   int64_t sets = 0;  // calls of SET, which each transaction of an export makes for its bookmark, and no reader does
+  int64_t writes = 0;
   int64_t failed_writes = 0;
+};
+
+// Whether anybody but an export writes to its target. The target counts all writes, and the bookmark those of exports,
+// so the difference stays the same until somebody does.
+struct OtherWriters {
+  enum class Sign : uint8_t { kNone, kUnwatched, kSeen };
+
+  void note(const OtherWriters& reading);
+
+  uint64_t run = 0;  // as in Vitals; 0 if the target has not told its count
+  int64_t writes = 0;
+  Sign sign = Sign::kNone;  // the worst so far
 };
 
 }  // namespace lockstep::follow

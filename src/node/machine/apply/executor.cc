@@ -274,6 +274,7 @@ bool Executor::settle(QueuedOperation& first, const Operation& operation) {
   const Request& request = operation.request;
   if (operation.kind == Kind::kRequest) replay_.on_outcome(first, request, outcome_);
   const Charge cost = charge(first, request, *ran_in_, outcome_, outcome_.bounced && needs_checkpoint(), state_);
+  if (operation.kind == Kind::kRequest && !outcome_.bounced && outcome_.changed_bytes > 0) ++counters_.writes;
   if (request.terms) changed_in_entry_ += outcome_.changed_bytes;
   const bool is_owed_reply = first.is_owed_reply();
   if (state_.catalog.behaviour >= 4) follow_watches(first, request);
