@@ -437,3 +437,16 @@ def test_changes_go_on_only_if_they_had_not_printed_what_is_now_skipped(make_clu
     with feed(cluster, tmp_path, "resumed", "--skip", spot, "--from", position) as changes:
         wait_until(lambda: lines_of(changes) or not changes.running)
         assert ("is now skipped" in changes.output()) == had_it == (not lines_of(changes))
+
+
+def test_changes_start_from_what_only_one_replica_retains(make_cluster, tmp_path):
+    cluster = make_cluster(form=False, nodes=1, log_flags=["--retain", "4mb"])
+    cluster.logs[0].command += ["--retain", "1gb"]
+    cluster.form()
+    lockstep("replica", "lead", cluster.logs[1].address, *cluster.admin_flags, check=True)
+    wait_until(lambda: cluster.client().ask("SET", "early", 1) == "OK")
+    trim_past(cluster, 10)
+    for run in range(5):
+        shutil.rmtree(tmp_path / "follower", ignore_errors=True)
+        with feed(cluster, tmp_path, f"feed-{run}", "--from", 0) as changes:
+            await_output(changes, '"early"')

@@ -17,6 +17,7 @@ void Backfill::fetch(Position from) {
   if (from == from_) return;
   cancel();
   from_ = from;
+  trimmed_.clear();
   request();
 }
 
@@ -65,7 +66,7 @@ void Backfill::on_hung_up(ServiceCall& /*call*/, const Status& cause) {
   if (denials_ >= self_.replicas.size()) listener_.on_denied(cause);
 }
 
-void Backfill::on_reply(ServiceCall& /*call*/, FromService reply, Slice bulk) {
+void Backfill::on_reply(ServiceCall& call, FromService reply, Slice bulk) {
   if (const auto* dismissed = std::get_if<Dismissed>(&reply)) {
     // One replica may itself be of another history. A member hears them all, in the lobby.
     if (dismissed->cause == Dismissed::Cause::kForked && self_.joined()) return try_another();
@@ -80,6 +81,8 @@ void Backfill::on_reply(ServiceCall& /*call*/, FromService reply, Slice bulk) {
     return;
   }
   if (from_ < history->first) {
+    // Another replica may retain more, so all are asked in turn. A member has no need of that: it can copy a node.
+    if (!self_.joined() && trimmed_.emplace(call.replica()).second) return try_another();
     from_ = 0;
     return listener_.on_gone(*history);
   }

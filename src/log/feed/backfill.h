@@ -1,6 +1,8 @@
 // Reads committed entries from the replicas, a batch at a time, for a reader that the tree's stream has left behind.
 #pragma once
 
+#include <set>
+
 #include "log/feed/identity.h"
 #include "log/feed/service_call.h"
 
@@ -44,6 +46,7 @@ class Backfill final : private ServiceCall::Listener {
   size_t turn_;
   size_t failures_ = 0;
   size_t denials_ = 0;  // in a row
+  std::set<Address> trimmed_;  // the replicas that no longer have `from_`
 };
 
 // Asks every replica for donors until it has some. The leader's answer is preferred.

@@ -175,7 +175,8 @@ class Mirror {
     uploader_.then([this, exact_as_of = std::move(exact_as_of)] {
       for (const auto& [name, offset] : exact_as_of) {
         awaited_.erase(awaited_.find(name));
-        if (const auto found = doubted_.find(name); found != doubted_.end() && found->second < offset) doubted_.erase(found);
+        if (const auto found = doubted_.find(name); found != doubted_.end() && found->second < offset)
+          doubted_.erase(found);
       }
     });
   }

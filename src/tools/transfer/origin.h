@@ -18,7 +18,7 @@ struct Origin {
     ClusterId cluster = 0;
     Position commit = 0;  // no write acknowledged before the call is past it, as a majority has confirmed
     UnixMs time = 0;      // by the leader's clock
-    Position first = 0;   // the oldest that is retained
+    Position first = 0;   // the oldest that any replica retains
     uint64_t log_bytes = 0;
     uint64_t retain_bytes = 0;
     std::vector<raft::Stamp> rebuilds;  // see raft::Membership
