@@ -12,9 +12,8 @@ After a move to the standby, its export to the emptied first cluster exited with
 
 ## The fix
 
-A `SET` from the log counts, since that shows an export at work. That alone let a mistaken reverse export go on. So a bookmark in the copy counts too if it is the only key, as it is in the standby of an empty cluster.
-If the standby has other keys, only the earlier of two opposite exports ends, at the later one's first bookmark.
-So that it deletes nothing then, a first copy sends no `FLUSHALL` to a target that it has just found empty.
+A `SET` from the log counts, since that shows an export at work. That alone let a mistaken reverse export go on. [A later fix](reverse-export-ends-the-right-one.md) decides which of the two ends.
+A first copy sends no `FLUSHALL` to a target that it has just found empty.
 
 ## Test
 

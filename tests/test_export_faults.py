@@ -297,18 +297,25 @@ def test_nor_by_way_of_one_that_has_keys_of_its_own(pair, tmp_path):
     with exporter(one, addresses(other), tmp_path) as out:
         await_output(out, "following")
         write(other.client(), "SET", "stray", 1)
-        gate = Gate(one.nodes[0].port)
+        with exporter(other, addresses(one), tmp_path, "back") as back:
+            assert back.wait(30) == 1 and "writes would go round" in back.output()
+        assert one.client()("DBSIZE") == 0
+        await_target(one.client(), other.client())
 
-        def write_before_the_copy(transaction):
-            if one.client()("DBSIZE") == 1:  # the bookmark
-                write(one.client(), "SET", "order", "paid")
-            return PASS
 
-        gate.judge = write_before_the_copy
-        with exporter(other, gate.address, tmp_path, "back") as back:
-            assert out.wait(30) == 1 and "writes would go round" in out.output()
-            wait_until(lambda: "following" in back.output() or not back.running, "the copy")
-    assert one.client()("GET", "order") == b"paid"
+def test_a_first_copy_deletes_nothing_in_a_target_that_was_empty(pair, tmp_path):
+    cluster, standby = pair()
+    gate = Gate(standby.nodes[0].port)
+
+    def write_before_the_copy(transaction):
+        if standby.client()("DBSIZE") == 1:  # the bookmark
+            write(standby.client(), "SET", "order", "paid")
+        return PASS
+
+    gate.judge = write_before_the_copy
+    with exporter(cluster, gate.address, tmp_path) as export:
+        await_output(export, "following")
+    assert standby.client()("GET", "order") == b"paid"
 
 
 def test_a_former_standby_is_exported_back(pair, tmp_path):

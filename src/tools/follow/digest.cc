@@ -35,7 +35,8 @@ class Digest final : public rdb::Discard {
   void group(const rdb::Group& group) override {
     const uint64_t name = hash64(group.name);
     add(hash64(bytes_of(group.progress.last_delivered), name));
-    for (const streams::Pending& pending : group.pending) add(hash64(bytes_of(pending.id), hash64(pending.consumer, name)));
+    for (const streams::Pending& pending : group.pending)
+      add(hash64(bytes_of(pending.id), hash64(pending.consumer, name)));
   }
 
   uint64_t finish() {

@@ -168,6 +168,10 @@ class KeySpeller {
 
 }  // namespace
 
+bool has_key(const Copy& copy, int database, View key) {
+  return must(copy.records->get(store::Key::of(copy.state.catalog.databases[database].keys, key))).has_value();
+}
+
 void scan(const Copy& copy, store::Space space, Visitor<void(View name, View record)> visit) {
   must(copy.records->scan(space, 0, [&](const store::Key& key, View record) {
     if (key.space == space) visit(key.name, record);

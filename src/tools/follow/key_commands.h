@@ -12,6 +12,7 @@ uint64_t spell_all(const Copy& copy, TakePart take);  // for an empty server; wi
 void spell_libraries(const Copy& copy, TakePart take);
 void spell_key(const Copy& copy, int database, View key, TakePart take);  // replaces or deletes what is there
 
+bool has_key(const Copy& copy, int database, View key);
 void scan(const Copy& copy, store::Space space, Visitor<void(View name, View record)> visit);
 
 }  // namespace lockstep::follow

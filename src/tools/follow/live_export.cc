@@ -43,7 +43,8 @@ struct Progress {
   Bytes note() const {
     return fmt::format("{} {} {} {} {} {} {} {} {} {} {} {} {} {} {} {}", exact, entry.position, entry.term.epoch,
                        entry.term.round, version, commands_of_next, staged_in, vitals.evicted_keys, vitals.run,
-                       int{vitals.may_evict}, vitals.sets, vitals.failed_writes, skips, others.run, others.writes, static_cast<int>(others.sign));
+                       int{vitals.may_evict}, vitals.sets, vitals.failed_writes, skips, others.run, others.writes,
+                       static_cast<int>(others.sign));
   }
   static std::optional<Progress> parse(const Bytes& note) {
     Progress read;
@@ -118,10 +119,25 @@ class LiveExport {
   // Whether the target has forgotten its counts, and with them any evictions since they were last read.
   enum class Gap : uint8_t { kNone, kUnwatched, kMayHaveEvicted };
 
-  // An export that is following is not ended before this one knows that it can go on from there.
+  // An export that is following is not ended before this one knows that it can go on from there. Nor is a standby
+  // written to before it is known not to be exported here, which would end that export.
   std::optional<Progress> find_progress() {
-    const std::optional<Progress> progress = Progress::parse(target_.last_note());
-    return progress ? progress : take_over();
+    const Bytes note = target_.last_note();
+    if (const std::optional<Progress> progress = Progress::parse(note)) return progress;
+    if (!note.empty() || !target_.is_standby()) return take_over();
+    target_.expect_empty();
+    return std::nullopt;
+  }
+
+  // An export from the target has left its bookmark here, and writes it every second if it still runs.
+  void watch_for_loop() {
+    if (!has_key(follower_.copy(), 0, target_.reverse_key())) return;
+    for (const Instant end = errand_.now() + 3 * kBetweenBookmarks; errand_.now() < end; follower_.save_if_due()) {
+      follower_.wait();
+      while (const std::optional<Follower::Applied> applied = follower_.next()) {
+        for (const Effects::Write& write : applied->writes) target_.expect_no_loop({&write, 0, write.size()});
+      }
+    }
   }
 
   void resume() {
@@ -151,6 +167,10 @@ class LiveExport {
   void copy_all() {
     const Position present = position();
     for (; follower_.applied() < present; follower_.save_if_due()) follower_.wait();
+    if (!target_.is_taken()) {
+      watch_for_loop();
+      if (take_over()) fail("another export has begun to follow into {}. To end it, run this again", target_.address());
+    }
     const Copy copy = follower_.copy();
     others_ = target_.other_writers();
     read_vitals();
@@ -162,8 +182,6 @@ class LiveExport {
       ++parts;
       errand_.progress([&] { return fmt::format("copying to {}: about {} keys", target_.address(), parts); });
     });
-    // A cluster to which the empty target is being exported has that export's bookmark, and no other key.
-    if (keys == 1) target_.expect_no_loop({&gathered_, 0, gathered_.size()});
     send_gathered();
     while (has_doubts()) send_stale(copy);
     while (follower_.next(copy.state.position)) continue;
@@ -214,9 +232,11 @@ class LiveExport {
       send_gathered();
       fail("{} of the keys in {} {}, such as {}. Let nobody else write there, empty it, and run this again",
            found.changed > 0 ? found.changed : found.unread, target_.address(),
-           found.changed > 0 ? "differ from the cluster's" : "may have been changed, and cannot be compared", quoted(View(found.first)));
+           found.changed > 0 ? "differ from the cluster's" : "may have been changed, and cannot be compared",
+           quoted(View(found.first)));
     }
-    if (found.unread > 0) log_warning("{} keys could not be compared, such as {}", found.unread, quoted(View(found.first)));
+    if (found.unread > 0)
+      log_warning("{} keys could not be compared, such as {}", found.unread, quoted(View(found.first)));
     others_.sign = OtherWriters::Sign::kNone;
     send_gathered();
   }

@@ -130,6 +130,11 @@ Bytes Target::last_note() {
   }
 }
 
+void Target::expect_empty() {
+  while (!watch() || !is_known_empty()) continue;
+  watched_.reset();
+}
+
 Bytes Target::take_over(View first_note) {
   while (true) {
     const std::optional<Bytes> found = watch();
@@ -152,9 +157,11 @@ void Target::condemn(View note) {
   while (!exchange(request, 1)) continue;
 }
 
+Bytes Target::reverse_key() const { return transfer::bookmark_key_of(standby_id_); }
+
 void Target::expect_no_loop(Batch logged) const {
   if (!is_standby()) return;
-  const Bytes key_of_reverse = transfer::bookmark_key_of(standby_id_);
+  const Bytes key_of_reverse = reverse_key();
   logged.each([&](const keyspace::Effects::Command& command, size_t /*place*/) {
     if (command.words[0] == "SET" && command.words[1] == key_of_reverse)
       fail(
@@ -192,7 +199,8 @@ Vitals Target::vitals() {
 OtherWriters Target::other_writers() {
   const Bytes info = ask({"INFO", "server", is_standby() ? "lockstep" : "commandstats"});
   const Vitals counts = Vitals::in(info);
-  const int64_t writes = is_standby() ? parse_integer(transfer::info_field(info, "applied_writes")).value_or(0) : counts.writes;
+  const int64_t writes =
+      is_standby() ? parse_integer(transfer::info_field(info, "applied_writes")).value_or(0) : counts.writes;
   return {.run = writes == 0 ? 0 : counts.run, .writes = writes - own_writes_};
 }
 
@@ -371,12 +379,16 @@ bool Target::connect() {
   const Bytes& info = replies->front();
   if (is_error(info)) fail("{} refused INFO: {}", address(), quoted(parse(info).text));
   const View server = transfer::info_field(info, "server_name");
+  if (server == "lockstep" && transfer::info_field(info, "state") != "serving") {  // it may not know its cluster yet
+    reconnect(failure("{} does not serve", address()));
+    return false;
+  }
   is_redis_ = server != "lockstep" && server != "valkey";
   standby_id_ = server == "lockstep" ? transfer::info_field(info, "cluster_id") : View();
   if (!is_standby() && transfer::info_field(info, "cluster_enabled") == "1")
     fail("{} is in cluster mode. Give --to a server that is not", address());
   may_admit_ = is_standby() && parse_integer(transfer::info_field(info, "behaviour_version")).value_or(0) >= 5;
-  if (transfer::bookmark_key_of(standby_id_) == key_)
+  if (reverse_key() == key_)
     fail("{} is a node of the cluster that is being exported. Give --to another server", address());
   return true;
 }

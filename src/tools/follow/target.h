@@ -23,6 +23,7 @@ class Target {
   Target(transfer::Errand& errand, transfer::Destination destination, ClusterId source);
 
   Bytes last_note();  // empty if there is none
+  void expect_empty();
   // Ends any other export from this source, and returns the last note. If there is none, the target must be empty, and
   // gets `first_note`.
   Bytes take_over(View first_note);
@@ -33,11 +34,13 @@ class Target {
   // Fails if these writes are by an export from the target. A bookmark in a copy may be of one that ended long ago.
   void expect_no_loop(Batch logged) const;
 
+  bool is_taken() const { return !bookmark_.empty(); }
   bool was_empty() const { return was_empty_; }  // when this run took over
   Bytes staging_key() const { return key_ + ":staged"; }
   bool is_standby() const { return !standby_id_.empty(); }
   const Bytes& bookmark_key() const { return key_; }
-  Vitals vitals();  // none for a standby, whose nodes each count for themselves and evict nothing
+  Bytes reverse_key() const;  // the bookmark of an export from a standby
+  Vitals vitals();               // none for a standby, whose nodes each count for themselves and evict nothing
   OtherWriters other_writers();  // as of now, with no sign
   Bytes keyspace() { return ask({"INFO", "server", "keyspace"}); }  // and its time
   std::vector<Bytes> types_of(std::span<const Staging::Key> keys);
@@ -47,7 +50,7 @@ class Target {
   };
   std::vector<std::optional<Dump>> dumps_of(int database, std::span<const Bytes> keys);  // none for one that it refuses
   bool has_libraries();                                // a user that may not list them has none
-  UnixMs time() const { return time_; }  // by its own clock, no earlier than the last transaction or dump
+  UnixMs time() const { return time_; }                // by its own clock, no earlier than the last transaction or dump
   Duration round_trip() const { return round_trip_; }  // the shortest so far
   const Bytes& address() const { return destination_.nodes[current_]; }
 
