@@ -13,6 +13,8 @@ Valkey 9.1 and the newest Redis dropped that byte (valkey-io/valkey pull request
 **Writing cannot be mended.** A stream has no form but listpacks, a string of that length has one encoding there, and the trailer's first byte would have to be both 0 and 0x7f. Lockstep writes the old form, which all earlier servers read,
 and docs/migration.md says so. Other types are written without listpacks.
 
+Valkey 9.1.0 on its default settings took such a payload, and crashed in the `XRANGE` that followed (`test_valkey_takes_a_stream_with_a_string_of_any_length`, which is expected to fail).
+
 **Test.** `Dump.ElementsOfTheSizesThatValkey91PacksDifferentlyAreTakenInBothForms`.
 
 **Wrong guess.** We first suspected stream ids that lie over 2^63 apart. They are fine.

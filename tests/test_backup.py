@@ -710,9 +710,12 @@ def test_a_following_backup_outlasts_one_bad_read(make_cluster, tmp_path, files)
     cluster.client()("SET", "gold", 1)
     with following(cluster, backup) as follower:
         wait_until(lambda: "following" in follower.output())
-        with max(backup.rglob(files)).open("r+b", buffering=0) as file:
-            first = file.read(1)
-            os.pwrite(file.fileno(), bytes([first[0] ^ 1]), 0)
+        cluster.client()("SET", "gems", 1)
+        path = wait_until(lambda: max((path for path in backup.rglob(files) if path.stat().st_size), default=None))
+        time.sleep(0 if files == "*.table" else 1)  # until the backup lists those entries
+        with path.open("r+b", buffering=0) as file:
+            first = file.read(32)
+            os.pwrite(file.fileno(), bytes(len(first)), 0)
             wait_until(lambda: "checking it again" in follower.output() or not follower.running)
             os.pwrite(file.fileno(), first, 0)
         assert follower.running and follower.stop() == 0, follower.output()

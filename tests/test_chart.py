@@ -67,7 +67,8 @@ def test_an_operation_to_skip_keeps_its_last_zero(tmp_path, capfd):
 
 @needs_helm
 @pytest.mark.parametrize(
-    "name, status, forms", [("game-form", {}, True), ("game-form-2", {"succeeded": 1}, False), ("other-form", {}, False)]
+    "name, status, forms",
+    [("game-form", {}, True), ("game-form-2", {"succeeded": 1}, False), ("other-form", {}, False)],
 )
 def test_an_upgrade_forms_the_cluster_only_if_the_install_has_failed_to(tmp_path, name, status, forms):
     """A value stands in for the Jobs that Helm would look up."""

@@ -1,10 +1,15 @@
 """The change feed and exports resume where they can, and show nothing wrong."""
 
 import time
+from contextlib import suppress
 from pathlib import Path
 
 from exporting import await_output, exporter, feed, lines_of, trim_past
-from harness import wait_until
+import pytest
+
+from harness import PROGRAM, ROOT, Process, RedisServer, lockstep, wait_until
+from harness.counting import Counting
+from test_export_faults import LOSE_REPLY, PASS, Gate
 
 from . import expect, open_bug
 from .clients import ask, insist, settle
@@ -45,3 +50,65 @@ def test_a_feed_keeps_to_its_memory(make_cluster, tmp_path):
         await_output(changes, '"last"')
         peak_kb = int(Path(f"/proc/{changes.pid}/status").read_text().split("VmHWM:")[1].split()[0])
         expect(peak_kb <= 64 << 10, f"{peak_kb} kB")
+
+
+@open_bug("An export sends large keys again whole if its target forgets its counts just as a reply is lost", steady=True)
+def test_a_lost_reply_and_a_reset_cost_no_copy_of_a_string(make_cluster, redis_server, tmp_path):
+    cluster, gate, later = make_cluster(logs=1, nodes=1), Gate(redis_server.port), []
+    insist(cluster.nodes[0], "SET", "names", "veteran")
+
+    def lose_reply(transaction):
+        if b"newcomer" not in transaction:
+            return PASS
+        redis_server.client()("CONFIG", "RESETSTAT")  # as a restart does
+        gate.judge = lambda transaction: later.append(bytes(transaction)) or PASS
+        return LOSE_REPLY
+
+    with exporter(cluster, gate.address, tmp_path) as export:
+        await_output(export, "following")
+        gate.judge = lose_reply
+        insist(cluster.nodes[0], "APPEND", "names", "newcomer")
+        assert export.stop() == 0 and later
+    expect(b"veteran" not in b"".join(later), "it was sent again")
+
+
+@open_bug("A backup lacks the last writes while all nodes and a replica are down", rare=True)
+def test_a_backup_needs_no_node_and_only_a_majority_of_replicas(make_cluster, tmp_path):
+    cluster = make_cluster(nodes=1)
+    command = [PROGRAM, "backup", *cluster.admin_flags, "--dir", tmp_path / "backup"]
+    lockstep(*command[1:], check=True)
+    next(log for log in cluster.logs if log is not cluster.leader()).kill()
+    with Counting(lambda _: cluster.client()):
+        cluster.nodes[0].kill()
+    with Process(command, tmp_path / "backup.log") as backup:
+        wait_until(lambda: not backup.running or "only while a data node" in backup.output())
+        expect(not backup.running and backup.wait() == 0, backup.output())
+
+
+@open_bug("Valkey 9.1 cannot read an exported stream that has a string of 16,378 bytes", steady=True)
+def test_valkey_takes_a_stream_with_a_string_of_any_length(shared_cluster, client, tmp_path, monkeypatch):
+    if not (valkey := ROOT / "build/valkey/bin/valkey-server").exists():
+        pytest.skip("`make valkey-test` installs Valkey")
+    monkeypatch.setenv("REDIS_SERVER", str(valkey))
+    with RedisServer(tmp_path) as server:
+
+        def arrives(length):
+            client("XADD", length, "*", "field", "x" * length)
+            asked = [("RESTORE", length, 0, client("DUMP", length)), ("XRANGE", length, "-", "+")]
+            with suppress(OSError):
+                return server.client().pipeline(asked) == ["OK", client(*asked[1])]
+
+        assert arrives(16_377)
+        expect(arrives(16_378), "it was refused, or Valkey has crashed")
+
+
+@open_bug("An exported library does something else on Redis if it has 200 locals and compares `_G` with itself", steady=True)
+def test_an_exported_library_has_one_table_of_globals(make_cluster, tmp_path):
+    cluster = make_cluster(logs=1, nodes=1)
+    library = "#!lua name=same\n" + "".join(f"local v{number} " for number in range(200))
+    library += "redis.register_function('same', function() return _G == _G and 1 or 0 end)"
+    insist(cluster.nodes[0], "FUNCTION", "LOAD", library)
+    assert insist(cluster.nodes[0], "FCALL", "same", 0) == 1
+    lockstep("export", *cluster.admin_flags, "--to", tmp_path / "dump.rdb", check=True)
+    with RedisServer(tmp_path) as server:
+        expect(server.client()("FCALL", "same", 0) == 1, "they differ")
