@@ -13,7 +13,7 @@ It only counted the target's keys.
 ## The fix
 
 The bookmark now carries how many writes exports have made there. Redis and Valkey tell how many all clients have made, in `INFO commandstats`, and a standby in `applied_writes`.
-If the difference grows, or the count begins anew, the export reads every key with `DUMP` at its end, and compares a digest that does not depend on encodings. A difference ends it with 1.
+If the difference grows, or the count begins anew, the export reads every key at its end. A small value is dumped, and compared by a digest that does not depend on encodings. One of over 1 MB is read in pieces, since a standby may refuse its dump. A difference ends it with 1.
 
 | option | verdict |
 | --- | --- |
@@ -23,10 +23,10 @@ If the difference grows, or the count begins anew, the export reads every key wi
 | **Compare if in doubt** | Chosen |
 
 Not compared: function libraries, a HyperLogLog's bytes, a stream's idle times and delivery counts, what expires within a second, and keys that only the target has. Nor does it count a write by a command that Lockstep does not know.
-If the target refuses `DUMP` for a key, that is a failure if another writer was seen, and a warning after a mere restart.
+If the target refuses to give a key, that is a failure if another writer was seen, and a warning after a mere restart.
 
-The cost: after a target's restart or failover, a change of the standby's node, or a resumed export of 0.5.0, the cut-over takes a whole read. The export holds one key's whole value in memory for it.
+The cost: after a target's restart or failover, a change of the standby's node, or a resumed export of 0.5.0, the cut-over takes a whole read. A stream is dumped whatever its size, and the export holds that in memory.
 
 ## Test
 
-`test_nor_is_one_whose_values_were_changed`. `test_random_commands_have_the_same_effect_in_redis` checks that an export by itself causes no comparison, and that one finds equal data equal.
+`test_nor_is_one_whose_values_were_changed` and `test_large_values_are_compared_without_a_dump`. `test_random_commands_have_the_same_effect_in_redis` checks that an export by itself causes no comparison, and that one finds equal data equal.

@@ -245,6 +245,38 @@ def test_nor_is_one_whose_values_were_changed(make_cluster, server, tmp_path, ch
     assert without_bookmark(server.client()).items() <= changed.items()
 
 
+def test_large_values_are_compared_without_a_dump(make_cluster, server, tmp_path):
+    cluster, target = make_cluster(logs=1, nodes=1), server.client()
+    words = [b"%d" % number + b"x" * 300 for number in range(5000)]
+    changes = [
+        ("LSET", "list", 4000, "other"),
+        ("SADD", "set", "other"),
+        ("HSET", "hash", words[0], ""),
+        ("ZINCRBY", "zset", 0.5, words[1]),
+        ("SETBIT", "bits", 10_000_000, 1),
+    ]
+    cluster.client().pipeline(
+        [
+            ("RPUSH", "list", *words),
+            ("SADD", "set", *words),
+            ("HSET", "hash", *(word for field in words for word in (field, 1))),
+            ("ZADD", "zset", "-inf", "last", *(word for member in words for word in (random.random(), member))),
+            ("SETBIT", "bits", 200_000_000, 1),
+            ("EXPIRE", "list", 3600),
+        ]
+    )
+    with exporter(cluster, server.address, tmp_path) as export:
+        await_output(export, "following")
+        target("SET", "stray", 1)
+        finish(export)
+        assert "will be compared" in export.output()
+        target.pipeline(changes)
+        export.start()
+        await_output(export, "following", 2)
+        assert export.stop() == 1 and "5 of the keys" in export.output()
+    assert b"cmdstat_dump" not in target("INFO", "commandstats")
+
+
 @pytest.mark.parametrize("keeps_policy", [False, True])
 def test_a_target_that_evicted_and_restarted_gets_its_keys_again(make_cluster, tmp_path, keeps_policy):
     cluster, policy = make_cluster(logs=1, nodes=1), ["--maxmemory", "1gb", "--maxmemory-policy", "volatile-lru"]

@@ -52,7 +52,9 @@ def test_a_feed_keeps_to_its_memory(make_cluster, tmp_path):
         expect(peak_kb <= 64 << 10, f"{peak_kb} kB")
 
 
-@open_bug("An export sends large keys again whole if its target forgets its counts just as a reply is lost", steady=True)
+@open_bug(
+    "An export sends large keys again whole if its target forgets its counts just as a reply is lost", steady=True
+)
 def test_a_lost_reply_and_a_reset_cost_no_copy_of_a_string(make_cluster, redis_server, tmp_path):
     cluster, gate, later = make_cluster(logs=1, nodes=1), Gate(redis_server.port), []
     insist(cluster.nodes[0], "SET", "names", "veteran")
@@ -102,7 +104,9 @@ def test_valkey_takes_a_stream_with_a_string_of_any_length(shared_cluster, clien
         expect(arrives(16_378), "it was refused, or Valkey has crashed")
 
 
-@open_bug("An exported library does something else on Redis if it has 200 locals and compares `_G` with itself", steady=True)
+@open_bug(
+    "An exported library does something else on Redis if it has 200 locals and compares `_G` with itself", steady=True
+)
 def test_an_exported_library_has_one_table_of_globals(make_cluster, tmp_path):
     cluster = make_cluster(logs=1, nodes=1)
     library = "#!lua name=same\n" + "".join(f"local v{number} " for number in range(200))

@@ -45,7 +45,7 @@ class Backfill final : private ServiceCall::Listener {
   std::optional<Duration> quickest_;  // of this call's replies
   size_t turn_;
   size_t failures_ = 0;
-  size_t denials_ = 0;  // in a row
+  size_t denials_ = 0;         // in a row
   std::set<Address> trimmed_;  // the replicas that no longer have `from_`
 };
 

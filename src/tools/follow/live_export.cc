@@ -4,6 +4,7 @@
 
 #include "common/base/logging.h"
 #include "tools/follow/comparison.h"
+#include "tools/follow/differences.h"
 #include "tools/follow/key_commands.h"
 #include "tools/follow/stale_keys.h"
 #include "tools/follow/target.h"

@@ -204,45 +204,36 @@ OtherWriters Target::other_writers() {
   return {.run = writes == 0 ? 0 : counts.run, .writes = writes - own_writes_};
 }
 
-std::vector<std::optional<Target::Dump>> Target::dumps_of(int database, std::span<const Bytes> keys) {
-  if (keys.empty()) return {};
+std::vector<Bytes> Target::answers_to(int database, std::span<const Question> questions) {
+  if (questions.empty()) return {};
   Bytes requests;
   encode_request({"SELECT", IntegerText(database).view()}, requests);
-  for (const Bytes& key : keys) {
-    for (const View question : {"DUMP", "PEXPIRETIME"})
-      is_standby() ? encode_request({"STRICT", question, key}, requests) : encode_request({question, key}, requests);
+  for (const Question& question : questions) {
+    std::vector<View> args(question.begin(), question.end());
+    if (is_standby()) args.insert(args.begin(), "STRICT");
+    encode_request(args, requests);
   }
   encode_request({"SELECT", "0"}, requests);
   encode_request({"TIME"}, requests);
   std::optional<std::vector<Bytes>> replies;
-  while (!replies) replies = exchange(requests, 2 * keys.size() + 3);
+  while (!replies) replies = exchange(requests, questions.size() + 3);
   failing_since_.reset();
-  const std::vector<resp::Value> time = parse(replies->back()).items;
-  std::vector<std::optional<Dump>> dumps(keys.size());
-  if (time.size() != 2 || is_error(replies->front())) return dumps;
-  time_ = transfer::milliseconds_in(time) + 1;
-  for (size_t index = 0; index < keys.size(); ++index) {
-    const std::span answers = std::span(*replies).subspan(1 + 2 * index, 2);
-    if (std::ranges::any_of(answers, is_error)) continue;
-    const UnixMs deadline = parse(answers[1]).number;
-    dumps[index] = {Bytes(parse(answers[0]).text), deadline < 0 ? std::nullopt : std::optional(deadline)};
-  }
-  return dumps;
+  if (is_error(replies->front())) fail("{} refused to select database {}", address(), database);
+  if (const std::vector<resp::Value> time = parse(replies->back()).items; time.size() == 2)
+    time_ = transfer::milliseconds_in(time) + 1;
+  return {std::make_move_iterator(replies->begin() + 1), std::make_move_iterator(replies->end() - 2)};
 }
 
 bool Target::has_libraries() { return !parse(ask({"FUNCTION", "LIST"})).items.empty(); }
 
 std::vector<Bytes> Target::types_of(std::span<const Staging::Key> keys) {
-  Bytes requests;
-  for (const auto& [database, key] : keys) {
-    encode_request({"SELECT", IntegerText(database).view()}, requests);
-    is_standby() ? encode_request({"STRICT", "TYPE", key}, requests) : encode_request({"TYPE", key}, requests);
+  std::vector<Bytes> types;
+  for (auto next = keys.begin(); next != keys.end();) {
+    const int database = next->first;
+    std::vector<Question> questions;
+    for (; next != keys.end() && next->first == database; ++next) questions.push_back({"TYPE", next->second});
+    for (const Bytes& answer : answers_to(database, questions)) types.emplace_back(parse(answer).text);
   }
-  encode_request({"SELECT", "0"}, requests);
-  std::optional<std::vector<Bytes>> replies;
-  while (!replies) replies = exchange(requests, 2 * keys.size() + 1);
-  std::vector<Bytes> types(keys.size());
-  for (size_t index = 0; index < keys.size(); ++index) types[index] = parse((*replies)[2 * index + 1]).text;
   return types;
 }
 

@@ -39,18 +39,15 @@ class Target {
   Bytes staging_key() const { return key_ + ":staged"; }
   bool is_standby() const { return !standby_id_.empty(); }
   const Bytes& bookmark_key() const { return key_; }
-  Bytes reverse_key() const;  // the bookmark of an export from a standby
+  Bytes reverse_key() const;     // the bookmark of an export from a standby
   Vitals vitals();               // none for a standby, whose nodes each count for themselves and evict nothing
   OtherWriters other_writers();  // as of now, with no sign
   Bytes keyspace() { return ask({"INFO", "server", "keyspace"}); }  // and its time
   std::vector<Bytes> types_of(std::span<const Staging::Key> keys);
-  struct Dump {
-    Bytes payload;  // empty if the key is absent
-    std::optional<UnixMs> deadline;
-  };
-  std::vector<std::optional<Dump>> dumps_of(int database, std::span<const Bytes> keys);  // none for one that it refuses
+  using Question = std::vector<Bytes>;  // a command that only reads
+  std::vector<Bytes> answers_to(int database, std::span<const Question> questions);  // any may be an error
   bool has_libraries();                                // a user that may not list them has none
-  UnixMs time() const { return time_; }                // by its own clock, no earlier than the last transaction or dump
+  UnixMs time() const { return time_; }                // by its own clock, no earlier than the last transaction or answer
   Duration round_trip() const { return round_trip_; }  // the shortest so far
   const Bytes& address() const { return destination_.nodes[current_]; }
 

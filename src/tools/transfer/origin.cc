@@ -72,7 +72,7 @@ Origin::Head Origin::Head::of(const log::Standing& leader, const log::Survey& su
     if (log::is_followed(leader, knowing)) known = std::max(known, time);
   }
   return {leader.cluster,  leader.last.position, leader.wall_time,
-          longest->first,    longest->log_bytes,     leader.retain_bytes,
+          longest->first,  longest->log_bytes,   leader.retain_bytes,
           leader.rebuilds, leader.last.term,     known - (raft::kTimeLeadMax / 1ms) - 1};
 }
 
