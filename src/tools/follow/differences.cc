@@ -45,7 +45,8 @@ struct Sides {
     const store::Space pages = copy.state.catalog.databases[database].pages;
     must(has_field_deadlines(header.type, body)
              ? types::walk_timed(*copy.records, pages, body, visit)
-             : values::walk(*copy.records, pages, record, [&](View part, View detail) { visit(part, detail, kNoDeadline); }));
+             : values::walk(*copy.records, pages, record,
+                            [&](View part, View detail) { visit(part, detail, kNoDeadline); }));
   }
 };
 
@@ -58,7 +59,8 @@ class LargeValue {
   Verdict compare() {
     sides_.walk(record_, [&](View element, View detail, UnixMs deadline) {
       if (header_.type != Type::kString) return add(element, detail, deadline);
-      for (size_t at = 0; at < element.size(); at += kBytesPerRound) add(element.substr(at, kBytesPerRound), {}, deadline);
+      for (size_t at = 0; at < element.size(); at += kBytesPerRound)
+        add(element.substr(at, kBytesPerRound), {}, deadline);
     });
     compare_piece();
     const std::vector<Bytes> answers = ask({{length_command(), key_}, {"PEXPIRETIME", key_}});
@@ -131,7 +133,8 @@ class LargeValue {
     std::vector<Question> questions{next_range("LRANGE", piece_.size())};
     if (type != Type::kList)
       questions = {each_element({type == Type::kSet ? "SMISMEMBER" : type == Type::kHash ? "HMGET" : "ZMSCORE", key_})};
-    if (has_timed_fields_) questions.push_back(each_element({"HPEXPIRETIME", key_, "FIELDS", std::to_string(piece_.size())}));
+    if (has_timed_fields_)
+      questions.push_back(each_element({"HPEXPIRETIME", key_, "FIELDS", std::to_string(piece_.size())}));
     const std::vector<Bytes> answers = ask(questions);
     if (answers.empty()) return;
     const std::vector<resp::Value> found = parse(answers.front()).items;
@@ -148,7 +151,8 @@ class LargeValue {
   bool matches(const Element& element, const resp::Value& found) const {
     if (header_.type == Type::kSet) return found.number == 1;
     if (header_.type == Type::kSortedSet) return parse_double(found.text) == load<double>(element.detail.data());
-    return found.type == resp::Type::kBulk && found.text == (header_.type == Type::kList ? element.text : element.detail);
+    return found.type == resp::Type::kBulk &&
+           found.text == (header_.type == Type::kList ? element.text : element.detail);
   }
 
   const Sides& sides_;

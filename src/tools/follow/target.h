@@ -44,10 +44,10 @@ class Target {
   OtherWriters other_writers();  // as of now, with no sign
   Bytes keyspace() { return ask({"INFO", "server", "keyspace"}); }  // and its time
   std::vector<Bytes> types_of(std::span<const Staging::Key> keys);
-  using Question = std::vector<Bytes>;  // a command that only reads
+  using Question = std::vector<Bytes>;                                               // a command that only reads
   std::vector<Bytes> answers_to(int database, std::span<const Question> questions);  // any may be an error
-  bool has_libraries();                                // a user that may not list them has none
-  UnixMs time() const { return time_; }                // by its own clock, no earlier than the last transaction or answer
+  bool has_libraries();                  // a user that may not list them has none
+  UnixMs time() const { return time_; }  // by its own clock, no earlier than the last transaction or answer
   Duration round_trip() const { return round_trip_; }  // the shortest so far
   const Bytes& address() const { return destination_.nodes[current_]; }
 
