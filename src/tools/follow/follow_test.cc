@@ -49,8 +49,8 @@ TEST(Printed, TellsAPositionFromBeforeARebuildFromOneAfterIt) {
   EXPECT_EQ(printed.unknown_rebuild(49, 10, rebuilds), std::nullopt);
   EXPECT_EQ(printed.unknown_rebuild(60, 10, rebuilds), 50);
   EXPECT_EQ(printed.unknown_rebuild(60, 55, rebuilds), std::nullopt);
-  printed.reach({{1, 3}, 70});
-  printed.reach({{200, 1}, 90});
+  printed.reach({.epoch = 1, .reached = 70});
+  printed.reach({.epoch = 200, .reached = 90});
   EXPECT_EQ(printed.unknown_rebuild(70, 55, rebuilds), 50);
   EXPECT_EQ(printed.unknown_rebuild(71, 10, rebuilds), std::nullopt);
 }
