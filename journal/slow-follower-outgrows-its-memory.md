@@ -25,4 +25,4 @@ Three real replicas under `log_bench`, for 10 s each, on a busy machine that pas
 | the same | each replica is paused in turn | 132 MB |
 | 60 clients, 1.9 MB each | the same | 99 MB |
 
-Not staged: each slow child, and each of four slow readers, keeps one entry alive. With entries of 16 MB and all ten at different positions, that would add 160 MB.
+Each slow child also keeps one entry alive, which [a tester staged later](slow-zones-pass-a-replicas-memory.md).

@@ -1,6 +1,7 @@
 #include "log/feed/branches.h"
 
 #include <algorithm>
+#include <map>
 #include <ranges>
 
 namespace lockstep::feed {
@@ -12,6 +13,9 @@ constexpr Duration kDropAfter = 3s;
 constexpr size_t kBacklogBytesMax = 512 * kKiB;  // to one child; when full, entries wait in the tail
 constexpr size_t kEntriesBytesEnough = 256 * kKiB;
 constexpr size_t kLongMessageBytes = 2 * kMiB;
+// Children may keep so many long messages that the tail has let go, or more if those come to no more than these bytes.
+constexpr size_t kOutlivingMessages = 2;
+constexpr size_t kOutlivingBytes = 16 * kMiB;
 constexpr size_t kAsksMax = 64;
 constexpr size_t kInsistingMax = 32;
 // A child limps if it holds up one message in a hundred, which sets its subtree's p99, and others do much better.
@@ -295,10 +299,11 @@ void Branches::stream(Child& child) {
   if (!child.takes_entries()) return;
   Position& next = child.place->next;
   while (std::max(next, tail_.first()) <= through_) {
-    if (child.channel.backlog() >= kBacklogBytesMax) return child.channel.watch_drain();
+    if (child.channel.backlog() >= kBacklogBytesMax || child.holds_long_message()) return child.channel.watch_drain();
     const raft::Records records = tail_.range(std::max(next, tail_.first()), through_, kEntriesBytesEnough);
     if (records.empty()) return;
     next = records.back().position() + 1;
+    child.long_message_bytes = records.back().size() >= kBacklogBytesMax ? records.back().size() : 0;
     child.channel.send(ToChild(Entries{epoch_}), raft::slices_of(records));
   }
 }
@@ -316,6 +321,23 @@ void Branches::shed_excess() {
   if (count > fanout_) drop(*lightest);
 }
 
+// A child keeps the entry that it is being sent, and any number of zones may each have a slow one. Those that are
+// furthest behind lose their connection. They come back for the newest entries, and read the rest from a replica's log.
+void Branches::shed_stragglers() {
+  std::map<Position, size_t, std::greater<>> outliving;
+  for (const Child& child : children_ | kFed) {
+    if (child.holds_long_message() && child.place->next <= tail_.first())
+      outliving[child.place->next] = child.long_message_bytes;
+  }
+  size_t count = 0;
+  size_t bytes = 0;
+  for (const auto& [next, message_bytes] : outliving) {
+    bytes += message_bytes;
+    if (++count <= kOutlivingMessages || bytes <= kOutlivingBytes) continue;
+    children_.remove_if([&](const Child& child) { return child.holds_long_message() && child.place->next == next; });
+  }
+}
+
 void Branches::tick() {
   const Instant now = loop_.now();
   children_.remove_if([&](const Child& child) { return !child.paused && now - child.heard > kDropAfter; });
@@ -327,6 +349,7 @@ void Branches::tick() {
       drop(*std::ranges::find(children_, *silent, &Child::number));
   }
   shed_excess();
+  shed_stragglers();
   judge_stalls();
   update_pauses();
   if (upward_ != nullptr) upward_->set_weight(weight());

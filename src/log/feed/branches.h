@@ -54,11 +54,13 @@ class Branches {
     void on_drained() override { parent.stream(*this); }
     std::pair<bool, uint32_t> burden() const { return {sluggish || verdict.limps, place->weight}; }
     bool takes_entries() const { return place && !place->up_only; }
+    bool holds_long_message() const { return long_message_bytes > 0 && channel.holds_bulk(); }
 
     Branches& parent;
     uint64_t number;
     Channel channel;
-    std::optional<Attach> place;  // with its current `next` and `weight`
+    std::optional<Attach> place;    // with its current `next` and `weight`
+    size_t long_message_bytes = 0;  // if the last that it was given is long
     Instant heard;
     bool paused = false;
     bool asked_to_move = false;
@@ -85,6 +87,7 @@ class Branches {
   void drop(Child& child);
   void update_pauses();
   void shed_excess();
+  void shed_stragglers();
   void judge_stalls();
   bool oust_for(const Attach& attach);
   void tick();

@@ -32,6 +32,7 @@ class Channel final : private wire::Link::Handler {
     send_bytes(serialize(head), std::move(bulk));
   }
   size_t backlog() const { return queued_bytes_ + link_->unsent(); }  // the owner bounds it
+  bool holds_bulk() const { return !queue_.empty(); }                 // all of a message's, until its last piece leaves
   void watch_drain();
   size_t incoming_bytes() const { return incoming_total_; }  // of the long message on its way, or 0
   wire::Link& link() { return *link_; }
