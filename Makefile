@@ -111,7 +111,7 @@ endif
 # and the other leaves stopped directories.
 RELEASES := 0.3.0=a25b17b 0.4.0=5ffb1b1 0.5.0=d6aa59b1
 releases: packages
-	$(call each,$(RELEASES)) -n 1 scripts/build-release $(JOBS)
+	$(call each,$(RELEASES)) -n 1 -P 3 scripts/build-release $$((($(JOBS) + 1) / 2))
 
 lint: test-packages
 	@$(call each,$(CXX_FILES)) clang-format-19 --dry-run --Werror
