@@ -15,6 +15,6 @@ Over a job of several seconds equal nodes differ by that much, above all since i
 
 **Cost.** Other writes are refused until the slowest node has finished. A write of 1.2 to 1.8 s may be in doubt where it had its reply.
 
-**What is left.** A node still drops out if it needs 1.85 s longer than one that took under 1.2 s, or than three times what a slower one took.
+**What is left.** A node still drops out if it needs 1.85 s longer than one that took under 1.2 s, or than three times what a slower one took. [A large share of the nodes is waited for sooner](write-of-a-second-costs-leases.md).
 
 **Test.** `SlowCores.ANodeThatTakesTwiceAsLongOverALongWriteKeepsServing`.

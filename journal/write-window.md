@@ -20,3 +20,10 @@ In the simulator, with 64 nodes (`LargeCluster.*`). In the first row the nodes a
 
 The second row is the cost: two more round trips at the start of a load. Up to 16 nodes nothing changes. It has not been run on many machines. Each connection may still have 16 writes in flight,
 so thousands of loading connections can pass the window.
+
+## Checked again
+
+With 64 short pipelines through each of the 64 simulated nodes, no lease was lost. A hard cap of 64 writes past the window changed nothing in that run, so it was not kept.
+
+On real processes, 40 nodes shared four cores of a machine with a load of over 50. In two of four loads of 12 s some nodes lost their leases, and each deep load left about 19,000 writes in doubt. We did not trace that.
+By reading, the fixed sum of 16,384 is most of a second's work for such nodes, so it would have to follow their pace. `tests/open_bugs/test_bulk_load.py` has that load.

@@ -11,8 +11,6 @@ from harness.busy_machine import outcome
 from test_change_feed import await_output, exporter, feed, finish
 
 JOB = "i .. string.rep('j', 1000)"
-# A node that takes 2 s longer over a job than the other must not answer until it has caught up, and says LOADING.
-PASSING = ("TRYAGAIN", "INDOUBT", "LOADING")
 
 
 @pytest.fixture(scope="module")
@@ -25,8 +23,8 @@ def cluster(tmp_path_factory):
 @pytest.fixture
 def run(cluster):
     client = cluster.client()
-    assert outcome(client, "FLUSHALL", resent_after=PASSING) == "OK"
-    yield lambda *command: outcome(client, *command, resent_after=PASSING)
+    assert outcome(client, "FLUSHALL") == "OK"
+    yield lambda *command: outcome(client, *command)
     cluster.agreed_digest()
     for other_cause in ("copy of the data is wrong", "needs more memory than", "no longer counts this node"):
         assert not any(other_cause in node.output() for node in cluster.nodes)
@@ -99,7 +97,7 @@ def test_a_transaction_is_larger_than_a_log_entry(cluster, run, others):
     def replies():
         with cluster.client() as client:
             reply = client.pipeline(commands)[-1]
-        return None if isinstance(reply, Error) and reply.prefix in PASSING else reply
+        return None if isinstance(reply, Error) and reply.prefix in ("TRYAGAIN", "INDOUBT") else reply
 
     assert wait_until(replies) == ["OK"] * 22_000
     assert run("DBSIZE") == 22_000 + others

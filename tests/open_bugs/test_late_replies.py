@@ -5,12 +5,16 @@ import time
 from contextlib import suppress
 
 from harness import PROGRAM, Process, encode, lockstep
+from harness.busy_machine import outcome
 
 from . import expect, open_bug
-from .clients import repeating
+from .clients import ask, insist, repeating
 
 
-@open_bug("Under overload on busy cores, the last of some pipelined large writes is answered late", rare=True)
+@open_bug(
+    "On an overloaded node that gets a tenth of a core, the last of some pipelined large writes is answered late",
+    rare=True,
+)
 def test_a_pipeline_of_large_writes_is_answered_in_time(make_cluster, tmp_path):
     (node,) = make_cluster(logs=1, nodes=1, log_flags=["--retain", "512mb"]).nodes
     bench = ["bench", "run", "--nodes", node.address, "--only", "custom", "--threads", 1]
@@ -33,3 +37,21 @@ def test_a_pipeline_of_large_writes_is_answered_in_time(make_cluster, tmp_path):
     with Process(crowd, tmp_path / "crowd.log"), repeating(*[write] * 8):
         time.sleep(15)
     expect(max(waits) < 2.5, f"the longest wait was {max(waits):.1f} s")
+
+
+@open_bug("The nodes pause as a write of millions of keys ends, so other writes are answered late", rare=True)
+def test_a_write_is_answered_in_time_as_one_of_millions_of_keys_ends(make_cluster):
+    (node,) = make_cluster(logs=1, nodes=1, node_flags=["--memory", "16gb", "--disk", "16gb"]).nodes
+    insist(node, "CONFIG", "SET", "work-limit-units", 10**9)
+    waits = []
+
+    def write():
+        sent = time.monotonic()
+        ask(node, "INCR", "n")
+        waits.append(time.monotonic() - sent)
+        time.sleep(0.05)
+
+    with repeating(*[write] * 8):
+        reply = outcome(node.client(), "EVAL", "for i = 1, 8e6 do redis.call('SET', i, 1) end", 0)
+    assert reply is None
+    expect(max(waits) < 2, f"the longest wait was {max(waits):.1f} s")

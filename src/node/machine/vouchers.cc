@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "node/machine/stragglers.h"
+
 namespace lockstep::machine {
 
 std::optional<uint64_t> Voucher::number_after(View word, View detail) {
@@ -52,6 +54,11 @@ Position Vouchers::sign_of_unfinished() const {
     if (!other.has_finished) latest = std::max(latest, other.vouched);
   }
   return is_passed_ ? 0 : latest;
+}
+
+bool Vouchers::is_unfinished_by_large_share() const {
+  const auto is_running = [](const auto& other) { return other.second.vouched > 0 && !other.second.has_finished; };
+  return is_large_share(std::ranges::count_if(others_, is_running), others_.size() + 1);
 }
 
 Position Vouchers::vouched() const {

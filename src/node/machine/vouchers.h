@@ -49,6 +49,7 @@ class Vouchers {
   // Grows while some other member says that it is still running the same operation. 0 if none does, or one has passed
   // it.
   Position sign_of_unfinished() const;
+  bool is_unfinished_by_large_share() const;                   // of the members: see stragglers.h
   uint64_t units_of_write() const { return units_of_write_; }  // 0 until some member has finished it
 
  private:

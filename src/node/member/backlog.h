@@ -19,7 +19,10 @@ class Backlog {
     const Duration passed = now - samples_.front().at;
     const Duration applied = passed - (lag - samples_.front().lag);  // of the log's time
     const bool is_long = lag >= kLagMin && passed >= kSpan && lag * (passed / 1ms) > applied * (kTimeMax / 1ms);
-    long_since_ = is_long ? long_since_.value_or(now) : std::optional<Instant>();
+    if (is_long) seen_long_at_ = now;
+    // The lag is a rough figure on a slow node, and one good sample would let in all the writes that wait.
+    const bool stays_long = is_long || (long_since_ && lag >= kLagMin && now - seen_long_at_ < kShortAfter);
+    long_since_ = stays_long ? long_since_.value_or(now) : std::optional<Instant>();
   }
 
   void excuse(Instant now) {  // so far, since the other nodes have been as far behind
@@ -33,6 +36,7 @@ class Backlog {
   static constexpr Duration kLagMin = 150ms;
   static constexpr Duration kSpan = 200ms;  // over which the node's speed is measured
   static constexpr Duration kTimeMax = 1s;  // to apply the backlog at that speed
+  static constexpr Duration kShortAfter = 600ms;
   static constexpr Duration kLastingAfter = 3s;
 
   struct Sample {
@@ -41,6 +45,7 @@ class Backlog {
   };
   std::deque<Sample> samples_;
   std::optional<Instant> long_since_;
+  Instant seen_long_at_;
 };
 
 }  // namespace lockstep::node

@@ -222,7 +222,7 @@ void Copy::seek_vouchers() {
   if (const uint64_t units = machine_->applier().units_so_far(); std::exchange(units_seen_, units) < units)
     worked_at_ = now;
   owner_.on_vouched(inquiry_.has_had_time(now) ? vouchers.vouched_by_any() : vouchers.vouched(), worked_at_);
-  commit_wait_ ? commit_wait_->hear(vouchers, now) : waive_wait_if_in_vain(vouchers.units_of_write());
+  commit_wait_ ? commit_wait_->hear(vouchers, now) : waive_wait_if_useless(vouchers.units_of_write());
   if (inquiry_.is_due(owner_.lease_left()) && propose(machine::Kind::kStrain, Inquiry::kQuestion))
     inquiry_.on_asked(now);
 }
@@ -243,9 +243,10 @@ bool Copy::say_finished(uint64_t units_of_write) {
   return propose(machine::Kind::kStrain, Bytes(machine::Voucher::kFinished) + serialize(units_of_write));
 }
 
-void Copy::waive_wait_if_in_vain(uint64_t units_of_write) {
+void Copy::waive_wait_if_useless(uint64_t units_of_write) {
   const machine::Applier& applier = machine_->applier();
-  if (!applier.suspended() || !CommitWait::is_in_vain(applier.units_so_far(), units_of_write)) return;
+  if (!applier.suspended() || units_of_write == 0) return;
+  if (CommitWait::is_of_use(applier.units_so_far(), lag(), units_of_write)) return;
   const keyspace::Version applied = applier.voucher().applied;
   if (waived_wait_at_ != applied && say_finished(units_of_write)) waived_wait_at_ = applied;
 }

@@ -127,7 +127,7 @@ class Copy final : private machine::Machine::Listener {
 
   void pace();
   bool say_finished(uint64_t units_of_write);
-  void waive_wait_if_in_vain(uint64_t units_of_write);
+  void waive_wait_if_useless(uint64_t units_of_write);
   bool have_others_finished(Instant began_at);
   void seek_vouchers();
   void on_strain(feed::Incarnation origin, View detail);

@@ -37,6 +37,11 @@ class SlowCores : public ::testing::Test {
                       });
     }
   }
+  void begin_heavy_write(int units) {
+    send(0, 1, units);
+    const auto& counters = cluster.node(0).node()->machine()->admission().counters();
+    ASSERT_TRUE(world.run_until([&] { return counters.heavy_writes > 0; }, 2s));
+  }
   void await_answers() {  // each connection holds its node to the deadlines
     ASSERT_TRUE(world.run_until([&] { return std::ranges::all_of(connections, &sim::Connection::idle); }, 2min));
   }
@@ -166,6 +171,41 @@ TEST_F(SlowCores, ANodeThatTakesTwiceAsLongOverALongWriteKeepsServing) {
   EXPECT_EQ(answers[Kind::kReply], 1);
 }
 
+TEST_F(SlowCores, SoDoTwoThatTakeFourTimesAsLongOverAWriteOfUnderASecond) {
+  slow_down(10);
+  begin_heavy_write(170'000);
+  for (const size_t node : {1, 2}) cluster.node(node).machine.loop().processor().set_costs({.turn = 260us});
+  world.run_for(8s);
+  for (sim::Member& member : cluster.nodes()) EXPECT_EQ(member.figure("leases_lost"), 0);
+}
+
+TEST_F(SlowCores, OneSuchNodeDoesNotPutThatWriteInDoubt) {
+  slow_down(10);
+  begin_heavy_write(170'000);
+  cluster.node(2).machine.loop().processor().set_costs({.turn = 260us});
+  await_answers();
+  EXPECT_EQ(answers[Kind::kReply], 1);
+}
+
+TEST_F(SlowCores, KnownFaultOneSlowerNodeHoldsAllWritesUntilItHasAlmostFinishedALongOne) {
+  slow_down(10);
+  begin_heavy_write(400'000);  // which takes the others about 2 s
+  cluster.node(2).machine.loop().processor().set_costs({.turn = 160us});
+  world.run_for(2500ms);
+  send(1, 1, 1);
+  await_answers();
+  EXPECT_KNOWN_FAULT(answers[Kind::kReply] == 0, "it would else lose its lease");
+}
+
+TEST_F(SlowCores, KnownFaultALongWriteWhoseNodeDiesAtOnceStopsAllReads) {
+  slow_down(10);
+  begin_heavy_write(900'000);
+  world.run_for(100ms);
+  cluster.node(0).crash(false);
+  world.run_for(4s);
+  EXPECT_KNOWN_FAULT(cluster.node(1).figure("leases_lost") > 0, "it has given no pledge, and may have acknowledged it");
+}
+
 TEST_F(SlowCores, ALongWriteWhoseNodeDiesStopsNoOtherNodesReads) {
   slow_down(10);
   send(0, 1, 1'500'000);
@@ -181,9 +221,7 @@ TEST_F(SlowCores, ALongWriteWhoseNodeDiesStopsNoOtherNodesReads) {
 // The others go on reading what was there before it.
 TEST_F(SlowCores, ANodeThatIsCutOffDuringALongWriteDoesNotAcknowledgeIt) {
   slow_down(10);
-  send(0, 1, 200'000);
-  const auto& counters = cluster.node(0).node()->machine()->admission().counters();
-  ASSERT_TRUE(world.run_until([&] { return counters.heavy_writes > 0; }, 2s));
+  begin_heavy_write(200'000);
   for (const size_t node : {1, 2}) cluster.node(node).machine.loop().processor().set_costs({.turn = 400us});
   world.run_for(400ms);
   for (const sim::Member* member : cluster.members())

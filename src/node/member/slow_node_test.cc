@@ -7,6 +7,7 @@
 #include "sim/cluster/connection.h"
 #include "sim/cluster/new_node.h"
 #include "sim/cluster/seeds.h"
+#include "testing/known_fault.h"
 #include "testing/store_driver.h"
 
 namespace lockstep::node {
@@ -85,6 +86,16 @@ TEST_F(SlowNode, RefusesWritesThatItCouldNotApplyInTime) {
   ASSERT_TRUE(world.run_until([&] { return std::ranges::all_of(clients, &sim::Connection::idle); }, 2s));
 }
 
+TEST_F(SlowNode, KnownFaultAWriteThatItLoggedBeforeItKnewIsInDoubt) {
+  set_speed(kSlow, 0.02);
+  load_for(100ms);
+  sim::Connection client(cluster, verdict, kSlow);
+  bool is_in_doubt = false;
+  client.send({"INCR", "n"}, [&](const auto& answer) { is_in_doubt = answer.kind == sim::Answer::Kind::kUnknown; });
+  ASSERT_TRUE(world.run_until([&] { return client.idle(); }, 3s));
+  EXPECT_KNOWN_FAULT(is_in_doubt, "it takes a node over 0.3 s to learn that it is too slow");
+}
+
 TEST_F(SlowNode, SendsItsClientsAwayIfItStaysJustWithinItsLease) {
   const auto time_at = [&](size_t node) { return cluster.node(node).node()->machine()->state().time; };
   load_for(8s, [&] {
@@ -115,6 +126,15 @@ TEST_F(SlowNode, AWriteIsToldThatTheLogIsFullWhileMostNodesAreStopped) {
   next.send({"SET", "k", "1"}, [&](const sim::Answer& answer) { reply = answer.value.text; });
   ASSERT_TRUE(world.run_until([&] { return next.idle(); }, 5s));
   EXPECT_THAT(reply, ::testing::StartsWith("TRYAGAIN the log is full"));
+}
+
+TEST(Backlog, OneGoodSampleLetsNoWritesIn) {
+  Backlog backlog;
+  for (const Duration lag : {200ms, 500ms, 800ms, 1100ms}) backlog.sample(Instant(lag), lag);
+  backlog.sample(Instant(1400ms), 800ms);
+  EXPECT_TRUE(backlog.is_long());
+  backlog.sample(Instant(1700ms), 100ms);
+  EXPECT_FALSE(backlog.is_long());
 }
 
 // Returns how long a node that keeps up stays out.

@@ -8,6 +8,7 @@
 #include "sim/cluster/connection.h"
 #include "sim/cluster/new_node.h"
 #include "sim/cluster/seeds.h"
+#include "testing/known_fault.h"
 #include "testing/store_driver.h"
 
 namespace lockstep::node {
@@ -81,6 +82,14 @@ TEST_F(Returning, OneThatBarelyKeepsUpServesInTimeAndNoWriteIsRefused) {
   EXPECT_LT(time_until_it_serves(), 10s);
   EXPECT_EQ(failed, 0);
   EXPECT_LT(longest, 500ms);
+}
+
+TEST_F(Returning, KnownFaultOneThatIsSlowSlowsTheOthersWrites) {
+  const int usual = writes_in(2s);
+  return_after(4s, 100ms);
+  write_for(20s, [&] { return late().figure("comeback_pleas") >= 5; });
+  EXPECT_KNOWN_FAULT(writes_in(2s) < usual * 3 / 4,
+                     "they give way, so that it may serve within the time of a recovery");
 }
 
 TEST_F(Returning, SmallWritesDoNotWaitBehindLargeOnes) {

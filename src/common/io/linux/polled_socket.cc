@@ -7,7 +7,7 @@
 namespace lockstep::io {
 namespace {
 
-constexpr size_t kClientReadBytes = 64 * kKiB;  // one connection's share of a turn
+constexpr size_t kClientReadBytes = 64 * kKiB;  // one connection's share of a turn, unless it asks for more
 constexpr size_t kMemberReadBytes = 256 * kKiB;
 
 }  // namespace
@@ -139,8 +139,10 @@ void PolledSocket::on_ready(uint32_t events) {
 }
 
 void PolledSocket::receive() {
-  const std::span<char> space = loop_->input_space(traffic_ == Traffic::kClients ? kClientReadBytes : kMemberReadBytes);
-  const ssize_t result = recv(*descriptor_, space.data(), std::min(space.size(), handler_->appetite()), 0);
+  const size_t appetite = handler_->appetite();
+  const bool has_usual_share = traffic_ == Traffic::kClients && (appetite <= kClientReadBytes || appetite == SIZE_MAX);
+  const std::span<char> space = loop_->input_space(has_usual_share ? kClientReadBytes : kMemberReadBytes);
+  const ssize_t result = recv(*descriptor_, space.data(), std::min(space.size(), appetite), 0);
   if (result > 0) return handler_->on_data({space.data(), static_cast<size_t>(result)});
   if (result < 0 && errno == EAGAIN) return;
   if (result < 0) return fail(connection_error(peer_, errno));

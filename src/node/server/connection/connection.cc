@@ -16,6 +16,7 @@ constexpr Duration kLookAheadAfter = 250ms;
 constexpr size_t kLookAheadBytes = 4 * kMiB;
 // For memory. It leaves the time to read, and refuse, some megabytes that are pipelined behind that request.
 constexpr Duration kUploadWaitMax = 1200ms;
+constexpr size_t kDiscardedBytesMax = 256 * kKiB;  // in one turn
 constexpr size_t kArgumentsKept = 4096;
 
 constexpr Duration kSocketCost = 8us;  // of a receive and a send, roughly
@@ -57,7 +58,7 @@ size_t Connection::appetite() const {
   if (clients().memory.favoured(*this)) return Inbox::kChunkBytes;
   // What is thrown away needs no memory. The head of the next request comes with it, and may be refused at once.
   if (inbox().rest().empty() && bytes_to_skip() > 0 && session().logged_in)
-    return std::min(bytes_to_skip() + Budget::kLeastBytes, Inbox::kChunkBytes);
+    return std::min(bytes_to_skip() + Budget::kLeastBytes, kDiscardedBytesMax);
   const size_t allowance = session().logged_in ? clients().memory.budget().allowance() : Budget::kLeastBytes;
   return std::clamp(allowance - std::min(allowance, account_.bytes()), Budget::kLeastBytes / 4, Inbox::kChunkBytes);
 }

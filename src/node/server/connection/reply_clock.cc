@@ -10,7 +10,9 @@ constexpr Duration kGrain = 25ms;
 // A client has nothing old on the way once its socket has stayed empty for a round trip, or nearly so for longer.
 constexpr Duration kRoundTrip = 1ms;
 constexpr Duration kTrickleMax = 50ms;
-constexpr Duration kRefusedBacklogMax = 800ms;  // or a stream that has no breaks would be refused for ever
+// Old input can take long to read on a busy node, so there it ends only past what the two kernels may have held.
+constexpr uint64_t kBacklogBytesMax = 8 * kMiB;
+constexpr Duration kRefusedBacklogMin = 800ms;  // a stream that has no breaks must not be refused for ever
 
 }  // namespace
 
@@ -30,7 +32,7 @@ void ReplyClock::excuse(Duration length, Instant now) {
 }
 
 void ReplyClock::on_input(uint64_t offset, bool is_awaited, bool filled_buffer, Instant now) {
-  if (is_old_input(filled_buffer, now) || now < refused_backlog_until_) return;
+  if (is_old_input(offset, filled_buffer, now) || follows_refusal(offset, now)) return;
   if (is_awaited) return restart(now);
   if (now - marks_.back().at < kGrain) return;
   // Past every deadline, one time is as good as another.
@@ -38,21 +40,27 @@ void ReplyClock::on_input(uint64_t offset, bool is_awaited, bool filled_buffer, 
   marks_.push_back({offset, now});
 }
 
-bool ReplyClock::is_old_input(bool filled_buffer, Instant now) {
+bool ReplyClock::is_old_input(uint64_t offset, bool filled_buffer, Instant now) {
   if (!backlog_) return false;
+  const auto [from, flowed_at, emptied_at] = *backlog_;
+  const bool was_left = !emptied_at && filled_buffer && offset < from + kBacklogBytesMax;
   const bool has_ended =
-      now - backlog_->flowed_at >= kTrickleMax || (backlog_->emptied_at && now - *backlog_->emptied_at >= kRoundTrip);
-  *backlog_ = filled_buffer ? Backlog{now} : Backlog{backlog_->flowed_at, now};
+      (!was_left && now - flowed_at >= kTrickleMax) || (emptied_at && now - *emptied_at >= kRoundTrip);
+  *backlog_ = filled_buffer ? Backlog{from, now} : Backlog{from, flowed_at, now};
   if (has_ended) backlog_.reset();
   return !has_ended;
 }
 
-void ReplyClock::on_backlog_refused(Instant now) {
-  if (refused_backlog_until_ <= now) refused_backlog_until_ = now + kRefusedBacklogMax;
+bool ReplyClock::follows_refusal(uint64_t offset, Instant now) const {
+  return refused_ && now - refused_->at < (offset < refused_->from + kBacklogBytesMax ? kReplyMax : kRefusedBacklogMin);
 }
 
-void ReplyClock::on_reading_resumed(bool input_was_left, Instant now) {
-  backlog_ = input_was_left ? std::optional(Backlog{now}) : std::nullopt;
+void ReplyClock::on_backlog_refused(uint64_t offset, Instant now) {
+  if (!follows_refusal(offset, now)) refused_ = {offset, now};
+}
+
+void ReplyClock::on_reading_resumed(uint64_t offset, bool input_was_left, Instant now) {
+  backlog_ = input_was_left ? std::optional(Backlog{offset, now}) : std::nullopt;
 }
 
 }  // namespace lockstep::server

@@ -29,10 +29,10 @@ class ReplyClock {
   // `is_awaited`: no whole request was waiting. `filled_buffer`: so the socket probably holds more.
   void on_input(uint64_t offset, bool is_awaited, bool filled_buffer, Instant now);
   // Input that was left in the socket, and what the client's kernel holds behind it, may be as old as any.
-  void on_reading_resumed(bool input_was_left, Instant now);
+  void on_reading_resumed(uint64_t offset, bool input_was_left, Instant now);
   // The node has given up on a request for which it had stopped reading. All that follows without a break is as old.
-  void on_backlog_refused(Instant now);
-  void on_break() { refused_backlog_until_ = {}; }
+  void on_backlog_refused(uint64_t offset, Instant now);
+  void on_break() { refused_.reset(); }
 
  private:
   struct Mark {
@@ -41,16 +41,18 @@ class ReplyClock {
   };
   // While such old input may still be coming.
   struct Backlog {
+    uint64_t from = 0;
     Instant flowed_at;                  // when the socket last had more than was read
     std::optional<Instant> emptied_at;  // by the last read
   };
 
-  bool is_old_input(bool filled_buffer, Instant now);
+  bool is_old_input(uint64_t offset, bool filled_buffer, Instant now);
+  bool follows_refusal(uint64_t offset, Instant now) const;
 
   absl::InlinedVector<Mark, 1> marks_{Mark()};  // never empty, and both fields rise
   Instant headway_at_ = Instant::min();
   std::optional<Backlog> backlog_;
-  Instant refused_backlog_until_;
+  std::optional<Mark> refused_;
 };
 
 }  // namespace lockstep::server

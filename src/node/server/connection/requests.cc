@@ -61,7 +61,9 @@ void Pipeline::forget_home() {
   barrier_until_ = 0;
 }
 
-void Pipeline::on_reading_resumed(bool input_was_left) { clock_.on_reading_resumed(input_was_left, home_->loop.now()); }
+void Pipeline::on_reading_resumed(bool input_was_left) {
+  clock_.on_reading_resumed(inbox_.received(), input_was_left, home_->loop.now());
+}
 
 void Pipeline::end_wait(bool can_read_on) {
   now_.reset();
@@ -210,7 +212,7 @@ void Pipeline::abandon_upload() {
     refuse(machine::Refusal::kTryAgain, kNoMemory);
     return close();
   }
-  clock_.on_backlog_refused(now());
+  clock_.on_backlog_refused(inbox_.received(), now());
   refuse_skipped(machine::Refusal::kTryAgain, kNoMemory);
   wake();
 }
