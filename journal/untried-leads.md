@@ -43,7 +43,8 @@ A lead comes from reading the code unless it says *seen*. Those marked *0.5.0* w
 - *0.5.0:* `INFO keyspace`, `FLUSHALL` and scripts that are sent to all masters have no guard against two masters.
 - *0.5.0:* `Census::tick` forgets no dead node while its own refuses commands. Just after an outage of over 3 s, scripts may count no live subscribers.
 - *0.5.0:* a blocking pop's first try does not check whether its client has hung up.
-- *0.5.0:* `SentinelEvents` keeps and polls every numbered name that an address has asked for. Client threads share the lazily filled `Rules::allows_once_`. `Delivery::close_all_concerned` closes pattern subscribers that nothing queued could match.
+- *0.5.0:* `SentinelEvents` keeps and polls every numbered name that an address has asked for. `Delivery::close_all_concerned` closes pattern subscribers that nothing queued could match.
+- *Seen:* a subscriber that sends no `PING` stays with a node that is cut off, and hears nothing until that ends. A close would move it, but in an outage of the log would lose it messages.
 - *Seen on 0.5.0:* `BITFIELD ... OVERFLOW FAIL` that only lengthens a string sends no invalidation, as in Valkey.
 - *Seen once each:* BullMQ ran 8 of 7,100 jobs twice under faults. For 2 s after a pause, a lightly loaded node said "overloaded", perhaps since `closable_at_` counts sweeps.
 

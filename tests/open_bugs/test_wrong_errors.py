@@ -1,11 +1,9 @@
 """An error must have a cause, and name it."""
 
 import time
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 
 from . import expect, open_bug
-from .clients import ask, errors_in, insist, prefix
+from .clients import ask, insist, prefix
 
 
 @open_bug("A transaction that watches an absent key is discarded when many other keys are flushed", steady=True)
@@ -31,26 +29,3 @@ def test_a_script_counts_the_keys_in_a_mass_expiry(make_cluster):
     reply = ask(node, "EVAL", "return redis.call('DBSIZE')", 0)
     expect(not prefix(reply), reply)
     assert reply == 0
-
-
-@open_bug("In a mass expiry on a small node, a pipelined DBSIZE gets INDOUBT beside other long reads", rare=True)
-def test_dbsize_is_answered_beside_scripts_that_count(make_cluster):
-    (node,) = make_cluster(nodes=1, node_flags=["--memory", "64mb"]).nodes
-    deadline = time.time() + 5
-    offers = "for i = ARGV[1], ARGV[1] + 4999 do redis.call('SET', i, 1, 'PXAT', ARGV[2]) end"
-    for first in range(0, 100_000, 5000):
-        insist(node, "EVAL", offers, 0, first, int(deadline * 1000))
-
-    def read(command):
-        batch, replies = [("INCR", "counter"), command] * 10, []
-        with suppress(ConnectionError), node.client() as client:
-            for ahead in batch * 4:  # so that the pipeline never runs dry
-                client.send(*ahead)
-            while time.time() < deadline + 2:
-                replies += client.pipeline(batch)[1::2]
-        return errors_in(replies)
-
-    reads = [("DBSIZE",), ("RANDOMKEY",), ("EVAL_RO", "return redis.call('DBSIZE')", 0)] * 2
-    with ThreadPoolExecutor(len(reads)) as pool:
-        errors = list(pool.map(read, reads))
-    expect(not any("INDOUBT" in each for each in errors), errors)

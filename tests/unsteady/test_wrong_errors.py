@@ -2,6 +2,8 @@
 
 import random
 import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 import pytest
 
@@ -53,3 +55,25 @@ def test_deleting_other_keys_does_not_touch_a_watched_one(make_cluster):
     reply = watcher.pipeline([("MULTI",), ("SET", "absent", 1), ("EXEC",)])[-1]
     expect(reply is not None, "it was discarded")
     assert reply == ["OK"]
+
+
+def test_dbsize_is_answered_beside_scripts_that_count(make_cluster):
+    (node,) = make_cluster(nodes=1, node_flags=["--memory", "64mb"]).nodes
+    deadline = time.time() + 5
+    offers = "for i = ARGV[1], ARGV[1] + 4999 do redis.call('SET', i, 1, 'PXAT', ARGV[2]) end"
+    for first in range(0, 100_000, 5000):
+        insist(node, "EVAL", offers, 0, first, int(deadline * 1000))
+
+    def read(command):
+        batch, replies = [("INCR", "counter"), command] * 10, []
+        with suppress(ConnectionError), node.client() as client:
+            for ahead in batch * 4:  # so that the pipeline never runs dry
+                client.send(*ahead)
+            while time.time() < deadline + 2:
+                replies += client.pipeline(batch)[1::2]
+        return errors_in(replies)
+
+    reads = [("DBSIZE",), ("RANDOMKEY",), ("EVAL_RO", "return redis.call('DBSIZE')", 0)] * 2
+    with ThreadPoolExecutor(len(reads)) as pool:
+        errors = list(pool.map(read, reads))
+    expect(not any("INDOUBT" in each for each in errors), errors)

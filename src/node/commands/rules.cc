@@ -1,5 +1,7 @@
 #include "node/commands/rules.h"
 
+#include <atomic>
+
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
 
@@ -81,7 +83,7 @@ Status Rules::add(View word) {
   } else {
     return failure("that is no rule");
   }
-  allows_once_.reset();
+  allows_once_ = -1;
   if (names_command_since_4(lower)) {
     if (!text_before_4_) text_before_4_ = kAbridged + text_;
   } else if (text_before_4_) {
@@ -154,8 +156,9 @@ bool Rules::allows_channels(const Command& command, Args args, uint32_t behaviou
 std::optional<Bytes> Rules::forbidden(const Command& command, Args args, uint32_t behaviour) const {
   bool allowed = true;
   if ((command.name == "once" || command.name == "lockstep|imports") && behaviour >= 3) {
-    if (!allows_once_) allows_once_ = allows_once();
-    allowed = *allows_once_;
+    const std::atomic_ref<int8_t> known(allows_once_);
+    if (known < 0) known = allows_once() ? 1 : 0;
+    allowed = known > 0;
   } else if (!is_always_allowed(command)) {
     allowed = allows(command, behaviour >= 3 ? redis_form_of(command) : command);
   }

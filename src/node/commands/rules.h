@@ -48,7 +48,7 @@ class Rules {
   std::vector<KeyRule> keys_;
   std::vector<Bytes> channels_;
   bool reads_every_key_ = false;
-  mutable std::optional<bool> allows_once_;  // found when it is first asked for
+  mutable int8_t allows_once_ = -1;  // 0 or 1, once any thread has asked for it
 };
 
 }  // namespace lockstep::commands

@@ -113,6 +113,7 @@ keyspace::Context Runner::context_for(const Run& how) {
           .events = how.events,
           .effects = how.effects,
           .recent_removals = how.recent_removals,
+          .watched_removals = how.watched_removals,
           .followers = how.followers};
 }
 

@@ -31,6 +31,7 @@ class Runner {
     keyspace::Events* events = nullptr;
     keyspace::Effects* effects = nullptr;
     keyspace::RecentRemovals* recent_removals = nullptr;
+    keyspace::WatchedRemovals* watched_removals = nullptr;
     Callback<size_t(View key)>* followers = nullptr;  // see keyspace::Context
     Task* before_commit = nullptr;                    // of a long write. It may pause
     Watches watches;

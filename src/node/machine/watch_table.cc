@@ -20,6 +20,11 @@ constexpr UnixMs kForgivenMs = 600;        // of silence. No client has timed ou
 constexpr UnixMs kInquiryMs = 5000;        // longer than any transaction waits
 constexpr size_t kKeyBytesOfReads = WatchTable::kKeyBytesMax / 4;  // that the scope kRead keeps in a crowded table
 constexpr size_t kNoteKindsOfBehaviour4 = 2;
+constexpr size_t kFollowedKeysMax = WatchTable::kKeyBytesMax / WatchTable::key_bytes({}) / 4 * 5;
+
+uint64_t id_of(const WatchedKey& key) {
+  return keyspace::WatchedRemovals::id_of(static_cast<int>(key.database), key.name);
+}
 
 uint64_t key_hash(uint64_t address, uint64_t database, View key) { return hash64(key, address + database); }
 uint64_t tag_hash(uint64_t address, uint64_t database, View tag) { return ~key_hash(address, database, tag); }
@@ -245,10 +250,12 @@ void WatchTable::add_keys(feed::Incarnation origin, RestoredWatch added, keyspac
     if (index_.contains({key_hash(watch.address, key.database, key.name), added.watch})) continue;
     bytes += key_bytes(key.name);
     key_bytes_ += key_bytes(key.name);
+    if (behaviour >= 5) removals_.follow(id_of(key), version);
     watch.keys.push_back(std::move(key));
     each_hash(watch.address, watch.keys.back(), [&](uint64_t hash) { index_.emplace(hash, added.watch); });
   }
   if (added.keys.empty() || bytes > kKeyBytesOfWatchMax || key_bytes_ > kKeyBytesMax) set_scope(place, Scope::kAnyKey);
+  if (removals_.size() > kFollowedKeysMax) forget_unwatched_removals();
 }
 
 void WatchTable::take(feed::Incarnation origin, const HeldWatchNews& news) {
@@ -364,6 +371,16 @@ void WatchTable::forget_the_old() {
   std::erase_if(holders_, [&](const auto& entry) { return !holding.contains(entry.first); });
   std::erase_if(inquiries_, [&](const auto& entry) { return now_ - entry.second.asked_at > kInquiryMs; });
   std::erase_if(blind_until_, [&](const auto& entry) { return entry.second < now_; });
+  forget_unwatched_removals();
+}
+
+void WatchTable::forget_unwatched_removals() {
+  if (removals_.size() == 0) return;
+  absl::flat_hash_set<uint64_t> ids;
+  for (const auto& [id, watch] : watches_) {
+    for (const Key& key : watch.keys) ids.insert(id_of(key));
+  }
+  removals_.keep_only(ids);
 }
 
 // Watches that are left behind give way to live ones, beginning with the address that has left the most.
@@ -394,6 +411,7 @@ void WatchTable::encode(Encoder& out, uint32_t behaviour) const {
   Serial<WatchTable>::put(out, *this);
   if (behaviour < 5) return;
   for (const auto& [id, watch] : watches_) Serial<bool>::put(out, watch.is_held);
+  Serial<keyspace::WatchedRemovals>::put(out, removals_);
 }
 
 void WatchTable::decode(Decoder& in, uint32_t behaviour) {
@@ -405,6 +423,7 @@ void WatchTable::decode(Decoder& in, uint32_t behaviour) {
       if (key.database >= keyspace::kDatabasesMax) in.fail();
     }
   }
+  if (behaviour >= 5) Serial<keyspace::WatchedRemovals>::get(in, removals_);
 }
 
 }  // namespace lockstep::machine

@@ -21,6 +21,7 @@
 #include <set>
 
 #include "log/feed/roster.h"
+#include "node/data/keyspace/watched_removals.h"
 #include "node/machine/request.h"
 
 namespace lockstep::machine {
@@ -146,6 +147,7 @@ class WatchTable {
   bool has_asked(feed::Incarnation asker, const WatchQuestion& question) const;
 
   // From the applier.
+  keyspace::WatchedRemovals& removals() { return removals_; }
   void on_time(UnixMs now, uint32_t behaviour);
   void keep_members(const feed::Roster& roster);
   // It ignores notes of other kinds.
@@ -195,6 +197,7 @@ class WatchTable {
   void unlist(Place place);
   Place erase(Place place);
   void forget_the_old();
+  void forget_unwatched_removals();
   void make_room();
 
   UnixMs now_ = 0;
@@ -206,6 +209,7 @@ class WatchTable {
   std::map<uint64_t, UnixMs> blind_until_;
   FIELDS(now_, calls_, watches_, holders_, inquiries_, blind_until_)
   friend struct Serial<WatchTable>;
+  keyspace::WatchedRemovals removals_;  // only from behaviour 5
 
   // These follow from `watches_`.
   std::set<std::pair<uint64_t, uint64_t>> index_;       // a hash of what a watch guards, and that watch

@@ -9,6 +9,7 @@
 #include "node/storage/store/inspect.h"
 #include "sim/cluster/connection.h"
 #include "sim/cluster/new_node.h"
+#include "testing/known_fault.h"
 #include "testing/recorder.h"
 #include "testing/store_driver.h"
 
@@ -441,6 +442,16 @@ class AHugeReplyOnASmallDisk : public ThreeNodesAndAHugeReply {
 TEST_F(AHugeReplyOnASmallDisk, IsWaitedForWhileItMoves) {
   EXPECT_TRUE(arrives_whole());
   EXPECT_TRUE(heals());
+}
+
+TEST_F(AHugeReplyOnASmallDisk, ArrivesWholeHoweverSlowlyItIsRead) {
+  for (size_t wanted = 0; reader->received.size() < reply.size() && reader->closings.empty(); world.run_for(500ms)) {
+    wanted = std::min(reply.size(), reader->received.size() + 200'000);
+    reader->socket->pause_reading(false);
+    world.run_until([&] { return reader->received.size() >= wanted; }, 1s);
+    reader->socket->pause_reading(true);
+  }
+  EXPECT_KNOWN_FAULT(reader->received.size() < reply.size(), "its node takes the new data instead");
 }
 
 TEST_F(AHugeReplyOnASmallDisk, DoesNotKeepItsNodeFromCatchingUp) {

@@ -13,6 +13,8 @@ class EffectDetector;
 
 namespace lockstep::keyspace {
 
+class WatchedRemovals;
+
 // For INFO. Hits and misses are counted only in reads.
 struct KeyCounts {
   uint64_t hits = 0;
@@ -68,7 +70,8 @@ struct Context {
   UnixMs valid_until = kNever;
   Events* events = nullptr;                   // null when nobody here listens
   Effects* effects = nullptr;                 // null but in a follower of the log
-  RecentRemovals* recent_removals = nullptr;  // only in the log's turn
+  RecentRemovals* recent_removals = nullptr;  // these two only in the log's turn
+  WatchedRemovals* watched_removals = nullptr;
   Stretch* stretch = nullptr;  // only for a local read of one command and no script, since it differs between nodes
   commands::EffectDetector* detector = nullptr;
   // Only in the log's turn, and only to read ahead by: how many operations behind this one name that key.

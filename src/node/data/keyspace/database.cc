@@ -5,6 +5,7 @@
 #include "node/data/keyspace/field_deadlines.h"
 #include "node/data/keyspace/garbage.h"
 #include "node/data/keyspace/string.h"
+#include "node/data/keyspace/watched_removals.h"
 
 namespace lockstep::keyspace {
 namespace {
@@ -322,12 +323,11 @@ void Database::note_expiry(View key) {
 
 void Database::note_removal(View key, const Header& header) {
   if (context_->recent_removals != nullptr) context_->recent_removals->note(index_, key, context_->version);
-  Removals& removals = context_->catalog.removals;
-  if (header.expired(context_->now)) {
-    removals.note(txn(), index_, key, header.version, header.deadline);
-  } else {
-    removals.note(txn(), index_, key, context_->version);
-  }
+  const bool has_expired = header.expired(context_->now);
+  const Version version = has_expired ? header.version : context_->version;
+  const UnixMs deadline = has_expired ? header.deadline : kNoDeadline;
+  context_->catalog.removals.note(txn(), index_, key, version, deadline);
+  if (WatchedRemovals* watched = context_->watched_removals) watched->note(txn(), index_, key, version, deadline);
 }
 
 // Keys that arrive in `destination` are noted there too, in case they expire before an EXEC looks for them.
@@ -360,7 +360,10 @@ bool Database::changed_since(View key, Version version, UnixMs time) {
   if (object) return catalog.upheavals[index_].swap > version;
   if (header.deadline != kNoDeadline && !header.expired(time)) return true;
   context_->met_removals = true;
-  return catalog.upheavals[index_].unlisted_removal > version || catalog.removals.any_since(index_, key, version, time);
+  if (catalog.upheavals[index_].unlisted_removal > version) return true;
+  const WatchedRemovals* watched = context_->watched_removals;
+  const std::optional<bool> known = watched != nullptr ? watched->any_since(index_, key, version, time) : std::nullopt;
+  return known ? *known : catalog.removals.any_since(index_, key, version, time);
 }
 
 void Database::expire_fields(Object& hash, Visitor<bool()> go_on) {

@@ -140,7 +140,7 @@ void record_survivors(Context& context, View bytes) {
   if (txn.cold()) return;
   std::vector<Node> nodes = nodes_in(record.value());
   const size_t gone = std::erase_if(nodes, [&](const Node& node) {
-    const bool is_gone = node.incarnation < note->sender && std::ranges::count(note->nodes, node.incarnation) == 0;
+    const bool is_gone = node.incarnation < note->newest && std::ranges::count(note->nodes, node.incarnation) == 0;
     if (is_gone) txn.drop(static_cast<Space>(node.space));
     return is_gone;
   });

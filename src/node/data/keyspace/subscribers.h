@@ -27,13 +27,13 @@ struct Subscriptions {
   FIELDS(number, begins_list, crowded, counts, sender)
 };
 
-// From behaviour 5, sent by a node that has restarted: any earlier incarnation that is not listed is gone.
+// From behaviour 5, sent when a node has restarted: any incarnation before the newest that is not listed is gone.
 struct Survivors {
   static constexpr char kNoteKind = 25;
 
-  uint64_t sender = 0;
+  uint64_t newest = 0;
   std::vector<uint64_t> nodes;
-  FIELDS(sender, nodes)
+  FIELDS(newest, nodes)
 };
 
 void record_survivors(Context& context, View note);  // does nothing for a note of another kind

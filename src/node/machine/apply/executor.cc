@@ -208,6 +208,7 @@ Runner::End Executor::run_with(Runner& runner, QueuedOperation& first, const Ope
   how.effects = effects_;
   how.followers = &followers_;
   how.recent_removals = &admission_.recent_removals();
+  how.watched_removals = &state_.watches.removals();
   if (first.own != nullptr) how.unnamed = &trail_.end();
   how.watches = {&state_.watches, first.origin};
   how.sweep_pass = current_.sweep_pass;

@@ -318,6 +318,18 @@ TEST_F(Memory, SpooledRepliesOutlastAPassingFaultOfTheDiskAndALastingOneClosesTh
   expect_all_get(crowd(1, "SET big " + large_), "OK");
 }
 
+TEST_F(Memory, SpooledRepliesOutlastALastingFaultOfTheDisk) {
+  for (int job = 0; job < 2; ++job) front_.data({"RPUSH", "jobs", large_});
+  Client& worker = front_.connect();
+  worker.stop_reading();
+  worker.send("LPOP jobs; LPOP jobs");
+  run_for(3s);
+  front_.host.disk().fail_reads(true);
+  worker.stop_reading(false);
+  run_for(12s);
+  EXPECT_KNOWN_FAULT(worker.closed && worker.replies.size() < 2, "the spool has the only copy");
+}
+
 TEST(SlowSpool, AClientThatWaitsForItIsNotTakenForOneThatDoesNotRead) {
   constexpr size_t kReads = 2000;
   testing::Front front(1, {.buffer_bytes = kBudgetBytes, .spool_bytes = 4 * kMiB});

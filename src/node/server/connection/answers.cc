@@ -67,6 +67,11 @@ void Pipeline::complete(InFlight& request, View reply, const machine::Outcome& o
     timely_until_ = request.received;
   } else {
     note_applied(request, outcome);
+    if (const Publication* publication = request.publication.get();
+        publication != nullptr && home_->is_loop() && publication->counted_at != clients_.census.changes()) {
+      if (const auto count = clients_.census.count_quickly(*publication->command, publication->channel))
+        request.receivers = count;
+    }
     if (request.receivers && reply.starts_with(':')) reply = receivers = fmt::format(":{}\r\n", *request.receivers);
   }
   Started* next = unanswered_.after(request);

@@ -32,6 +32,13 @@ struct Started {
   Bytes held_back;  // replies that are ready, and have to follow this one
 };
 
+// What it takes to count the receivers of a PUBLISH again at its place in the log.
+struct Publication {
+  const commands::Command* command = nullptr;
+  Bytes channel;
+  uint64_t counted_at = 0;  // see Census::changes
+};
+
 // A request that has been submitted to the log.
 struct InFlight final : Started {
   InFlight() : Started(true) {}
@@ -46,6 +53,7 @@ struct InFlight final : Started {
   PendingWrites::Effect effect;
   Brief brief;
   std::unique_ptr<TrackedKeys> tracked_keys;
+  std::unique_ptr<Publication> publication;
 };
 
 // Over all connections of the node.

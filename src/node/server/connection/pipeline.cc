@@ -16,6 +16,8 @@ using machine::Refusal;
 
 constexpr uint32_t kConnectionNumbers = 2'000'000;  // short in the log. Two that share one only wait for each other
 constexpr Duration kGivenUpAfter = 3s;
+constexpr Duration kForgottenAfter = 12s;
+constexpr size_t kRecountedChannelBytesMax = 256;
 constexpr View kBarred = "an earlier command on this connection was refused; send this one again";
 constexpr View kBarredWhileWatching =
     "an earlier command on this connection was refused; end the transaction by EXEC or UNWATCH, and begin it again";
@@ -96,6 +98,8 @@ std::optional<Flow> Pipeline::hold_back(const Intent& intent) {
   if (unanswered_.in_log().size() >= kInFlightPerConnectionMax) return wait(Wait::kReplies);
   // Those reads could otherwise no longer be refused, and the refusal behind them would wait for this write too.
   if (!unanswered_.empty() && unanswered_.first().place <= refused_behind_read_) return wait(Wait::kReplies);
+  // A client thread hears of an outage late. Had it passed the write on, that would be refused without listening.
+  if (unanswered_.empty() && !home_->is_loop() && read_refusal() && !require_loop()) return Flow::kLater;
   const std::optional<Refusal> cause = home_->write_refusal();
   if (cause && *cause != Refusal::kTryAgain) return refuse(*cause);
   if (intent.writes && refusals_.bars_writes()) return refuse_barred();
@@ -167,6 +171,10 @@ Flow Pipeline::submit(const machine::Request& request, const Intent& intent) {
   logged->patience = intent.patience;
   logged->received = inbox_.received();
   logged->receivers = intent.receivers;
+  if (intent.receivers && request.steps[0].args[1].size() <= kRecountedChannelBytesMax) {
+    const machine::Step& step = request.steps[0];
+    logged->publication = std::make_unique<Publication>(step.command, Bytes(step.args[1]), clients_.census.changes());
+  }
   logged->writes = intent.writes;
   logged->watched = request.transaction && session_.is_watching();
   logged->tells_time = intent.tells_time;
@@ -222,6 +230,22 @@ bool Pipeline::is_late() {
   return age >= kReplyMax || preview_.write_may_follow() || has_unread_input();
 }
 
+// In an outage, some libraries ask a sentinel or the map for another node only when they lose their connection. But on
+// a new one, they would go on with a transaction that has lost its WATCH, unless they are just beginning it again. A
+// program that has no watch, and sends other commands seconds after its WATCH was refused, has given it up. One that
+// has a watch, and goes on for long after an error, has skipped UNWATCH. Its watch is left behind.
+bool Pipeline::can_move() {
+  Transaction* transaction = session_.transaction.get();
+  if (transaction == nullptr || (!transaction->bound && !transaction->lacks_watch())) return refusals_.bars_writes();
+  if (transaction->refused_at <= clients_.served_at()) transaction->refused_at = now();
+  const Duration refused_for = transaction->open ? 0us : now() - transaction->refused_at;
+  const bool is_watch = session_.last_command->name == "watch";
+  if (is_watch && transaction->was_turned_down)
+    return refused_for >= kGivenUpAfter || !transaction->repeats_further_watch();
+  if (transaction->bound) return refused_for >= kForgottenAfter;
+  return refusals_.bars_writes() && (is_watch || refused_for >= kGivenUpAfter);
+}
+
 Flow Pipeline::refuse(Refusal cause, View text) {
   if (cause != Refusal::kTryAgain && !require_loop()) return Flow::kLater;  // only the loop knows the node's state
   const bool is_in_outage = cause != Refusal::kTryAgain && !clients_.draining() && clients_.write_refusal();
@@ -232,23 +256,7 @@ Flow Pipeline::refuse(Refusal cause, View text) {
   }
   if (first_.bytes > 0 && inbox_.received() > end_of_first() && has_waited(kWriteWaitMax))
     refusals_.on_timeout_ahead_of_input(is_routed(session_.port), home_->loop.now());
-  // Some libraries ask a sentinel or the map for another node only when they lose their connection. But on a new one,
-  // they would go on with a transaction that has lost its WATCH, unless they are just beginning it again.
-  // A program that has no watch, and sends other commands seconds after its WATCH was refused, has given it up.
-  // One that still tries to watch seconds after an error may have skipped UNWATCH, and has to move as well.
-  // Its watch is left behind.
-  Transaction* transaction = session_.transaction.get();
-  bool can_move = refusals_.bars_writes();
-  if (cause != Refusal::kTryAgain && transaction != nullptr && (transaction->bound || transaction->lacks_watch())) {
-    if (transaction->refused_at <= clients_.served_at()) transaction->refused_at = now();
-    const bool is_given_up = !transaction->open && now() - transaction->refused_at >= kGivenUpAfter;
-    if (transaction->was_turned_down && session_.last_command->name == "watch") {
-      can_move = is_given_up || !transaction->repeats_further_watch();
-    } else {
-      can_move = can_move && is_given_up && !transaction->bound;
-    }
-  }
-  if (cause != Refusal::kTryAgain && is_routed(session_.port) && can_move && !refusals_.covering(inbox_.offset()) &&
+  if (cause != Refusal::kTryAgain && can_move() && is_routed(session_.port) && !refusals_.covering(inbox_.offset()) &&
       refusals_.may_close(clients_.sweeps()) && unanswered_.empty() &&
       clients_.backend.state() != feed::NodeState::kServing) {
     close();

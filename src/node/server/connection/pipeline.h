@@ -250,6 +250,7 @@ class Pipeline {
 
   // pipeline.cc
   bool is_late();
+  bool can_move();
   bool must_make_way();
   void set_shut_out(bool shut_out);
   Flow learn_time(const machine::Request& request);

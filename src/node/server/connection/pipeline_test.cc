@@ -398,6 +398,16 @@ TEST(StalledPipeline, AWriteThatIsFarBehindASlowReadIsRefusedInTime) {
   }
 }
 
+TEST_F(Pipelines, NoWritePassesAReadThatMayHaveToAwaitASweep) {
+  front_.stall_log();
+  for (const View read : {"DBSIZE", "RANDOMKEY"}) {
+    const uint64_t before = node_.submitted;
+    front_.connect().send(fmt::format("INCR n; {}; INCR n", read));
+    front_.world.run_for(10ms);
+    EXPECT_EQ(node_.submitted, before + 1) << read;
+  }
+}
+
 TEST_F(Pipelines, AStoppingNodeAnswersAllOfOneThatWouldGoOnForLong) {
   front_.stall_log();
   for (int count = 0; count < 100; ++count) client_.send("INCR n");

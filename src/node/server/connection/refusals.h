@@ -33,7 +33,7 @@ class Refusals {
   // For CONSISTENCY ORDERED: a refusal or a doubt then covers all later input too, so nothing overtakes a retry.
   void keep_order(bool is_ordered) { is_ordered_ = is_ordered; }
   Bytes marked(View error) const;  // on such a connection, so that no script's own error passes for the node's
-  bool listens(bool may_move, Instant now);  // if so, ask again later, and do not `refuse` yet
+  bool listens(bool may_move, Instant now);    // if so, ask again later, and do not `refuse` yet
   // A request is about to be refused after a long wait, with more behind it. That wait was as good as listening.
   void on_timeout_ahead_of_input(bool may_move, Instant now);
 

@@ -96,7 +96,6 @@ TEST_F(LostLog, InvitesNoResendOfAPipelineOfLongCommandsThatEachComeWhole) {
 TEST_F(LostLog, DoesNotCloseAPipelineWithAPacketForEachCommand) {
   send_for(100ms, {kIncrement});
   set_cut_off(true);
-  if (testing::Front::threads_are_asked_for()) front_.world.run_for(kSweepPeriod);  // until they know
   send_for(3s, {kIncrement});
   front_.world.run_for(1s);
   EXPECT_FALSE(client_.closed);
@@ -288,6 +287,21 @@ TEST_F(LostLog, DoesNotCloseAClientThatIsWatching) {
   set_cut_off(true);
   send_for(10s, {kIncrement});
   EXPECT_FALSE(client_.closed);
+}
+
+TEST_F(LostLog, MovesAClientThatHasForgottenItsWatchAfterAnError) {
+  EXPECT_EQ(client_("WATCH gold"), "OK");
+  set_cut_off(true);
+  send_for(13s, {kIncrement});
+  EXPECT_TRUE(client_.closed);
+}
+
+TEST_F(LostLog, MovesAClientThatEndsEachRefusedWatch) {
+  set_cut_off(true);
+  EXPECT_THAT(client_("WATCH gold"), StartsWith("-CLUSTERDOWN"));
+  EXPECT_EQ(client_("UNWATCH"), "OK");
+  EXPECT_EQ(client_("WATCH gold"), "");
+  EXPECT_TRUE(client_.closed);
 }
 
 TEST_F(LostLog, MovesAClientThatHasGivenUpARefusedWatch) {

@@ -19,6 +19,11 @@ constexpr uint64_t kTriedUnitsMax = 256 * 1024;
 // Each may need a snapshot, with what a modest write has written. Together that is far less than the cache keeps.
 constexpr size_t kReadsBehindModestMax = 64;
 
+// Once many keys have expired, these are cheap only after the sweep, for which a read on a snapshot cannot wait.
+bool may_await_sweep(const machine::Step& step) {
+  return step.command->name == "dbsize" || step.command->name == "randomkey";
+}
+
 }  // namespace
 
 // For the replies that are made ahead of time.
@@ -147,6 +152,7 @@ Flow Pipeline::read_behind_writes(const machine::Request& request, const Intent&
 // Puts the first request among the unanswered, if that helps a write, and if it can surely be answered there.
 bool Pipeline::let_pass(const machine::Request& request, bool is_timely, bool is_strict) {
   if (!has_short_trial(request) || !request.watches.empty() || !preview_.write_follows()) return false;
+  if (std::ranges::any_of(request.steps, may_await_sweep)) return false;
   TriedRead& read = *first_.trial;
   if (clients_.coarse_now() - start_of(unanswered_.first()) >= kLogSilence ||
       unanswered_.units_behind_last_logged() + read.units > kUnitsBetweenWritesMax ||

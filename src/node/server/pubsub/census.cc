@@ -10,13 +10,16 @@ constexpr Duration kTick = 500ms;
 constexpr int kTicksPerHeartbeat = 2;
 constexpr int kSilentTicksMax = 5;  // then a node counts as dead
 constexpr int kRecoveryTicks = 2 * kTicksPerHeartbeat;
+constexpr Duration kPauseMin = 1s;
+constexpr uint64_t kQuickSteps = 1 << 14;
 constexpr size_t kNoteBytes = 64 * kKiB;
 constexpr size_t kUnappliedBytesMax = 256 * kKiB;
 
 }  // namespace
 
 Census::Census(io::Loop& loop, machine::Backend& backend, Announcer& announcer, const PubSub& local, size_t bytes_max)
-    : backend_(backend),
+    : loop_(loop),
+      backend_(backend),
       announcer_(announcer),
       local_(local),
       bytes_max_(bytes_max),
@@ -56,6 +59,13 @@ bool Census::Count::run(const Census& census, const machine::Step& publish, uint
   return next_ == Next::kNothing;
 }
 
+std::optional<uint32_t> Census::count_quickly(const commands::Command& publish, View channel) const {
+  const std::array<View, 2> args{publish.name, channel};
+  uint64_t steps = kMatchStepsMax - kQuickSteps;
+  Count count;
+  return is_complete() && count.run(*this, {&publish, args}, steps) ? std::optional(count.receivers()) : std::nullopt;
+}
+
 void Census::check_room(resp::Args topics) const {
   size_t bytes = local_.bytes();
   for (const View topic : topics) bytes += PubSub::cost_of(topic);
@@ -85,17 +95,20 @@ Census::Advance::~Advance() {
 }
 
 void Census::on_local_change(TopicKind kind, View topic) {
+  ++changes_;
   if (changed_.emplace(kind, topic).second) changed_bytes_ += PubSub::cost_of(topic);
   sender_->this_turn();
   keep_ticking();
 }
 
-// Or the log would count its earlier process's subscribers beside those that subscribe again.
+// Or the log would count the subscribers of a node's earlier process beside those that subscribe again.
 void Census::name_survivors() {
-  has_named_survivors_ = true;
-  if (!backend_.has_restarted() || backend_.behaviour() < 5) return;
+  if (backend_.behaviour() < 5) return;
   Survivors note{backend_.incarnation()};
-  for (const feed::Member& member : backend_.members()) note.nodes.push_back(member.incarnation);
+  for (const feed::Member& member : backend_.members()) {
+    note.nodes.push_back(member.incarnation);
+    note.newest = std::max(note.newest, member.incarnation);
+  }
   announcer_.post_while_loading(note);
 }
 
@@ -123,6 +136,7 @@ void Census::on_subscriptions(feed::Incarnation origin, const Subscriptions& not
     if (has_news()) sender_->this_turn();
     return;
   }
+  changes_ += note.counts.size();
   must_ask_ = remote_.on_note(origin, note, outcome.time) || must_ask_;
   if (must_ask_) sender_->this_turn();
   keep_ticking();
@@ -156,13 +170,18 @@ void Census::send() {
     applied_ = sent_;
     unapplied_bytes_ = 0;
   }
-  if (!has_named_survivors_ && can_post()) name_survivors();
+  if (can_post() && !std::exchange(has_named_survivors_, true) && backend_.has_restarted()) name_survivors();
   // Not waiting to serve, it has the answers by the time that it has caught up.
   if (std::exchange(must_ask_all_, false)) announcer_.post_while_loading(ListWanted{});
   if (std::exchange(must_check_members_, false) && remote_.any_node()) {
     std::set<feed::Incarnation> members;
     for (const feed::Member& member : backend_.members()) members.insert(member.incarnation);
-    remote_.forget_nodes_if([&](feed::Incarnation node, const auto&) { return !members.contains(node); });
+    bool has_any_left = false;
+    remote_.forget_nodes_if([&](feed::Incarnation node, const auto&) {
+      has_any_left = has_any_left || !members.contains(node);
+      return !members.contains(node);
+    });
+    if (has_any_left && can_post()) name_survivors();
   }
   if (std::exchange(must_ask_, false) && remote_.has_room(0)) {
     if (ListWanted note{remote_.incomplete()}; !note.nodes.empty()) announcer_.post(note);
@@ -225,10 +244,17 @@ bool Census::needs_heartbeat() const {
 }
 
 void Census::keep_ticking() {
-  if (!ticker_->pending()) ticker_->after(kTick);
+  if (ticker_->pending()) return;
+  ticker_->after(kTick);
+  tick_due_at_ = loop_.now() + kTick;
 }
 
 void Census::tick() {
+  // After a pause, the notes that it is about to apply do not show that their senders are still there.
+  if (loop_.now() - tick_due_at_ >= kPauseMin) {
+    heartbeat_due_ = !silent_;
+    if (remote_.any_node()) on_gap();
+  }
   if (!backend_.refusal()) {  // else the others may not get through either
     remote_.forget_nodes_if([](feed::Incarnation, RemoteSubscriptions::Liveness& liveness) {
       return ++liveness.silent_ticks > kSilentTicksMax;

@@ -34,6 +34,9 @@ class Census {
     uint32_t receivers_ = 0;
   };
 
+  uint64_t changes() const { return changes_; }  // rises with each change of a count, and more
+  std::optional<uint32_t> count_quickly(const commands::Command& publish, View channel) const;
+
   void check_room(resp::Args topics) const;  // throws CommandError
 
   // While it exists, the other nodes count one more subscriber of these topics. Its note is submitted at once.
@@ -75,6 +78,7 @@ class Census {
   void tick();
   void keep_ticking();
 
+  io::Loop& loop_;
   machine::Backend& backend_;
   Announcer& announcer_;
   const PubSub& local_;
@@ -86,10 +90,12 @@ class Census {
   feed::Incarnation incarnation_ = 0;  // the last one for which it has asked for all lists
   bool must_ask_ = false;              // for the lists of the nodes whose notes it has missed
   bool started_ = false;
-  bool has_named_survivors_ = false;
+  bool has_named_survivors_ = false;  // since its own start
   bool must_ask_all_ = false;
   bool must_check_members_ = false;
+  uint64_t changes_ = 0;
   uint64_t ticks_ = 0;
+  Instant tick_due_at_;
   int recovering_ticks_ = 0;
   bool heartbeat_due_ = false;  // after an outage it goes at once, as the records count no silent node
 

@@ -5,6 +5,7 @@
 #include "common/base/glob.h"
 #include "common/base/random.h"
 #include "testing/front.h"
+#include "testing/known_fault.h"
 
 namespace lockstep::server {
 namespace {
@@ -112,6 +113,54 @@ TEST_F(Subscribers, OfANodesEarlierProcessAreNotCountedByTheLog) {
   front_.add_node().restarted = true;
   run_for(100ms);
   EXPECT_EQ(asker_("ONCE me 1 PUBLISH room hi"), "1");
+}
+
+TEST_F(Subscribers, OfANodeThatHasRestartedEmptyAreNotCountedByTheLog) {
+  front_.data.catalog.behaviour = machine::kBehaviourVersion;
+  subscribe(0, "SUBSCRIBE room");
+  subscribe(1, "SUBSCRIBE room");
+  front_.add_node();
+  subscribe(3, "SUBSCRIBE room");
+  front_.node(3).kill();
+  front_.node(3).is_member = false;
+  front_.add_node();
+  run_for(100ms);
+  EXPECT_EQ(asker_("ONCE me 1 PUBLISH room hi"), "2");
+}
+
+TEST_F(Subscribers, OfADeadNodeAreNotCountedAfterAPause) {
+  front_.data.catalog.behaviour = machine::kBehaviourVersion;
+  subscribe(0, "SUBSCRIBE room");
+  subscribe(1, "SUBSCRIBE room");
+  front_.node(1).kill();
+  run_for(10ms);
+  front_.host.pause();
+  run_for(5s);
+  front_.data.now += 5000;
+  front_.host.resume();
+  run_for(10ms);
+  EXPECT_EQ(asker_("PUBLISH room hi; PUBSUB NUMSUB room"), R"(1; ["room", 1])");
+}
+
+TEST_F(Subscribers, OfADeadNodeAreNotCountedByOneThatWasCutOff) {
+  subscribe(1, "SUBSCRIBE room");
+  front_.node(1).kill();
+  front_.node(2).condition = feed::NodeState::kCutOff;
+  run_for(5s);
+  front_.node(2).condition = feed::NodeState::kServing;
+  EXPECT_KNOWN_FAULT(asker_("PUBLISH room hi") == "1", "its 3 s begin only now");
+}
+
+TEST_F(Subscribers, AreCountedAsOfTheMessagesPlaceInTheLog) {
+  front_.stall_log();
+  Client& subscriber = front_.connect(0);
+  subscriber.send("SUBSCRIBE room");
+  run_for(10ms);
+  asker_.send("PUBLISH room hi");
+  run_for(10ms);
+  front_.stall_log(false);
+  EXPECT_THAT(subscriber.receive(2), HasSubstr("hi"));
+  EXPECT_EQ(asker_.receive(), "1");
 }
 
 TEST_F(Subscribers, AreCountedAgainAfterTheirNodeWasCutOff) {

@@ -149,5 +149,29 @@ TEST_F(Messages, ThatWereCountedForASubscriberComeBeforeTheReplyToItsNextCommand
   }
 }
 
+TEST(Subscriber, WhoseWaitingCommandIsDeniedStillGetsLaterMessagesBeforeItsNextReply) {
+  const auto passwords = [](View rule) { return fmt::format("default admin pw\nuser app on >pw &* +@all {}\n", rule); };
+  testing::Front front(1, {}, passwords(""));
+  Client& publisher = front.connect();
+  Client& subscriber = front.connect();
+  Client& costly = front.connect();
+  Bytes patterns = "AUTH pw; PSUBSCRIBE";
+  for (int number = 0; number < 50; ++number) patterns += fmt::format(" *:{}:*", number);
+  costly(patterns);
+  publisher("AUTH pw");
+  const Bytes channel(2000, 'c');
+  subscriber("AUTH app pw; SUBSCRIBE " + channel);
+  const Bytes burst = "EVAL for\ti=1,200\tdo\tredis.call('PUBLISH',ARGV[1],i)\tend 0 " + channel;
+  front.host.loop().timing().turn = {85ms, 85ms};  // so that the file is read while messages are queued
+  publisher(burst);
+  subscriber.send("UNSUBSCRIBE other");
+  front.write_passwords(passwords("-unsubscribe"));
+  const Bytes first = subscriber.receive(201);
+  ASSERT_LT(first.find("NOPERM"), first.rfind("message"));
+  publisher(burst);
+  subscriber.send("QUIT");
+  EXPECT_THAT(subscriber.receive(201), ::testing::EndsWith(R"("200"]; OK)"));
+}
+
 }  // namespace
 }  // namespace lockstep::server

@@ -175,8 +175,10 @@ TEST_F(Threads, WritesThatAFetchedConnectionHasLeftOnTheWayGoFirst) {
 
 TEST_F(Threads, AWriteThatAThreadTookOnIsRefusedIfTheNodeNoLongerServes) {
   keep_loop_busy(10ms);
+  client_.send("SET k v");
+  front_.world.run_for(2ms);
   node_.condition = feed::NodeState::kCutOff;
-  EXPECT_THAT(client_("SET k v"), StartsWith("-CLUSTERDOWN"));
+  EXPECT_THAT(client_.receive(), StartsWith("-CLUSTERDOWN"));
   EXPECT_EQ(front_.data("EXISTS k"), "0");
   EXPECT_EQ(node_.figure("connections_fetched"), 1);
 }

@@ -143,6 +143,21 @@ TEST_F(WatchLeftBehind, SeesAFlushAndAnExpiry) {
   }
 }
 
+TEST_F(WatchLeftBehind, OfAnAbsentKeyGoesByThatKeyAlone) {
+  Connection& watcher = connect(0);
+  ask(watcher, {"WATCH gold"});
+  watcher.close();
+  rival("EVAL for\ti=1,30000\tdo\tredis.call('SET',i,1)redis.call('DEL',i)end 0");
+  cluster.node(1).stop();
+  world.run_for(3s);
+  cluster.node(1).start();
+  heal();
+  EXPECT_EQ(ask(connect(1), {"MULTI", "GET gold", "EXEC"}), kRan);
+  rival("SET gold 1");
+  rival("DEL gold");
+  EXPECT_EQ(buy(connect(1)), kDiscarded);
+}
+
 TEST_F(WatchLeftBehind, ByANodeThatIsKilled) {
   spoiled_watch();
   cluster.node(0).crash(true);
