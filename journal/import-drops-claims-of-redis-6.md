@@ -17,7 +17,8 @@ If the source is older than Redis 7 and a claim gives nothing here, the stream i
 ## Other differences that were looked for
 
 Random commands, 9,000 to a seed, were followed from Redis 6.2, 7.2 and 8.8 and Valkey 9.1, and compared with the source and with a real replica of it after every 150. Wherever else the cluster differed from the source, the replica did too.
-Redis 7.2 does not pass on consumers that have read nothing, for one. No string went missing behind Redis 8.8 in six seeds.
+Redis 7.2 does not pass on consumers that have read nothing, for one. The string that had once gone missing behind Redis 8.8 showed again, and the replica lacked it too:
+`BITFIELD` with `OVERFLOW FAIL` creates or pads a string, and Redis does not pass that on if the change fails.
 
 ## Test
 

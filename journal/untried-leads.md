@@ -70,7 +70,6 @@ These earlier sightings, which were never explained, **did not reproduce** on 0.
 - *Seen once on 0.5.0:* `import --follow` left a stream with other delivery counts than the source's. 13,300 stream commands, compared one by one, did not show it again.
 - *Seen on 0.5.0:* with short deadlines on fields, an import differed from a Valkey 9.1.0 primary in 5 keys, as did the replica that it read from. `replica lead` beside replicas of 0.4.0 tries for 15 s, and says only "closed the connection".
 - *Seen:* `test_differential.py` with Valkey 9.1 as its reference fails the same 27 tests on both releases.
-- *Seen once:* a string was missing after following Redis 8.8. Random commands did not show it again (import-drops-claims-of-redis-6.md).
 
 **Not tried:** power loss or failed syncs under a tool, a skewed clock on a target or source, old RDB encodings, a real Redis Cluster's shards, TLS, and faults during `init` and `up`. On the fixes: the Python wrapper, and a node's `--skip`.
 

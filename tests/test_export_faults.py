@@ -225,14 +225,19 @@ def test_a_target_whose_keys_were_deleted_is_no_success(make_cluster, server, tm
         "ZINCRBY zset:edges 1 d",
         "XGROUP SETID stream:3 idle $",
         "RENAME set:3 stray",
+        "PFADD sketch a b c d e",
+        "FUNCTION FLUSH",
+        "SWAPDB 14 15",
         "SET stray 1",
     ],
 )
 def test_nor_is_one_whose_values_were_changed(make_cluster, server, tmp_path, change):
     cluster = make_cluster(logs=1, nodes=1)
     fill(cluster.client(), 300)
+    cluster.client().pipeline([("SELECT", 14), ("SET", "elsewhere", 2)])
     with exporter(cluster, server.address, tmp_path) as export:
         await_output(export, "following")
+        server.client()("PUBLISH", "news", 1)
         finish(export)
         assert "compared" not in export.output()
         server.client()(*change.split())

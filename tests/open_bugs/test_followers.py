@@ -1,5 +1,6 @@
 """The change feed and exports resume where they can, and show nothing wrong."""
 
+import subprocess
 import time
 from contextlib import suppress
 from pathlib import Path
@@ -9,6 +10,8 @@ import pytest
 
 from harness import PROGRAM, ROOT, Process, RedisServer, lockstep, wait_until
 from harness.counting import Counting
+from harness.releases import release
+from importing import addresses
 from test_export_faults import LOSE_REPLY, PASS, Gate
 
 from . import expect, open_bug
@@ -116,3 +119,13 @@ def test_an_exported_library_has_one_table_of_globals(make_cluster, tmp_path):
     lockstep("export", *cluster.admin_flags, "--to", tmp_path / "dump.rdb", check=True)
     with RedisServer(tmp_path) as server:
         expect(server.client()("FCALL", "same", 0) == 1, "they differ")
+
+
+@open_bug("--flush with a file of Redis 7.2 deletes a small shard that an older release imported later", steady=True)
+def test_a_flush_spares_a_shard_that_an_older_release_has_since_imported_by_name(make_cluster, tmp_path):
+    cluster = make_cluster(logs=1, nodes=1)
+    for program, key, flag in (PROGRAM, "b", "--flush"), (release("0.5.0"), "a", "--replace"), (PROGRAM, "b", "--flush"):
+        (tmp_path / key).write_bytes(b"REDIS0011\xfe\0\0\1%s\1x\xff" % key.encode() + bytes(8))
+        subprocess.run([program, "import", "--from", tmp_path / key, "--to", addresses(cluster), flag, "--name", key])
+        assert insist(cluster.nodes[0], "EXISTS", key)
+    expect(insist(cluster.nodes[0], "EXISTS", "a"), "it is gone")

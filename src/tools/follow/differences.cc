@@ -24,6 +24,12 @@ constexpr size_t kBytesPerElement = 256;  // so that a round has at most 4,096 k
 
 enum class Verdict : uint8_t { kEqual, kUnread, kChanged };
 
+void note(Differences& differences, View name, Verdict verdict) {
+  if (verdict == Verdict::kEqual) return;
+  if (differences.changed == 0) differences.first = name;
+  ++(verdict == Verdict::kChanged ? differences.changed : differences.unread);
+}
+
 bool is_error(const Bytes& answer) { return answer.starts_with('-'); }
 
 bool has_deadline(const Bytes& answer, UnixMs deadline) {
@@ -174,7 +180,7 @@ class Comparison {
     size_t bytes = 0;
     sides_.walk(record, [&](View element, View detail, UnixMs) { bytes += 1 + element.size() + detail.size(); });
     if (bytes > kBytesPerRound && Header::read(record).type != Type::kStream)
-      return note(key, LargeValue(sides_, key, record).compare());
+      return note(differences_, key, LargeValue(sides_, key, record).compare());
     questions_.push_back({"DUMP", Bytes(key)});
     questions_.push_back({"PEXPIRETIME", Bytes(key)});
     records_.emplace_back(record);
@@ -185,7 +191,7 @@ class Comparison {
   void compare_dumps() {
     const std::vector<Bytes> answers = sides_.target.answers_to(sides_.database, questions_);
     for (size_t index = 0; index < records_.size(); ++index)
-      note(questions_[2 * index][1], judge(records_[index], answers[2 * index], answers[2 * index + 1]));
+      note(differences_, questions_[2 * index][1], judge(records_[index], answers[2 * index], answers[2 * index + 1]));
     questions_.clear();
     records_.clear();
     bytes_ = 0;
@@ -204,12 +210,6 @@ class Comparison {
     return is_equal ? Verdict::kEqual : Verdict::kChanged;
   }
 
-  void note(View key, Verdict verdict) {
-    if (verdict == Verdict::kEqual) return;
-    if (differences_.changed == 0) differences_.first = key;
-    ++(verdict == Verdict::kChanged ? differences_.changed : differences_.unread);
-  }
-
   Sides sides_;
   Differences& differences_;
   std::vector<Question> questions_;
@@ -221,6 +221,12 @@ class Comparison {
 
 Differences compare_values(transfer::Errand& errand, Target& target, const Copy& copy) {
   Differences differences;
+  const std::optional<std::set<Bytes>> libraries = target.libraries();
+  spell_libraries(copy, [&](const std::vector<Effects::Command>& part, bool /*goes_on*/) {
+    const Bytes source = target.as_sent(part[0].words.back());
+    if (libraries && libraries->contains(source)) return;
+    note(differences, View(source).substr(0, source.find('\n')), libraries ? Verdict::kChanged : Verdict::kUnread);
+  });
   uint64_t keys = 0;
   for (int database = 0; database < copy.state.catalog.database_count(); ++database) {
     Comparison comparison({target, copy, database}, differences);

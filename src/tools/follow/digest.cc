@@ -1,7 +1,9 @@
 #include "tools/follow/digest.h"
 
+#include "node/data/keyspace/error.h"
 #include "node/data/keyspace/field_deadlines.h"
 #include "node/data/types/any.h"
+#include "node/data/types/hyperloglog.h"
 #include "node/data/values/values.h"
 #include "node/rdb/reader.h"
 #include "node/rdb/stored_stream.h"
@@ -11,6 +13,21 @@ namespace {
 
 using keyspace::Type;
 using transfer::must;
+
+constexpr size_t kSketchHeaderBytes = 16;
+
+// Equal HyperLogLogs may be encoded differently, and a reader changes the count that one has cached.
+uint64_t hash_of_short_string(View string) {
+  namespace sketch = types::hyperloglog;
+  if (!sketch::has_header(string)) return hash64(string);
+  sketch::Registers registers{};
+  try {
+    sketch::merge_into(registers, string);
+  } catch (const CommandError&) {
+    return hash64(string.substr(kSketchHeaderBytes));
+  }
+  return hash64(bytes_of(registers));
+}
 
 class Digest final : public rdb::Discard {
  public:
@@ -40,19 +57,18 @@ class Digest final : public rdb::Discard {
   }
 
   uint64_t finish() {
-    if (type_ == Type::kString) add(is_sketch_ ? 0 : hash64(block_, place_));
+    if (type_ == Type::kString) add(place_ == 0 ? hash_of_short_string(block_) : hash64(block_, place_));
     return sum_;
   }
 
  private:
-  static constexpr size_t kBlockBytes = 4 * kKiB;
+  static constexpr size_t kBlockBytes = 64 * kKiB;  // more than any HyperLogLog
 
   void add(uint64_t hash) { sum_ += hash64(bytes_of(hash), static_cast<uint64_t>(type_)); }
 
   // The parts may be cut anywhere.
   void add_part_of_string(View part) {
-    if (place_ == 0 && block_.empty() && part.starts_with("HYLL")) is_sketch_ = true;
-    while (!part.empty() && !is_sketch_) {
+    while (!part.empty()) {
       const View some = part.substr(0, kBlockBytes - block_.size());
       block_ += some;
       part.remove_prefix(some.size());
@@ -67,7 +83,6 @@ class Digest final : public rdb::Discard {
   uint64_t sum_ = 0;
   uint64_t place_ = 0;
   Bytes block_;
-  bool is_sketch_ = false;
 };
 
 }  // namespace

@@ -231,7 +231,7 @@ class LiveExport {
     const Differences found = compare_values(errand_, target_, copy);
     if (found.changed > 0 || (found.unread > 0 && others_.sign == OtherWriters::Sign::kSeen)) {
       send_gathered();
-      fail("{} of the keys in {} {}, such as {}. Let nobody else write there, empty it, and run this again",
+      fail("{} of the keys and libraries in {} {}, such as {}. Let nobody else write there, empty it, and run this again",
            found.changed > 0 ? found.changed : found.unread, target_.address(),
            found.changed > 0 ? "differ from the cluster's" : "may have been changed, and cannot be compared",
            quoted(View(found.first)));

@@ -196,11 +196,19 @@ Vitals Target::vitals() {
   return is_standby() ? Vitals() : Vitals::in(ask({"INFO", "server", "memory", "stats", "commandstats"}));
 }
 
+bool Target::is_write(const Bytes& command) {
+  if (const auto known = writing_commands_.find(command); known != writing_commands_.end()) return known->second;
+  const Bytes bytes = ask({"COMMAND", "INFO", command});
+  const std::vector<resp::Value> found = parse(bytes).items;
+  const bool is_told = !found.empty() && found[0].items.size() > 2;
+  return writing_commands_[command] = !is_told || std::ranges::count(found[0].items[2].items, "write", &resp::Value::text) > 0;
+}
+
 OtherWriters Target::other_writers() {
   const Bytes info = ask({"INFO", "server", is_standby() ? "lockstep" : "commandstats"});
   const Vitals counts = Vitals::in(info);
-  const int64_t writes =
-      is_standby() ? parse_integer(transfer::info_field(info, "applied_writes")).value_or(0) : counts.writes;
+  int64_t writes = is_standby() ? parse_integer(transfer::info_field(info, "applied_writes")).value_or(0) : counts.writes;
+  for (const auto& [command, calls] : counts.unknown_calls) writes += is_write(command) ? calls : 0;
   return {.run = writes == 0 ? 0 : counts.run, .writes = writes - own_writes_};
 }
 
@@ -223,6 +231,18 @@ std::vector<Bytes> Target::answers_to(int database, std::span<const Question> qu
     time_ = transfer::milliseconds_in(time) + 1;
   return {std::make_move_iterator(replies->begin() + 1), std::make_move_iterator(replies->end() - 2)};
 }
+
+std::optional<std::set<Bytes>> Target::libraries() {
+  const std::vector<Bytes> answers = answers_to(0, std::array{Question{"FUNCTION", "LIST", "WITHCODE"}});
+  if (is_error(answers[0])) return std::nullopt;
+  std::set<Bytes> sources;
+  for (const resp::Value& library : parse(answers[0]).items) {
+    if (!library.items.empty()) sources.emplace(library.items.back().text);
+  }
+  return sources;
+}
+
+Bytes Target::as_sent(View library) const { return is_redis_ ? script::source_for_redis(library) : Bytes(library); }
 
 bool Target::has_libraries() { return !parse(ask({"FUNCTION", "LIST"})).items.empty(); }
 

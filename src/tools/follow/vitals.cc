@@ -21,7 +21,9 @@ Vitals Vitals::in(View info) {
   for (const auto part : info | std::views::split('\n')) {
     const View line(part.begin(), part.end());
     if (!line.starts_with(kPrefix)) continue;
-    const commands::Command* command = commands::find_command(line.substr(0, line.find(':')).substr(kPrefix.size()));
+    const View name = line.substr(0, line.find(':')).substr(kPrefix.size());
+    const commands::Command* command = commands::find_command(name);
+    if (command == nullptr) vitals.unknown_calls.emplace_back(name, number_in(line, "calls"));
     if (!is_counted(command)) continue;
     vitals.writes += number_in(line, "calls");
     vitals.failed_writes += number_in(line, "failed_calls");
@@ -30,8 +32,9 @@ Vitals Vitals::in(View info) {
 }
 
 bool Vitals::is_counted(const commands::Command* command) {
-  return command != nullptr && command->has(commands::kWrite) && !command->name.starts_with("eval") &&
-         !command->name.starts_with("fcall");
+  constexpr auto kOthers = std::to_array<View>({"eval", "fcall", "script", "publish", "spublish"});
+  return command != nullptr && command->has(commands::kWrite) &&
+         std::ranges::none_of(kOthers, [&](View start) { return command->name.starts_with(start); });
 }
 
 void OtherWriters::note(const OtherWriters& reading) {

@@ -16,7 +16,7 @@ enum class Failures : uint8_t {
 struct Vitals {
   static Vitals in(View info);  // INFO server memory stats commandstats
 
-  // Whether its calls count as writes. Those of a script count by themselves, and a reader's EVALSHA often fails.
+  // Whether it writes keys or libraries. A script's commands count by themselves, and a reader's EVALSHA often fails.
   static bool is_counted(const commands::Command* command);
 
   bool is_known() const { return evicted_keys >= 0; }
@@ -30,6 +30,7 @@ struct Vitals {
   int64_t sets = 0;  // calls of SET, which each transaction of an export makes for its bookmark, and no reader does
   int64_t writes = 0;
   int64_t failed_writes = 0;
+  std::vector<std::pair<Bytes, int64_t>> unknown_calls;  // of each command that only the target knows
 };
 
 // Whether anybody but an export writes to its target. The target counts all writes, and the bookmark those of exports,

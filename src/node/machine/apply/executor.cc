@@ -270,12 +270,20 @@ void Executor::conclude(QueuedOperation& first, const Operation& operation, bool
   current_.is_delivered = true;
 }
 
+// A flush or a swap changes no bytes.
+bool Executor::has_changed_data() {
+  const keyspace::Catalog& catalog = state_.catalog;
+  const bool has_new_space = std::exchange(last_space_, catalog.last_space) != catalog.last_space;
+  return has_new_space || outcome_.changed_bytes > 0 ||
+         std::ranges::count(catalog.upheavals, state_.version, &keyspace::Upheavals::swap) > 0;
+}
+
 // Accounts for the operation that has just run, and returns whether it took effect.
 bool Executor::settle(QueuedOperation& first, const Operation& operation) {
   const Request& request = operation.request;
   if (operation.kind == Kind::kRequest) replay_.on_outcome(first, request, outcome_);
   const Charge cost = charge(first, request, *ran_in_, outcome_, outcome_.bounced && needs_checkpoint(), state_);
-  if (operation.kind == Kind::kRequest && !outcome_.bounced && outcome_.changed_bytes > 0) ++counters_.writes;
+  if (has_changed_data() && operation.kind == Kind::kRequest) ++counters_.writes;
   if (request.terms) changed_in_entry_ += outcome_.changed_bytes;
   const bool is_owed_reply = first.is_owed_reply();
   if (state_.catalog.behaviour >= 4) follow_watches(first, request);

@@ -55,6 +55,7 @@ class Executor {
   uint64_t units_so_far() const { return suspended() && ran_in_ != nullptr ? ran_in_->units() : 0; }
   bool full() const { return !state_.catalog.capacity.holds(cache_.total()); }
   // Whether the latest entry has changed as much as the disk can hold twice.
+  bool has_changed_data();  // once after each operation that has run
   bool needs_checkpoint() const { return state_.catalog.capacity.needs_checkpoint(cache_.total(), changed_in_entry_); }
 
   void set_slice_deadline(Instant deadline) { slice_deadline_ = deadline; }
@@ -109,6 +110,7 @@ class Executor {
 
   bool full_at_entry_ = false;     // which is what counts under behaviour 1
   uint64_t changed_in_entry_ = 0;  // bytes
+  keyspace::Space last_space_ = 0;
 
   Current current_;
   bool members_have_changed_ = true;  // since the last operation, which a checkpoint does not tell
