@@ -124,7 +124,11 @@ def test_an_exported_library_has_one_table_of_globals(make_cluster, tmp_path):
 @open_bug("--flush with a file of Redis 7.2 deletes a small shard that an older release imported later", steady=True)
 def test_a_flush_spares_a_shard_that_an_older_release_has_since_imported_by_name(make_cluster, tmp_path):
     cluster = make_cluster(logs=1, nodes=1)
-    for program, key, flag in (PROGRAM, "b", "--flush"), (release("0.5.0"), "a", "--replace"), (PROGRAM, "b", "--flush"):
+    for program, key, flag in (
+        (PROGRAM, "b", "--flush"),
+        (release("0.5.0"), "a", "--replace"),
+        (PROGRAM, "b", "--flush"),
+    ):
         (tmp_path / key).write_bytes(b"REDIS0011\xfe\0\0\1%s\1x\xff" % key.encode() + bytes(8))
         subprocess.run([program, "import", "--from", tmp_path / key, "--to", addresses(cluster), flag, "--name", key])
         assert insist(cluster.nodes[0], "EXISTS", key)

@@ -5,8 +5,8 @@
 
 namespace lockstep::follow {
 
-// Both leave out the fields that expire by `until`, and what readers change or an export does not send: the encoding of a
-// HyperLogLog, and a stream's times and counts. An absent key's is 0.
+// Both leave out the fields that expire by `until`, and what readers change or an export does not send: the encoding of
+// a HyperLogLog, and a stream's times and counts. An absent key's is 0.
 uint64_t digest_of_record(const Copy& copy, int database, View record, UnixMs until);
 std::optional<uint64_t> digest_of_dump(View payload, UnixMs until);  // none if it cannot be read
 

@@ -231,10 +231,12 @@ class LiveExport {
     const Differences found = compare_values(errand_, target_, copy);
     if (found.changed > 0 || (found.unread > 0 && others_.sign == OtherWriters::Sign::kSeen)) {
       send_gathered();
-      fail("{} of the keys and libraries in {} {}, such as {}. Let nobody else write there, empty it, and run this again",
-           found.changed > 0 ? found.changed : found.unread, target_.address(),
-           found.changed > 0 ? "differ from the cluster's" : "may have been changed, and cannot be compared",
-           quoted(View(found.first)));
+      fail(
+          "{} of the keys and libraries in {} {}, such as {}. Let nobody else write there, empty it, and run this "
+          "again",
+          found.changed > 0 ? found.changed : found.unread, target_.address(),
+          found.changed > 0 ? "differ from the cluster's" : "may have been changed, and cannot be compared",
+          quoted(View(found.first)));
     }
     if (found.unread > 0)
       log_warning("{} keys could not be compared, such as {}", found.unread, quoted(View(found.first)));

@@ -201,13 +201,15 @@ bool Target::is_write(const Bytes& command) {
   const Bytes bytes = ask({"COMMAND", "INFO", command});
   const std::vector<resp::Value> found = parse(bytes).items;
   const bool is_told = !found.empty() && found[0].items.size() > 2;
-  return writing_commands_[command] = !is_told || std::ranges::count(found[0].items[2].items, "write", &resp::Value::text) > 0;
+  return writing_commands_[command] =
+             !is_told || std::ranges::count(found[0].items[2].items, "write", &resp::Value::text) > 0;
 }
 
 OtherWriters Target::other_writers() {
   const Bytes info = ask({"INFO", "server", is_standby() ? "lockstep" : "commandstats"});
   const Vitals counts = Vitals::in(info);
-  int64_t writes = is_standby() ? parse_integer(transfer::info_field(info, "applied_writes")).value_or(0) : counts.writes;
+  int64_t writes =
+      is_standby() ? parse_integer(transfer::info_field(info, "applied_writes")).value_or(0) : counts.writes;
   for (const auto& [command, calls] : counts.unknown_calls) writes += is_write(command) ? calls : 0;
   return {.run = writes == 0 ? 0 : counts.run, .writes = writes - own_writes_};
 }

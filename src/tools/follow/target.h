@@ -46,7 +46,7 @@ class Target {
   std::vector<Bytes> types_of(std::span<const Staging::Key> keys);
   using Question = std::vector<Bytes>;                                               // a command that only reads
   std::vector<Bytes> answers_to(int database, std::span<const Question> questions);  // any may be an error
-  std::optional<std::set<Bytes>> libraries();  // their sources, unless it refuses
+  std::optional<std::set<Bytes>> libraries();                                        // their sources, unless it refuses
   Bytes as_sent(View library) const;
   bool has_libraries();                  // a user that may not list them has none
   UnixMs time() const { return time_; }  // by its own clock, no earlier than the last transaction or answer
@@ -85,7 +85,7 @@ class Target {
   int64_t own_writes_ = 0;  // that the target has counted of exports, as of the bookmark that was last read or written
   std::optional<Bytes> watched_;  // what the key held when this connection began to watch it
   std::map<Bytes, bool> writing_commands_;
-  int checked_database_ = 0;      // the highest that this connection has found
+  int checked_database_ = 0;  // the highest that this connection has found
   UnixMs time_ = 0;
   Duration round_trip_ = Duration::max();
   Duration node_silence_max_;  // after which another node is tried
