@@ -123,18 +123,13 @@ void note_push(const Call& call) {
   }
 }
 
-void forget(OwnPushes& pushes) {
-  pushes.keys.clear();
-  pushes.are_hidden = false;
-}
-
 std::optional<Wait> wait_for_own_push(Call& call) {
   const Waiters& waiters = call.clients.waiters;
   if (!waiters.any_awaited()) return std::nullopt;
   Connection& connection = call.connection;
   OwnPushes& pushes = call.session.pushes;
-  if (connection.in_flight() == 0 && connection.first_try()) forget(pushes);
-  const Endangered endangered = endangered_by(call);
+  Endangered endangered = endangered_by(call);
+  if (connection.in_flight() == 0 && connection.first_try()) endangered.by_guess = 0;  // no push is ahead of it
   const uint64_t bits = endangered.surely | endangered.by_guess;
   if (connection.in_flight() > 0) {
     if (bits != 0 || pushes.keys.size() >= kNotedPushesMax) return Wait::kReplies;
@@ -143,7 +138,10 @@ std::optional<Wait> wait_for_own_push(Call& call) {
         (!connection.home().is_loop() || waiters.handing_over_any(bits)))
       return Wait::kProgress;
     if (endangered.by_guess != 0) pushes.guessed_until = connection.received_bytes();
-    forget(pushes);
+    if (call.command->name != "multi") {
+      pushes.keys.clear();
+      pushes.are_hidden = false;
+    }
   }
   note_push(call);
   return std::nullopt;

@@ -149,6 +149,36 @@ TEST_F(ThreeNodes, AWaiterGetsAnElementHoweverItComes) {
   }
 }
 
+TEST_F(ThreeNodes, AWaiterGetsAnElementFromAPushThatHasJustBeenAnswered) {
+  for (const Bytes removal : {"FLUSHALL", "MULTI; DEL q; EXEC", "SWAPDB 0 1"}) {
+    other_("FLUSHALL; RPUSH p a");
+    Client& worker = block(0, "BLPOP q 0");
+    front_.node(0).overloaded = true;
+    const size_t count = other_.send("BLMOVE p q LEFT LEFT 0; " + removal);
+    front_.world.run_for(20ms);
+    front_.node(0).overloaded = false;
+    EXPECT_EQ(worker.receive(1, 1s), R"(["q", "a"])") << removal;
+    other_.receive(count);
+    worker.close();
+  }
+}
+
+TEST_F(ThreeNodes, AWorkerThatPollsIsClosedInAnOutageThatItsNodeHasYetToNotice) {
+  Client& worker = block(0, "BRPOP q 1");
+  front_.stall_log();
+  if (worker.receive(1, 2s) == "nil") worker.send("BRPOP q 1");
+  front_.world.run_for(10ms);
+  front_.node(0).condition = feed::NodeState::kCutOff;
+  EXPECT_EQ(worker.receive(), "");
+  EXPECT_TRUE(worker.closed);
+}
+
+TEST_F(ThreeNodes, ATimeoutDoesNotWaitLongForALogThatIsOnlySlow) {
+  Client& worker = block(0, "BRPOP q 1");
+  front_.stall_log();
+  EXPECT_EQ(worker.receive(1, 4s), "nil");
+}
+
 TEST_F(ThreeNodes, AScriptBehindAPushLeavesTheWaiterItsElement) {
   for (int count = 0; count < 3; ++count) {
     Client& worker = block(0, "BLPOP q 0");

@@ -9,6 +9,7 @@ namespace lockstep::server {
 namespace {
 
 constexpr Duration kOvertimeStep = 20ms;
+constexpr Duration kOutageNoticedWithin = 2500ms;
 
 keyspace::EventClass kind_of(const commands::Command& command) {
   if (command.name.starts_with('x')) return keyspace::kStream;
@@ -44,6 +45,7 @@ class BlockingJob final : public Job {
     if (!blocks()) return false;
     if (with_error) timeout_reply_ = "-UNBLOCKED client unblocked via CLIENT UNBLOCK\r\n";
     timed_out_ = true;
+    checks_log_ = false;
     connection_.wake();
     return true;
   }
@@ -61,6 +63,7 @@ class BlockingJob final : public Job {
           connection_.restart_clock();
           if (const auto error = call.session.denial(*call.command, call.args)) refuse(*error);
           if (const auto cause = connection_.read_refusal()) return connection_.refuse(*cause);
+          if (checks_log_ && !connection_.strict_barrier_passed()) return connection_.wait(Wait::kBarrier);
           if (timed_out_ && !call.once) return finish(timeout_reply_);
           last_try_ = timed_out_;
           if (!last_try_ && !waiter_.has_turn()) return connection_.wait(Wait::kSignal);
@@ -131,15 +134,23 @@ class BlockingJob final : public Job {
     resp::Reply(timeout_reply_, call.session.protocol).null_array();
     if (!takes(call)) waiter_.listen(call.session.database, answer.blocked->keys);
     if (answer.blocked->timeout == Duration::zero()) return;
-    alarm_ = call.clients.loop.alarm([this] { on_timeout(); });
+    alarm_ = call.clients.loop.alarm([this, is_pop = takes(call)] { on_timeout(is_pop); });
     alarm_->after(std::min(answer.blocked->timeout, kForever));
   }
 
   // Each waiter's claim takes a round of the log. One that Redis would have served at the push waits for its turn.
-  void on_timeout() {
-    if (!waiter_.stays_in_line(overtime_)) return void(unblock(false));
-    overtime_ += kOvertimeStep;
-    alarm_->after(kOvertimeStep);
+  //
+  // A worker that polls sends its next pop at once. In an outage that has yet to be noticed, that would end in doubt,
+  // and the worker with it. So a pop waits for a sign of the log, and can still be closed meanwhile.
+  void on_timeout(bool is_pop) {
+    if (!timed_out_ && waiter_.stays_in_line(overtime_)) {
+      overtime_ += kOvertimeStep;
+      return alarm_->after(kOvertimeStep);
+    }
+    const bool checks_log = is_pop && !timed_out_ && overtime_ < kOutageNoticedWithin;
+    unblock(false);
+    checks_log_ = checks_log;
+    if (checks_log) alarm_->after(kOutageNoticedWithin);
   }
 
   Flow finish_last_try(Call& call, View replies) {
@@ -192,6 +203,7 @@ class BlockingJob final : public Job {
   Duration overtime_{};
   bool trying_ = false;
   bool timed_out_ = false;
+  bool checks_log_ = false;
   bool last_try_ = false;
   bool tried_both_ = false;
 };
