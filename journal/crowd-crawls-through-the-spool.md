@@ -21,3 +21,4 @@ Each figure is from 25 s of the case's load, on busy cores and a shared disk. Gi
 **Their tests.** `LongRead.OfWhatItNamesIsNotHugeBelowAScriptsBounds` and `Buffers.ASpooledReplyDoesNotWaitBehindOthersThatAreBeingWritten`, and on real processes `test_a_crowd_of_large_reads_is_answered_in_time`.
 
 **Cost.** While memory is short, a slow reader's bytes may be read from the disk several times. In that crowd, 23% of the reads now get `TRYAGAIN` after 4.5 s, where 6% did and others waited.
+A read that is refused loses what it has read. A tester (a model) had 30 clients get 3 MB each from a node of 64 MB with a 50 ms disk: all were served after 35 s, in place of 12, though each reply now kept its 5 s.
