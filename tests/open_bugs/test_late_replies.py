@@ -5,10 +5,9 @@ import time
 from contextlib import suppress
 
 from harness import PROGRAM, Process, encode, lockstep
-from harness.busy_machine import outcome
 
 from . import expect, open_bug
-from .clients import ask, insist, repeating
+from .clients import ask, insist, prefix, repeating, within
 
 
 @open_bug(
@@ -52,6 +51,7 @@ def test_a_write_is_answered_in_time_as_one_of_millions_of_keys_ends(make_cluste
         time.sleep(0.05)
 
     with repeating(*[write] * 8):
-        reply = outcome(node.client(), "EVAL", "for i = 1, 8e6 do redis.call('SET', i, 1) end", 0)
-    assert reply is None
+        script = "for i = 1, 8e6 do redis.call('SET', i, 1) end"
+        assert within(20, lambda: prefix(ask(node, "EVAL", script, 0)) == "INDOUBT")
+        assert within(200, lambda: ask(node, "EXISTS", 1) == 1)
     expect(max(waits) < 2, f"the longest wait was {max(waits):.1f} s")

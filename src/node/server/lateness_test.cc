@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "testing/front.h"
+#include "testing/known_fault.h"
 
 namespace lockstep::server {
 namespace {
@@ -24,24 +25,31 @@ TEST(Lateness, ANodeThatSeldomRunsStillAnswersAWriteInTime) {
   EXPECT_THAT(client.replies, ::testing::ElementsAre(::testing::StartsWith("-INDOUBT")));
 }
 
-TEST(Lateness, AlsoIfItReadsTheWriteLateAndItsDeadlineJustAfterATurn) {
+// For a write that is sent just after a turn of a node which has long had only one after each `pause`.
+bool is_answered_in_time(Duration pause) {
   testing::Front front;
   auto& client = front.connect();
-  const auto limp = [&](int cycles) {
-    for (int cycle = 0; cycle < cycles; ++cycle) {
-      front.world.run_for(400ms);
+  const auto limp = [&](int64_t cycles) {
+    for (int64_t cycle = 0; cycle < cycles; ++cycle) {
+      front.world.run_for(pause);
       front.host.resume();
       front.world.run_for(5ms);
       front.host.pause();
     }
   };
-  ASSERT_EQ(client("SET k 1"), "OK");
+  EXPECT_EQ(client("SET k 1"), "OK");
   front.stall_log();
   front.host.pause();
   limp(6);
   client.send("SET k 2");
-  limp(4);
-  EXPECT_THAT(client.replies, ::testing::ElementsAre(::testing::StartsWith("-INDOUBT")));
+  limp(2s / (pause + 5ms));
+  return client.replies.size() == 1 && client.replies[0].starts_with("-INDOUBT");
+}
+
+TEST(Lateness, AlsoIfItReadsTheWriteLateAndItsDeadlineJustAfterATurn) { EXPECT_TRUE(is_answered_in_time(400ms)); }
+
+TEST(Lateness, KnownFaultOneThatRunsTwiceASecondAnswersLate) {
+  EXPECT_KNOWN_FAULT(!is_answered_in_time(550ms), "it does not know how long a request has lain in its socket");
 }
 
 TEST(Lateness, OneStallShortensNoDeadline) {
