@@ -65,3 +65,22 @@ def test_an_import_shows_no_value_that_the_source_never_had(make_cluster, redis_
         cut_over(importer)
         await_output(changes, '"101"')
         expect('"gold","1"' not in changes.output(), changes.output())
+
+
+@open_bug("Readers see a wrong value after SORT ... STORE while an import is far behind")
+def test_nor_one_that_it_cannot_hold_back(make_cluster, redis_server, tmp_path):
+    cluster, source = make_cluster(logs=1, nodes=1), redis_server.client()
+    insist(cluster.nodes[0], "SET", "name:1", "foreign")
+    source("RPUSH", "list", 1)
+    with start_following(redis_server, cluster, tmp_path, "--replace") as importer:
+        await_output(importer, "following")
+        with feed(cluster, tmp_path, "feed") as changes:
+            await_output(changes, "printing")
+            importer.pause()
+            source.pipeline([("SORT", "list", "GET", "name:*", "STORE", "names"), *MANY])
+            importer.resume()
+            cut_over(importer)
+            insist(cluster.nodes[0], "SET", "end", 1)
+            await_output(changes, '"end"')
+            wrong = [line for line in lines_of(changes) if [0, "RPUSH", "names", "foreign"] in line["commands"]]
+    expect(all([0, "RPUSH", "names", ""] in line["commands"] for line in wrong), "it was replaced later")
