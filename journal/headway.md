@@ -48,7 +48,7 @@ We guessed that the cause was a late bounce making its queue forget its cost. Sh
 | and after a bounce a queue sends only one, until that has run | 25%, 16% |
 | and the margin counts three windows, not five | 31%, 2% |
 
-That is noise, so none was kept. What is missing is a fair share of the log's window among the nodes, which have no way to agree on one.
+That is noise, so none was kept. What is missing is a fair share of the log's window among the nodes, which have no way to agree on one. [They have since been given one](costly-pipelines-share-the-window.md).
 
 ## A pipeline that keeps bouncing
 
