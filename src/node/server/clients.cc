@@ -437,8 +437,6 @@ void Clients::drain(Task done) {
   sweep_alarm_->after(1ms);
 }
 
-bool Clients::serves_on() const { return loop.now() - *draining_since_ < kDrainServing - 3 * kSweepPeriod; }
-
 void Clients::continue_draining() {
   const Duration elapsed = coarse_now() - *draining_since_;
   refusing_all_ = elapsed >= kDrainServing;

@@ -107,7 +107,6 @@ class Clients final : public Home, private machine::Submitter, private machine::
   size_t requests_in_flight() const override { return tickets_.size(); }
   bool keeps_all_on_loop() { return pause.holds_any() || diagnostics.monitored() || draining() || read_refusal(); }
   bool draining() const { return draining_since_.has_value(); }
-  bool serves_on() const;                             // for a few sweeps more, though it is draining
   Instant served_at() const { return served_at_; }    // the last sweep that found no outage
   bool refuses_all() const { return refusing_all_; }  // since it has been draining for a while
   Instant coarse_now() const { return coarse_now_; }  // as of the last sweep: at most a second old

@@ -146,8 +146,7 @@ Flow route(Call& call, const commands::Command* command) {
   call.monitored = call.clients.diagnostics.monitored();
   call.strict = call.strict || home.defaults_to_strict(call.session);
   if (call.connection.first_try() || (redirection != nullptr && redirection->holds(*call.command))) {
-    if (home.is_loop() &&
-        ((call.clients.pause.holds(call) && call.connection.can_be_held()) || call.connection.is_held_by_stop()))
+    if (home.is_loop() && call.clients.pause.holds(call) && call.connection.can_be_held())
       return call.connection.wait(Wait::kPause);
     if (const std::optional<Flow> flow = redirection != nullptr ? redirection->route(call) : std::nullopt) return *flow;
     ++home.own(route.tally).calls;

@@ -179,6 +179,15 @@ TEST_F(ThreeNodes, ATimeoutDoesNotWaitLongForALogThatIsOnlySlow) {
   EXPECT_EQ(worker.receive(1, 4s), "nil");
 }
 
+TEST_F(ThreeNodes, AGroupWithoutANameIsServed) {
+  front_.data({"XGROUP", "CREATE", "s", "", "$", "MKSTREAM"});
+  Client& reader = front_.connect(0);
+  reader.send_raw("XREADGROUP GROUP \"\" me BLOCK 0 STREAMS s >\r\n");
+  EXPECT_EQ(reader.receive(1, 10ms), "");
+  other_("XADD s 1-1 f v");
+  EXPECT_THAT(reader.receive(1, kAtOnce), HasSubstr("1-1"));
+}
+
 TEST_F(ThreeNodes, AScriptBehindAPushLeavesTheWaiterItsElement) {
   for (int count = 0; count < 3; ++count) {
     Client& worker = block(0, "BLPOP q 0");

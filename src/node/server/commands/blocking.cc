@@ -21,7 +21,8 @@ Bytes group_of(const Call& call) {
   if (call.once && call.command->name == "xread")
     return '\0' + Bytes(bytes_of(hash64(call.once->client, call.once->sequence)));
   const auto word = std::ranges::find_if(call.args, [](View arg) { return commands::is_word(arg, "group"); });
-  return call.command->name == "xreadgroup" && call.args.end() - word > 1 ? Bytes(word[1]) : Bytes();
+  if (call.command->name != "xreadgroup" || call.args.end() - word <= 1) return {};
+  return word[1].empty() ? Bytes(1, '\0') : Bytes(word[1]);  // no name would stand for no group
 }
 
 // Overload is no such case: the node goes on, and says TRYAGAIN.
@@ -173,8 +174,13 @@ class BlockingJob final : public Job {
                               stops ? "this node is stopping" : "this node does not serve");
   }
 
-  // After a close, a library would send the writes ahead of it again.
-  bool may_close() const { return blocks() || !connection_.follows_write(); }
+  // After a close, a library would send the writes ahead of it again, or go on to EXEC where nothing is watched. But
+  // the strict and cluster ports guard that EXEC, and no watch outlasts a node that stops.
+  bool may_close() const {
+    const Session& session = connection_.session();
+    const bool keeps_watch = session.is_watching() && !is_routed(session.port) && !connection_.clients().draining();
+    return (blocks() || !connection_.follows_write()) && !keeps_watch;
+  }
 
   Flow close() {
     connection_.close();

@@ -75,14 +75,7 @@ bool Pipeline::can_be_held() {
   return !refusals_.covering(inbox_.offset());
 }
 
-// What its client has hung up on may have been sent to another node by now.
-bool Pipeline::is_held_by_stop() {
-  if (!clients_.draining() || !refusals_.holds_burst(clients_.serves_on(), home_->loop.now())) return false;
-  if (hung_up()) refuse_received();
-  return !hung_up();
-}
-
-bool Pipeline::is_amid_pipeline() const { return refusals_.is_amid_pipeline(inbox_.received(), home_->loop.now()); }
+bool Pipeline::is_amid_pipeline() const { return refusals_.is_amid_pipeline(home_->loop.now()); }
 
 // One barrier serves all that had arrived when it was asked for.
 bool Pipeline::strict_barrier_passed() {

@@ -100,8 +100,7 @@ class Pipeline {
   bool awaits_reader() const { return wait_ == Wait::kDrain; }
   bool is_stranger() const { return !was_let_in_ && !session_.logged_in; }  // so it can be owed no write's reply
   bool write_may_follow() { return preview_.write_may_follow(); }
-  bool can_be_held();      // by CLIENT PAUSE. If not, it is to go on, and is refused
-  bool is_held_by_stop();  // see Refusals::holds_burst
+  bool can_be_held();  // by CLIENT PAUSE. If not, it is to go on, and is refused
   bool is_amid_pipeline() const;
   bool doubted() const { return doubted_; }  // a write has ended as INDOUBT
   void end_doubt() { doubted_ = false; }

@@ -28,9 +28,9 @@ constexpr uint64_t kLongRequestBytes = 4 * kKiB;
 // A client that sends one short pipeline after another looks the same, and has to leave a node that does not serve.
 constexpr Duration kShortBurstMax = 100ms;
 constexpr Duration kMoveAfter = 8s;
-constexpr Duration kPauseMax = 10s;      // in a pipeline, after which the node still listens for its rest
-constexpr Duration kListeningMax = 4s;   // a client that shares one connection never waits either, and has to move too
-constexpr Duration kHold = 2 * kGapMax;  // a client that moves at its sentinel's news of the stop has gone by then
+constexpr Duration kPauseMax = 10s;     // in a pipeline, after which the node still listens for its rest
+constexpr Duration kListeningMax = 4s;  // a client that shares one connection never waits either, and has to move too
+constexpr Duration kSlowPieceMin = 1ms;
 
 struct Wording {
   View prefix;
@@ -60,9 +60,8 @@ void Refusals::on_input(const Input& input, Instant now) {
   if (input.finds_idle && !more_expected_) {
     if (burst_.writes > 0 || burst_.sequel != Sequel::kNone) writes_seen_at_ = active_at_;
     if (burst_.is_listened_to && refused_until_ == input.from) writes_seen_at_.reset();  // its client did wait
-    const bool follows_packet = is_amid_pipeline(input.from, now);
-    burst_ = {input.from, now, sequel_of_burst(input, now), now - active_at_};
-    burst_.follows_packet = follows_packet;
+    const Duration gap = looks_like_packet(input.from) ? now - active_at_ : 0us;
+    burst_ = {input.from, now, sequel_of_burst(input, now), gap};
     if (burst_.sequel != Sequel::kToRefusal) lone_bursts_left_ = 0;
   } else if (refused_until_ == input.from) {
     if (now - refused_at_ < kRefusalSpan) {
@@ -70,6 +69,10 @@ void Refusals::on_input(const Input& input, Instant now) {
     } else if (input.continues && !more_expected_) {
       refused_until_ = *input.continues;  // or each refusal would take in the head of the next request, without end
     }
+  }
+  if (input.continues && burst_.requests > 0 && !more_expected_ && now - active_at_ >= kSlowPieceMin) {
+    if (now - std::exchange(slow_piece_at_, now) >= kGapMax) slow_pieces_ = 0;
+    if (slow_pieces_ < kManyArrivals) ++slow_pieces_;
   }
   if (burst_.is_listened_to) overhear(now);
   ++burst_.arrivals;
@@ -124,19 +127,12 @@ bool Refusals::listens(bool may_move, Instant now) {
 }
 
 bool Refusals::looks_like_packet(uint64_t end) const {
-  return end - burst_.start >= (burst_.requests > 1 ? kPacketBytesMin : kLongRequestBytes);
+  return burst_.requests > 1 && end - burst_.start >= kPacketBytesMin;
 }
 
-bool Refusals::is_amid_pipeline(uint64_t received, Instant now) const {
-  const bool has_written = burst_.writes > 0 || burst_.sequel != Sequel::kNone || burst_.follows_packet;
-  return sender_ != Sender::kWaits && has_written && looks_like_packet(received) && now - active_at_ < kGapMax;
-}
-
-bool Refusals::holds_burst(bool may_hold, Instant now) {
-  if (sender_ != Sender::kUntested || !burst_.follows_packet || burst_.requests > 0) return false;
-  if (may_hold && now - burst_.began < kHold) return true;
-  sender_ = now - active_at_ >= kGapMax ? Sender::kWaits : Sender::kSendsOn;
-  return false;
+bool Refusals::is_amid_pipeline(Instant now) const {
+  const bool has_written = burst_.writes > 0 || burst_.sequel != Sequel::kNone;
+  return has_written && slow_pieces_ == kManyArrivals && now - slow_piece_at_ < kGapMax;
 }
 
 void Refusals::on_timeout_ahead_of_input(bool may_move, Instant now) {
@@ -164,8 +160,7 @@ Bytes Refusals::refuse(Refusal cause, View reason, Resend resend, uint64_t offse
   const Wording wording = wording_of(cause);
   if (reason.empty()) reason = wording.reason;
   const bool ends_pipeline = burst_.is_listened_to && overheard_at_;
-  const bool is_held_pipeline = sender_ == Sender::kSendsOn && burst_.follows_packet;
-  if (burst_.writes > 0 || burst_.sequel != Sequel::kNone || ends_pipeline || is_held_pipeline)
+  if (burst_.writes > 0 || burst_.sequel != Sequel::kNone || ends_pipeline)
     return fmt::format("NOTRUN {}; other writes of this pipeline may have run", reason);
   if (resend == Resend::kNothing) return fmt::format("NOTRUN {}", reason);
   // Its client may have been waiting, so that was no time for sending.

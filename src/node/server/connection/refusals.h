@@ -33,14 +33,13 @@ class Refusals {
   // For CONSISTENCY ORDERED: a refusal or a doubt then covers all later input too, so nothing overtakes a retry.
   void keep_order(bool is_ordered) { is_ordered_ = is_ordered; }
   Bytes marked(View error) const;  // on such a connection, so that no script's own error passes for the node's
-  bool listens(bool may_move, Instant now);    // if so, ask again later, and do not `refuse` yet
+  bool listens(bool may_move, Instant now);  // if so, ask again later, and do not `refuse` yet
   // A request is about to be refused after a long wait, with more behind it. That wait was as good as listening.
   void on_timeout_ahead_of_input(bool may_move, Instant now);
 
-  // For a node that stops, which must not close a pipeline between two of its packets. Pipelines that follow each other
-  // look the same, so the node holds one back for a moment: their client then falls silent, and may be closed.
-  bool is_amid_pipeline(uint64_t received, Instant now) const;
-  bool holds_burst(bool may_hold, Instant now);  // if so, ask again later
+  // For a node that stops, which must not close a pipeline between two of its packets. Only a link that keeps cutting
+  // requests in two is evidence of that: a program that shares its connection sends them whole.
+  bool is_amid_pipeline(Instant now) const;
 
   // What a library may be led to send again.
   enum class Resend : uint8_t {
@@ -65,17 +64,15 @@ class Refusals {
 
  private:
   enum class Sequel : uint8_t { kNone, kToWrites, kToRefusal };  // the last is of a refusal behind writes
-  enum class Sender : uint8_t { kUntested, kSendsOn, kWaits };   // what it did while a burst was held
   struct Burst {
     uint64_t start = 0;
     Instant began;
     Sequel sequel = Sequel::kNone;
-    Duration gap{};  // before it
+    Duration gap{};  // since the burst before it, if that looked like a packet
     uint64_t arrivals = 0;
     uint64_t requests = 0;
     uint64_t writes = 0;
     bool is_listened_to = false;
-    bool follows_packet = false;
   };
 
   bool looks_like_packet(uint64_t end) const;  // the burst, which ends there
@@ -89,7 +86,8 @@ class Refusals {
   bool is_ordered_ = false;
   bool more_expected_ = false;    // the last input filled the buffer, so the socket probably holds more
   uint8_t lone_bursts_left_ = 0;  // of one request each, before a refused pipeline is taken to be over
-  Sender sender_ = Sender::kUntested;
+  uint8_t slow_pieces_ = 0;       // arrivals, without a long gap, for which a request behind others had to wait
+  Instant slow_piece_at_;
   Burst burst_;
   uint64_t refused_until_ = 0;
   Instant refused_at_;

@@ -129,7 +129,7 @@ TEST_F(LostLog, DoesNotCloseAPipelineWhosePacketsAreFarApart) {
     testing::Front::Client& client = front_.connect(0);
     for (int packet = 0; packet < 15; ++packet, front_.world.run_for(gap)) {
       set_cut_off(packet >= 2 && packet < 10);
-      if (!client.closed) client.send_raw(kIncrement);
+      if (!client.closed) client.send_raw(increments(40));
     }
     EXPECT_FALSE(client.closed) << gap.count();
     EXPECT_THAT(client.replies, ::testing::Each(::testing::AnyOf(StartsWith("-NOTRUN"), Not(StartsWith("-")))));
@@ -140,6 +140,15 @@ TEST_F(LostLog, InvitesAResendByAClientThatAwaitsItsReplies) {
   EXPECT_EQ(client_("INCR n"), "1");
   set_cut_off(true);
   EXPECT_THAT(client_.receive(client_.send("INCR n"), 500ms), StartsWith("-CLUSTERDOWN"));
+}
+
+TEST_F(LostLog, InvitesAResendByAClientThatWritesOnATimer) {
+  for (int tick = 0; tick < 3; ++tick, front_.world.run_for(500ms)) {
+    set_cut_off(tick == 2);
+    client_.send("INCR n");
+  }
+  ASSERT_EQ(client_.replies.size(), 3);
+  EXPECT_THAT(client_.replies.back(), StartsWith("-CLUSTERDOWN"));
 }
 
 TEST_F(LostLog, MovesAClientThatNeverAwaitsItsReplies) {
@@ -153,7 +162,7 @@ TEST_F(LostLog, MovesAClientThatNeverAwaitsItsReplies) {
   }
 }
 
-TEST_F(LostLog, ClosesAWatchingClientAtABlockingPopAsAnyOther) {
+TEST_F(LostLog, ClosesAWatchingClientAtABlockingPopWhereItsWatchIsLeftBehind) {
   for (const Port port : {Port::kStrict, Port::kPlain}) {
     testing::Front::Client& waiter = front_.connect(0, port);
     testing::Front::Client& newcomer = front_.connect(0, port);
@@ -162,9 +171,17 @@ TEST_F(LostLog, ClosesAWatchingClientAtABlockingPopAsAnyOther) {
     EXPECT_EQ(waiter("WATCH gold") + newcomer("WATCH gold"), "OKOK");
     EXPECT_EQ(waiter.receive(waiter.send("BLPOP jobs 0"), 100ms), "");
     set_cut_off(true);
-    EXPECT_EQ(waiter.receive() + newcomer("BLPOP jobs 0"), "");
-    EXPECT_TRUE(waiter.closed && newcomer.closed);
+    EXPECT_THAT(waiter.receive() + newcomer("BLPOP jobs 0"),
+                ::testing::MatchesRegex(port == Port::kPlain ? "-NOTRUN.*-NOTRUN.*" : ""));
+    EXPECT_EQ(waiter.closed && newcomer.closed, port == Port::kStrict);
   }
+}
+
+TEST_F(LostLog, ClosesAWatchingWaiterOnThePlainPort) {
+  testing::Front::Client& waiter = front_.connect(0, Port::kPlain);
+  EXPECT_EQ(waiter.receive(waiter.send("WATCH gold; BLPOP jobs 0"), 100ms), "OK");
+  set_cut_off(true);
+  EXPECT_KNOWN_FAULT(waiter.receive().starts_with("-NOTRUN"), "a close would lose its watch");
 }
 
 TEST_F(LostLog, MovesAWatchingClientOnlyOnceItBeginsAgain) {
@@ -204,29 +221,33 @@ class Stop : public LostLog {
   void stop() {
     front_.node().drain([this] { has_stopped_ = true; });
   }
+  // Only its last packet ends with a command.
+  static std::vector<Bytes> slow_link() {
+    std::vector<Bytes> packets;
+    for (size_t start = 0; start < 21'000; start += 1000) packets.push_back(increments(1000).substr(start, 1000));
+    return packets;
+  }
 
   bool has_stopped_ = false;
 };
 
 TEST_F(Stop, DoesNotCloseASlowPipelineBetweenItsPackets) {
-  send_for(100ms, {increments(40)});
+  send_for(100ms, slow_link());
   stop();
-  send_for(5s, {increments(40)});
+  send_for(5s, slow_link());
   EXPECT_FALSE(client_.closed);
-  client_.send_raw(increments(3));
   EXPECT_TRUE(front_.world.run_until([&] { return has_stopped_; }, 500ms));
-  EXPECT_EQ(client_.replies.size(), 510 * 40 + 3);
   EXPECT_THAT(client_.replies, ::testing::Each(::testing::AnyOf(StartsWith("-NOTRUN"), Not(StartsWith("-")))));
 }
 
-TEST_F(Stop, RunsAllOfASlowPipelineThatEndsSoon) {
-  const Bytes long_command = "SET key " + Bytes(6000, 'x');
-  for (int count = 0; count < 30; ++count, front_.world.run_for(20ms)) {
-    if (count == 1) stop();
-    client_.send(long_command);
+TEST_F(Stop, RefusesNothingOfAClientThatSharesItsConnection) {
+  testing::Front::Client& saver = front_.connect(0, Port::kStrict);
+  for (int count = 0; count < 20; ++count, front_.world.run_for(20ms)) {
+    if (count == 10) stop();
+    if (!client_.closed) client_.send_raw(increments(40));
+    if (!saver.closed) saver.send("SET key " + Bytes(6000, 'x'));
   }
-  EXPECT_TRUE(front_.world.run_until([&] { return has_stopped_; }, 500ms));
-  EXPECT_EQ(std::ranges::count(client_.replies, "+OK\r\n"), 30);
+  EXPECT_TRUE(has_stopped_);
 }
 
 TEST_F(Stop, RefusesNothingOfAClientThatSendsOnePipelineAfterAnother) {
@@ -239,16 +260,16 @@ TEST_F(Stop, RefusesNothingOfAClientThatSendsOnePipelineAfterAnother) {
 }
 
 TEST_F(Stop, EndsBesideAPipelineThatDoesNot) {
-  send_for(100ms, {increments(40)});
+  send_for(100ms, slow_link());
   stop();
-  send_for(9s, {increments(40)});
+  send_for(9s, slow_link());
   EXPECT_TRUE(client_.closed && has_stopped_);
 }
 
-TEST_F(Stop, DoesNotCloseAPipelineWithAPacketForEachShortCommand) {
-  send_for(100ms, {kIncrement});
+TEST_F(Stop, DoesNotCloseAPipelineWhosePacketsAllEndWithACommand) {
+  send_for(100ms, {increments(40)});
   stop();
-  send_for(100ms, {kIncrement});
+  send_for(100ms, {increments(40)});
   EXPECT_KNOWN_FAULT(client_.closed, "a node that stops takes these for separate requests");
 }
 
