@@ -138,10 +138,9 @@ std::optional<Wait> wait_for_own_push(Call& call) {
         (!connection.home().is_loop() || waiters.handing_over_any(bits)))
       return Wait::kProgress;
     if (endangered.by_guess != 0) pushes.guessed_until = connection.received_bytes();
-    if (call.command->name != "multi") {
-      pushes.keys.clear();
-      pushes.are_hidden = false;
-    }
+    const bool may_await_claim = bits == 0 && waiters.handing_over(call.clients.coarse_now());
+    if (!may_await_claim || pushes.keys.size() >= kNotedPushesMax) pushes.keys.clear();
+    pushes.are_hidden = false;
   }
   note_push(call);
   return std::nullopt;

@@ -150,7 +150,7 @@ TEST_F(ThreeNodes, AWaiterGetsAnElementHoweverItComes) {
 }
 
 TEST_F(ThreeNodes, AWaiterGetsAnElementFromAPushThatHasJustBeenAnswered) {
-  for (const Bytes removal : {"FLUSHALL", "MULTI; DEL q; EXEC", "SWAPDB 0 1"}) {
+  for (const Bytes removal : {"FLUSHALL", "MULTI; DEL q; EXEC", "SWAPDB 0 1", "GET n; FLUSHALL"}) {
     other_("FLUSHALL; RPUSH p a");
     Client& worker = block(0, "BLPOP q 0");
     front_.node(0).overloaded = true;
