@@ -54,7 +54,7 @@ A test may not be eased, and one that is replaced must be as strict. So we read 
 
 | Check | Now |
 | --- | --- |
-| Large jobs are sent again after `LOADING`; pipelines that waited before their node knew its pace | The second is back as `SlowCores.AlsoThoseThatHaveWaitedBeforeTheirNodeKnewItsPace`. The first is not |
+| Large jobs are sent again after `LOADING`; pipelines that waited before their node knew its pace | Both are back, the second as `SlowCores.AlsoThoseThatHaveWaitedBeforeTheirNodeKnewItsPace` |
 | One slower node in a costly crowd | Back with its first bounds, as a known fault |
 | Costly pipelines of 100 and 50 writes; reads whose writes turn huge; a late reply in the simulator | Back, and they pass in `make test` |
 | Node.js scripts have 120 s | Back, but for the one script that came with the 300 s |
@@ -68,15 +68,19 @@ A test may not be eased, and one that is replaced must be as strict. So we read 
 
 ## Tests that came after 0.5.0
 
-Of these we read the removed and renamed ones, and every change from c2c07291 on.
+Of these we read the removed and renamed ones, and every change from c2c07291 to 4accea99.
 
 | Test | Verdict |
 | --- | --- |
 | `test_a_killed_feed_resumes_whatever_the_sizes_of_the_writes` | **Weaker.** Its successor has four times the log, and never resumes. Back in `tests/unsteady/`, and passed 12 runs of 12 |
 | `test_a_followers_store_keeps_up_with_overwrites` | **Weaker in time:** twice the writes for half the size. The first form is beside that one, and passed as often |
+| `LostLog.DoesNotCloseAPipelineWhosePacketsAreFarApart` | **Weaker:** 40 commands in a packet, not one. The first form fails, and is back as a known fault, `DoesNotCloseAPipelineWhoseShortCommandsAreFarApart` |
+| `Stop.DoesNotCloseASlowPipelineBetweenItsPackets`, `Stop.RunsAllOfASlowPipelineThatEndsSoon` | **Weaker,** since their fix was partly undone. Packets that end with whole commands are a known fault with a test, which stands for the second too. The count of replies had been dropped, and is back |
+| `test_nor_by_way_of_one_that_has_keys_of_its_own` | Of two opposite exports, the mistaken one now ends. Its check of the first copy has a test of its own |
+| `Threads.AWriteThatAThreadTookOn...`, `test_a_following_backup_outlasts_one_bad_read`, `lateness_test.cc`, `reply_clock_test.cc` | The same assertions |
 | `LostZone.AnOrderOutlastsACampaignThatCountsOnAHungNode` | Stricter, by [its author's runs](recover-gives-up-during-a-campaign.md), which we did not repeat |
 | `SizeCheck.ADiskIsTooSmallForRestoredData...`, `Resolving.TheLastAddressServes...` | They went with fixes that were undone |
-| `LostLog.DoesNotCloseAWatchingClientAtABlockingPop` | Reversed, as the interface demands |
+| `LostLog.DoesNotCloseAWatchingClientAtABlockingPop` | Reversed, as the interface demands. On the plain port that is a known fault |
 | `RebuildInAnUpgrade.GoesOnWithoutAnOlderMemberThatIsLost` | The cluster serves as before, but now keeps the old behaviour until `remove-node` |
 | Two tests of `recover` in `test_log.py` | Their first story now needs no order, which a new test checks. They take a harder one |
 | Tests of open bugs that became ordinary ones, in `slow_cores_test.cc`, `locator_test.cc`, `lost_zone_test.cc`, `test_upgrade.py`, `test_import_claims.py`, `test_secrets_in_errors.py` and `tests/unsteady/` | As strict. One that cannot show a rebooted replica's disk to be current is still expected to fail |

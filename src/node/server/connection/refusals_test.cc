@@ -136,6 +136,19 @@ TEST_F(LostLog, DoesNotCloseAPipelineWhosePacketsAreFarApart) {
   }
 }
 
+TEST_F(LostLog, DoesNotCloseAPipelineWhoseShortCommandsAreFarApart) {
+  bool is_cut = false;
+  for (const Duration gap : {300ms, 700ms, 1100ms}) {
+    testing::Front::Client& client = front_.connect(0);
+    for (int packet = 0; packet < 15; ++packet, front_.world.run_for(gap)) {
+      set_cut_off(packet >= 2 && packet < 10);
+      if (!client.closed) client.send_raw(kIncrement);
+    }
+    is_cut |= client.closed;
+  }
+  EXPECT_KNOWN_FAULT(is_cut, "they are taken for separate requests");
+}
+
 TEST_F(LostLog, InvitesAResendByAClientThatAwaitsItsReplies) {
   EXPECT_EQ(client_("INCR n"), "1");
   set_cut_off(true);
@@ -237,6 +250,7 @@ TEST_F(Stop, DoesNotCloseASlowPipelineBetweenItsPackets) {
   send_for(5s, slow_link());
   EXPECT_FALSE(client_.closed);
   EXPECT_TRUE(front_.world.run_until([&] { return has_stopped_; }, 500ms));
+  EXPECT_EQ(client_.replies.size(), 25'000);
   EXPECT_THAT(client_.replies, ::testing::Each(::testing::AnyOf(StartsWith("-NOTRUN"), Not(StartsWith("-")))));
 }
 
