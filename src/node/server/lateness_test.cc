@@ -26,8 +26,8 @@ TEST(Lateness, ANodeThatSeldomRunsStillAnswersAWriteInTime) {
 }
 
 // For a write that is sent just after a turn of a node which has long had only one after each `pause`.
-bool is_answered_in_time(Duration pause) {
-  testing::Front front;
+bool is_answered_in_time(Duration pause, bool has_threads = false) {
+  testing::Front front(1, {}, {}, has_threads);
   auto& client = front.connect();
   const auto limp = [&](int64_t cycles) {
     for (int64_t cycle = 0; cycle < cycles; ++cycle) {
@@ -50,6 +50,10 @@ TEST(Lateness, AlsoIfItReadsTheWriteLateAndItsDeadlineJustAfterATurn) { EXPECT_T
 
 TEST(Lateness, KnownFaultOneThatRunsTwiceASecondAnswersLate) {
   EXPECT_KNOWN_FAULT(!is_answered_in_time(550ms), "it does not know how long a request has lain in its socket");
+}
+
+TEST(Lateness, KnownFaultOneWithClientThreadsDoesSoSooner) {
+  EXPECT_KNOWN_FAULT(!is_answered_in_time(400ms, true), "the write is not answered within its 2 s");
 }
 
 TEST(Lateness, OneStallShortensNoDeadline) {
