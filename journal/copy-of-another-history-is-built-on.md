@@ -20,7 +20,7 @@ power loss of all replicas would cost each absent node a whole copy.
 
 ## Tests
 
-`CatchUp.AnUnfinishedCopyWithWritesThatAnOrderGaveUpStartsOver`.
+`AfterAnOrder.AnUnfinishedCopyWithWritesThatItGaveUpStartsOver`.
 
 ## Cost
 

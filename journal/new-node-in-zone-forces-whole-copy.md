@@ -8,6 +8,6 @@ Found by: a tester of copies (a model), as `copies/new-node-in-zone-forces-whole
 
 **Fix.** It asks for a difference in its own zone and then in all, and only then for a whole copy in that order. A donor that has yet to offer is awaited for about as long as a whole copy would take, which is 16 times as long as before.
 
-**Cost.** When no donor has the difference, two more rounds of offers come before the copy. With hung disks in another zone, a tester (a model) saw that take 3.2 s in place of 0.2. With much data it can take a donor's whole 30 s.
+**Cost.** When no donor has the difference, two more rounds of offers come before the copy. With hung disks in another zone, a tester (a model) saw that take 3.2 s in place of 0.2. That is [bounded now](hung-donors-delay-a-return.md).
 
 **Test.** `test_a_node_fetches_only_what_it_missed_beside_a_new_neighbour`.

@@ -20,12 +20,11 @@ A lead comes from reading the code unless it says *seen*. Those marked *0.5.0* w
 ## Copies, disks and large jobs
 
 - *Seen* with the index 98% full (96 MB, 18 million keys) under overwrites: `LOCKSTEP DIGEST` got `TRYAGAIN` in two runs of three, where 0.5.0 answered. Audits may starve likewise. Once a backup gave writers `TRYAGAIN`, and once an emptied node did not serve in 60 s.
-- While all donors decline (`kNoDonor`), a doubted node erases its store to replay an untrimmed log.
 - A `Brake` with no room at its start holds all writes while the copy moves. A full index gives it none.
 - A restored node that is killed between a salvage and its first save may be refused by `Directory::examine`.
 - In a tie beside older nodes, those want `node` deleted and new ones want `chosen`. An older node never removes `chosen`, so that counts as a fresh choice at its upgrade.
 - No test pins behaviour 4's erasure of abandoned parts at another request's first part.
-- A stale `chosen` directory that starts during a second tie, now that disputed nodes yield to a choice. Very slow replica disks, which may pass for hung.
+- Very slow replica disks, which may pass for hung.
 - *Seen:* clients that do not read cut a bystander's writes to a third, probably by holding spared snapshots. A cold node that sent chains of scripts beside a hot one gave many `LOADING`s, on overloaded cores.
 - *Seen:* four gaps in service of 2.0 to 2.4 s, where disk faults overlapped cuts.
 

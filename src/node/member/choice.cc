@@ -2,6 +2,9 @@
 //
 // A chosen node logs that before it serves. One that meets such a choice, or a tie, in what was logged before it joined
 // copies a peer. It makes no checkpoint past that place, so it meets it again after any restart.
+//
+// A choice settles one tie. Copies of the chosen directory take the first one's word for their own, so one that starts
+// only after a further tie meets that like any other node.
 #include "common/base/logging.h"
 #include "node/member/node.h"
 #include "node/storage/store/inspect.h"
@@ -32,8 +35,11 @@ void Node::on_choice(bool own) {
     log_warning("another copy has been chosen since the tie, so this node gives up its own for that");
     copy_->machine().end_checkpoints();
     recovery_.on_tie_lost();
-  } else {
-    on_divergence(position);
+  } else if (recovery_.is_chosen()) {
+    recovery_.on_choice_logged(position);
+    choice_logged_at_ = choice_logged_at_.value_or(position);
+  } else if (recovery_.is_news_of_divergence(position)) {
+    await_chosen_copy();
   }
   copy_->machine().store().forget_before({position});
   copy_->machine().checkpoint(nullptr);  // so that a restart does not meet it
@@ -51,7 +57,11 @@ void Node::settle_choice() {
 }
 
 void Node::on_divergence(Position position) {
-  if (!recovery_.is_news_of_divergence(position) || !options_.skips.wanted.empty()) return;
+  if (recovery_.is_news_of_tie(position)) await_chosen_copy();
+}
+
+void Node::await_chosen_copy() {
+  if (!options_.skips.wanted.empty()) return;
   copy_->machine().end_checkpoints();
   if (recovery_.awaits_chosen_copy()) return;
   recovery_.on_divergence();

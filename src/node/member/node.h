@@ -185,6 +185,7 @@ class Node final : public machine::Backend,
   Status accept_choice();
   void prepare_choice();
   void settle_choice();
+  void await_chosen_copy();
 
   // In room.cc.
   uint64_t tail_bytes_max() const;

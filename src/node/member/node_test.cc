@@ -470,6 +470,40 @@ TEST_F(ThreeNodes, OneTurnsToAnotherPeerWhenItsDonorsDiskHangs) {
 }
 
 // The log may have trimmed on the word of that copy, which is then one of the few that it relies on.
+// Nodes 0 and 1 are in one zone, and node 2 in another.
+class TwoZones : public ThreeNodes {
+ protected:
+  void SetUp() override {
+    for (size_t node = 0; node < 3; ++node) {
+      cluster.node(node).crash(false);
+      cluster.node(node).node_options.self.zone = node < 2 ? "east" : "west";
+      cluster.node(node).start();
+    }
+    ASSERT_TRUE(heals());
+    write_noise(kMiB);
+    disk_after_a_stop(0);
+    cluster.node(0).crash(false);
+    write_past_the_logs_start();
+  }
+  bool returns_within(Duration time) {
+    cluster.node(0).start();
+    return world.run_until([&] { return cluster.node(0).figure("snapshots_installed") == 1; }, time);
+  }
+};
+
+TEST_F(TwoZones, OneThatReturnsBesideANewNeighbourHardlyWaitsForAHungDonorElsewhere) {
+  cluster.node(1).lose_disk(false);
+  cluster.node(1).start();
+  ASSERT_TRUE(world.run_until([&] { return cluster.node(1).node()->state() == feed::NodeState::kServing; }, 15s));
+  cluster.node(2).machine.disk().timing().read = {1h, 1h};  // so it can still make an offer
+  EXPECT_TRUE(returns_within(1500ms));
+}
+
+TEST_F(TwoZones, OneWhoseOnlyNeighbourHangsTurnsToAnotherZoneInTime) {
+  cluster.node(1).machine.disk().hang(true);
+  EXPECT_TRUE(returns_within(6s));
+}
+
 TEST_F(ThreeNodes, OneKeepsAFetchedCopyThoughTheEntriesBeforeItAreTrimmed) {
   sim::Member& member = cluster.node(0);
   member.crash(false);
@@ -779,6 +813,20 @@ TEST_F(ThreeNodes, OneThatDoubtsItsCopyWaitsForPeersThatAreAway) {
   EXPECT_FALSE(world.run_until([&] { return cluster.node(0).node()->state() != feed::NodeState::kDiverged; }, 20s));
 }
 
+TEST_F(ThreeNodes, ItKeepsItsCopyMeanwhileThoughTheLogHasItsStart) {
+  ask(1, {"SET", "gold", "value"});
+  disk_after_a_stop(0);
+  for (const size_t node : {1, 2}) cluster.node(node).crash(false);
+  sim::Member& member = cluster.node(0);
+  restart_as(member, Identity::Health::kDoubted);
+  const std::vector<Bytes> files = member.machine.disk().list("data/store").value();
+  const auto has_lost_a_file = [&] { return !std::ranges::includes(*member.machine.disk().list("data/store"), files); };
+  EXPECT_FALSE(world.run_until(has_lost_a_file, 10s));
+  for (sim::Member& each : cluster.nodes()) each.start();
+  ASSERT_TRUE(heals());
+  EXPECT_EQ(get(0, "gold"), "value");
+}
+
 TEST_F(TwoNodes, BothKeepTheirCopiesWhenTheFirstHasMissedAWrite) { expect_that_an_operator_settles_the_tie(0, 1); }
 TEST_F(TwoNodes, BothKeepTheirCopiesWhenTheSecondHasMissedAWrite) { expect_that_an_operator_settles_the_tie(1, 0); }
 TEST_F(TwoNodes, AnOperatorCanChooseTheCopyThatTheLogWouldNotGive) { expect_that_an_operator_settles_the_tie(1, 1); }
@@ -831,6 +879,53 @@ TEST_F(TwoNodes, SoDoesOneWithItsDisputedCopyWhetherOrNotTheLogStillHasTheChoice
     world.run_for(10s);
     EXPECT_TRUE(cluster.healthy());
   }
+}
+
+TEST_F(TwoNodes, SoDoesOneWhoseDisputedCopyIsDamaged) {
+  make_miss_a_write(1);
+  world.run_for(10s);
+  sim::Member& member = cluster.node(0);
+  sim::Disk& disk = member.machine.disk();
+  member.crash(false);
+  disk.flip_bit("data/store/manifest", 8);
+  const sim::DiskImage damaged = disk.copy();
+  member.start();
+  world.run_for(10s);
+  EXPECT_EQ(Identity::read(disk, "data")->health, Identity::Health::kDisputed);
+  choose(1);
+  ASSERT_TRUE(heals());
+  expect_to_wait_for_the_chosen_copy(damaged);
+  EXPECT_EQ(Identity::read(disk, "data")->health, Identity::Health::kSound);
+}
+
+TEST_F(TwoNodes, ASpareCopyOfAChosenDirectoryDoesNotSettleTheNextTie) {
+  make_miss_a_write(1);
+  world.run_for(10s);
+  choose(1);
+  const sim::DiskImage spare = cluster.node(0).machine.disk().copy();
+  ASSERT_TRUE(heals());
+  make_miss_a_write(1);
+  world.run_for(10s);
+  sim::Member& member = cluster.node(0);
+  member.lose_disk(false, spare);
+  for (int start = 0; start < 2; ++start) {
+    member.crash(false);
+    member.start();
+    EXPECT_FALSE(world.run_until([&] { return member.node()->state() == feed::NodeState::kServing; }, 10s));
+    EXPECT_TRUE(Identity::read(cluster.node(1).machine.disk(), "data")->health == Identity::Health::kDisputed);
+  }
+}
+
+TEST_F(ThreeNodes, CopiesOfAChosenDirectoryServeWithoutAFetchInWhateverOrderTheyStart) {
+  for (sim::Member& member : cluster.nodes()) member.crash(false);
+  sim::Disk& disk = cluster.node(0).machine.disk();
+  ASSERT_TRUE(disk.create("data/chosen", io::Access::kBuffered).ok() && disk.sync_directory("data").ok());
+  for (const size_t node : {1, 2}) cluster.node(node).lose_disk(false, disk.copy());
+  for (const size_t node : {0, 1}) cluster.node(node).start();
+  world.run_for(5s);
+  cluster.node(2).start();
+  ASSERT_TRUE(heals());
+  for (sim::Member& member : cluster.nodes()) EXPECT_EQ(member.figure("snapshots_installed"), 0);
 }
 
 TEST_F(TwoNodes, SoDoesOneWithTheCheckpointOfTheAuditThatTied) {

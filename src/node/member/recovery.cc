@@ -16,7 +16,9 @@ Recovery::Recovery(io::Loop& loop, Driver& driver)
       })) {}
 
 // Whether the cluster might still need the copy that is being replaced. A vote or a trim has shown that it does not.
-bool Recovery::may_be_needed() const { return (doubts_own_copy() || attempt_.outgrown) && health_ < Health::kOutvoted; }
+bool Recovery::may_be_needed() const {
+  return is_disputed() || ((doubts_own_copy() || attempt_.outgrown) && health_ != Health::kOutvoted);
+}
 
 bool Recovery::must_keep_own_copy() const {
   return attempt_.keeps_own_copy || (may_be_needed() && !attempt_.others_are_enough);
@@ -105,6 +107,18 @@ bool Recovery::is_news_of_divergence(Position position) const {
   return position > trusts_log_through_ && position <= joined_at_ && !is_disputed();
 }
 
+bool Recovery::is_news_of_tie(Position position) const {
+  return is_news_of_divergence(position) ||
+         (chosen_at_ && position > *chosen_at_ && position <= joined_at_ && !is_disputed());
+}
+
+void Recovery::on_divergence() {
+  attempt_.awaits_chosen_copy = true;
+  if (chosen_) save();
+}
+
+void Recovery::on_choice_logged(Position position) { chosen_at_ = chosen_at_.value_or(position); }
+
 bool Recovery::gives_up_replay() {
   if (!attempt_.awaits_chosen_copy || !has_usable_copy() || phase_ == Phase::kJoining) return false;
   if (is_idle()) schedule(Step::kReplaceCopy);
@@ -123,10 +137,12 @@ void Recovery::on_fetch_result(Seeker::Result result) {
   if (result == kStoreDamaged) return distrust(Health::kUnreadable);
   if (result == kNoRoomForBoth) return schedule(attempt_.is_optional ? Step::kResumeReplay : Step::kAwaitOthers);
   if (result == kNoRoom) return schedule(attempt_.keeps_own_copy ? Step::kResumeReplay : Step::kEmptyStore);
+  if (result == kNoDonor && is_disputed()) return;  // none offers until an operator has chosen
   if (result == kNoDonor && attempt_.outgrown && attempt_.another_serves) return;  // it is busy, and will offer later
   if (result == kTooLarge || attempt_.outgrown) return driver_.on_too_large();
   if (attempt_.is_optional) return schedule(Step::kResumeReplay);
-  log_is_trimmed_ || attempt_.awaits_chosen_copy ? consider_own_copy() : schedule(Step::kTryLog);
+  const bool may_try_log = !log_is_trimmed_ && !attempt_.awaits_chosen_copy && !must_keep_own_copy();
+  may_try_log ? schedule(Step::kTryLog) : consider_own_copy();
 }
 
 void Recovery::on_other_copies(bool are_enough) {
@@ -142,10 +158,10 @@ void Recovery::consider_own_copy() {
 void Recovery::on_no_other_copy(bool own_is_intact) {
   if (!doubts_own_copy() || phase_ != Phase::kFetching || has_step_due()) return;
   trusts_log_through_ = joined_at_;
-  if (!own_is_intact) {
-    if (!log_is_trimmed_) schedule(Step::kTryLog);
-    return;
-  }
+  chosen_at_.reset();
+  // The whole log is better than a doubted copy, and gives the same as one that has only met a tie.
+  if (!log_is_trimmed_ && (!own_is_intact || !attempt_.awaits_chosen_copy)) return schedule(Step::kTryLog);
+  if (!own_is_intact) return;
   log_warning("no member has a sound copy, and this node's files are intact, so it goes on with its own");
   driver_.stop_fetch();
   driver_.discard_tail();
@@ -210,9 +226,9 @@ void Recovery::replace_copy() {
   driver_.stop_fetch();
   driver_.discard_tail();
   if (phase_ == Phase::kJoining) return;  // `follow` leads here again once the node has joined
-  phase_ = is_disputed() ? Phase::kHalted : Phase::kAwaitingBarrier;
+  phase_ = Phase::kAwaitingBarrier;
   driver_.pause_log();
-  if (phase_ == Phase::kAwaitingBarrier) driver_.ask_where_log_ends();
+  driver_.ask_where_log_ends();
 }
 
 // Keeps the files that are intact, so that the fetch has little to move.
@@ -261,7 +277,7 @@ void Recovery::install() {
   phase_ = Phase::kInstalling;
   trimmed_while_installing_.reset();
   attempt_ = {};
-  const bool repaired = std::exchange(damaged_, false);
+  const bool repaired = std::exchange(damaged_, false) || is_disputed();
   if (repaired || chosen_) set_health(Health::kSound);
   driver_.open_copy([this, repaired] { finish_install(repaired); });
 }

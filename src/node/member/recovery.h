@@ -7,11 +7,11 @@
 //
 //   from              when                                                    to
 //   kJoining          the log has admitted the node                           kFollowing
-//   any but kJoining  the copy must be replaced                               kAwaitingBarrier, or kHalted after a tie
+//   any but kJoining  the copy must be replaced                               kAwaitingBarrier
 //   kAwaitingBarrier  the log has said where it ends                          kFetching
 //   kFetching         the peer's checkpoint is whole                          kInstalling
 //   kFetching         a peer offers, but damaged or old files are in the way  kClearing, and then kAwaitingBarrier
-//   kFetching         no peer offers, and the log may still have its start    kTryingLog
+//   kFetching         no peer offers, and its own copy need not be kept       kTryingLog
 //   kFetching         no member can have a copy, and the node's own is intact kInstalling
 //   kFetching         an optional fetch finds no peer, or no room             kJoining
 //   kFetching         the new copy does not fit beside one that must stay    kAwaitingOthers
@@ -42,7 +42,6 @@ class Recovery {
     kTryingLog,        // it asks for the log's first entry
     kClearing,         // it deletes files of its store
     kInstalling,       // it opens the new copy
-    kHalted,           // its copy can be neither used nor replaced, until an operator chooses one
   };
 
   class Driver {
@@ -117,7 +116,9 @@ class Recovery {
   void on_slow_replay(bool must_keep_own_copy);
   // From that position on, the members' data need not be what the log gives. Ask `is_news_of_divergence` first.
   bool is_news_of_divergence(Position position) const;
-  void on_divergence() { attempt_.awaits_chosen_copy = true; }
+  bool is_news_of_tie(Position position) const;
+  void on_divergence();
+  void on_choice_logged(Position position);  // by another node, which has a copy of the same directory
   bool gives_up_replay();  // call often. True if the copy is to be replaced for that reason
 
   // What becomes of the fetch and the tail.
@@ -187,6 +188,7 @@ class Recovery {
   std::optional<uint64_t> suspect_table_;
   std::optional<Instant> salvaged_at_;
   bool chosen_ = false;
+  std::optional<Position> chosen_at_;  // where the log has that choice. It does not settle a later tie
 
   Position joined_at_ = 0;
   Position trusts_log_through_ = 0;  // whatever it shows of the members' copies

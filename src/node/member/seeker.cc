@@ -13,6 +13,8 @@ constexpr Duration kPatience = 4s;
 // With a donor that owes its offer, or the next chunk. They double whenever a fetch fails for them.
 constexpr Duration kDonorPatience = 30s;
 constexpr Duration kDonorPatienceOnSmallData = 3s;
+constexpr Duration kOfferPatienceInOwnZone = 3s;  // its donors are then asked again, with all others
+constexpr Duration kDonorPatienceMin = 1s;
 
 }  // namespace
 
@@ -44,8 +46,11 @@ void Seeker::retire_fetch() {
 Result<store::Options> Seeker::on_offer() {
   log_info("fetching the data from {}", asked_[progress().first_donor]);
   const auto state = machine::Checkpoint::decode(offer());
-  if (state.ok() && total_of(state->sizes).stored_bytes() < catchup::kLargeDataBytes)
-    fetch_->set_patience(kDonorPatienceOnSmallData * patience_factor_);
+  const uint64_t bytes = state.ok() ? total_of(state->sizes).stored_bytes() : catchup::kLargeDataBytes;
+  Duration patience = bytes < catchup::kLargeDataBytes ? kDonorPatienceOnSmallData : kDonorPatience;
+  if (asks_for_difference_ && own_zone_has_whole_copy_)
+    patience = std::clamp(catchup::time_of_whole_copy(bytes), kDonorPatienceMin, patience);
+  fetch_->set_patience(patience * patience_factor_);
   return prepare_();
 }
 
@@ -65,7 +70,7 @@ void Seeker::try_next() {
   gate_ = file_jobs_.make_gate();
   const Way way = std::exchange(way_, way_ == Way::kOwnZone ? Way::kAllZones : Way::kLegacy);
   way == Way::kLegacy ? fetch_as_legacy() : fetch_ranges(way == Way::kOwnZone ? self_.zone : View());
-  fetch_->set_patience(kDonorPatience * patience_factor_);
+  fetch_->set_patience(way == Way::kOwnZone ? kOfferPatienceInOwnZone : kDonorPatience * patience_factor_);
 }
 
 void Seeker::fetch_ranges(View zone) {
@@ -82,6 +87,8 @@ void Seeker::fetch_ranges(View zone) {
     return Status();
   };
   const auto done = [this, asks_all = zone.empty()](const Status& status) {
+    if (!asks_all) own_zone_has_whole_copy_ = absl::IsFailedPrecondition(status);
+    if (!asks_all && !fetch_->offered()) return retry_->this_turn();
     if (asks_all && absl::IsFailedPrecondition(status) && std::exchange(asks_for_difference_, false)) {
       way_ = Way::kOwnZone;
       return retry_->this_turn();

@@ -10,8 +10,6 @@ constexpr uint64_t kSharesMax = 32;  // several for each donor, so that a busy o
 constexpr uint64_t kSharesOfSmallCopy = 6;
 constexpr uint64_t kMemoryBytesPerLane = 16 * kMiB;
 constexpr uint64_t kWindowBytesMax = 64 * kMiB;
-// A donor that has yet to offer may be able to give a difference. It is awaited for about a whole copy's time.
-constexpr uint64_t kBytesPerAwaitedMs = 256 * kKiB;
 
 // Hashes are evenly spread within each space.
 std::vector<store::Range> share_out(const store::Stock& stock, uint64_t count) {
@@ -68,7 +66,8 @@ void RangeFetch::on_offer(Lane& lane) {
   if (first_donor_) return;
   first_donor_ = 0;
   while (&lanes_[*first_donor_] != &lane) ++*first_donor_;
-  offers_awaited_until_ = env_.loop.now() + Duration(1ms) * (lane.offer().stock.total_bytes() / kBytesPerAwaitedMs);
+  // A donor that has yet to offer may be able to give a difference.
+  offers_awaited_until_ = env_.loop.now() + time_of_whole_copy(lane.offer().stock.total_bytes());
   if (const Status prepared = on_offer_(*this); !prepared.ok()) end(prepared);
 }
 

@@ -12,6 +12,8 @@
 
 namespace lockstep::catchup {
 
+inline Duration time_of_whole_copy(uint64_t bytes) { return Duration(1ms) * (bytes / (256 * kKiB)); }  // roughly
+
 class RangeFetch final : public Fetch, private Lane::Owner, private store::Intake::Owner {
  public:
   // `on_offer` is called at the first one, and unless it fails, `fill` must follow. `done` is called once, and must not

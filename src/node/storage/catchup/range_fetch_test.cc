@@ -283,7 +283,13 @@ TEST_F(CatchUp, NothingIsKeptOfACheckpointThatIsWrongOrOfAnotherHistory) {
 }
 
 // The donors have left their horizons alone, as release 0.5.0 did at `recover`.
-TEST_F(CatchUp, AnUnfinishedCopyWithWritesThatAnOrderGaveUpStartsOver) {
+class AfterAnOrder : public CatchUp, public ::testing::WithParamInterface<std::pair<ClusterId, uint64_t>> {};
+// Its marks named no cluster, and a second order could be only one epoch past the first.
+INSTANTIATE_TEST_SUITE_P(ClusterAndEpochs, AfterAnOrder, ::testing::Values(std::pair(1, 100), std::pair(0, 1)));
+
+TEST_P(AfterAnOrder, AnUnfinishedCopyWithWritesThatItGaveUpStartsOver) {
+  const auto [cluster, epochs] = GetParam();
+  for (Peer& donor : donors) donor.cluster = cluster;
   write(kKeys, 2, 7);
   donors_apply();
   start();
@@ -299,7 +305,7 @@ TEST_F(CatchUp, AnUnfinishedCopyWithWritesThatAnOrderGaveUpStartsOver) {
     ASSERT_EQ(store::destroy(donor.env, donor.options), Status());
     donor.open();
     donor.apply(1);
-    donor.term += uint64_t{100} << 32;
+    donor.term += epochs << 32;
   }
   donors_apply();
   catch_up();

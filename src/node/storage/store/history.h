@@ -26,8 +26,10 @@ struct Mark {
   bool reaches(Mark other) const {
     return position >= other.position && term >= other.term && (other.cluster == 0 || other.cluster == cluster);
   }
+  // A mark without a cluster is from when such releases ran, and their orders could also be a single epoch apart.
   bool may_descend_from(Mark other) const {
-    return reaches(other) && (term >> kRoundBits) - (other.term >> kRoundBits) < kEpochsPerOrder;
+    const uint64_t epochs = (term >> kRoundBits) - (other.term >> kRoundBits);
+    return reaches(other) && epochs < (other.cluster == 0 ? 1 : kEpochsPerOrder);
   }
   bool is_later_than(Mark other) const { return reaches(other) && *this != other; }
   void raise_to(Mark other) {
