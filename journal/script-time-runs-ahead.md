@@ -15,6 +15,6 @@ and no key comes back that a script has seen expire. It needs no new state.
 | Bounce the scripts past the thousandth | A deep pipeline would be sent many times over, and could be refused |
 | Move only that script's time | The next read would show a key that the script saw as gone |
 
-**Cost.** Keys can expire earlier by a millisecond for each thousand such scripts in an entry. That stops at 50 ms, which is what log time leaves of the 250 promised. Beyond it, `TIME` runs ahead as before.
+**Cost.** Keys can expire earlier by a millisecond for each thousand such scripts in an entry. That stops at 50 ms, which is what log time leaves of the 250 promised. Beyond it, a script [has to wait](time-outruns-a-standing-log.md).
 
 **Test.** `ToldTime.ScriptsThatUseUpAMillisecondMoveExpiryOnWithThem`.

@@ -205,7 +205,7 @@ void Admission::on_bounced(Submission& own, View operation, uint64_t granted_uni
   } else if (outcome.outgrew_room) {
     own.needed_room = outcome.reply_weight;
     if (operation_.request.terms->heavy()) room_needs_.note(operation_.request, own.needed_room, loop_.now());
-  } else if (!outcome.strayed && outcome.contested_by.empty()) {
+  } else if (!outcome.strayed && !outcome.awaits_time && outcome.contested_by.empty()) {
     if (granted_units < uint64_t{1} << own.scale && own.times_late < UINT8_MAX) ++own.times_late;
     const bool heavy = granted_units >= Allowances::kOrdinaryUnits;
     own.scale = heavy ? Terms::kUnlimitedScale : std::max(own.scale, scale_above(granted_units));

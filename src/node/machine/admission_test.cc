@@ -5,6 +5,7 @@
 
 #include "node/resp/reply_parser.h"
 #include "testing/costs.h"
+#include "testing/known_fault.h"
 #include "testing/machine_rig.h"
 #include "testing/random_commands.h"
 
@@ -174,7 +175,7 @@ TEST_F(UnchargedWork, OfScansAmongAMillionAbsentKeysHoldsUpNobody) {
   for (int book = 0; book < 20; ++book)
     bystanders_wait_behind(fmt::format("for page = 1, 50000 do redis.call('DEL', '{}:' .. page) end", book));
   bystanders_wait_behind("redis.call('KEYS', '*')");
-  EXPECT_LT(bystanders_wait_behind(scans), 30 * usual);  // each live key shares its stretch with 15 absent ones
+  EXPECT_LT(bystanders_wait_behind(scans), 30 * usual);
 }
 
 TEST_F(UnchargedWork, OfEndlessFlushesDoesNotGrowWithTheDatabasesInUse) {
@@ -187,6 +188,34 @@ TEST_F(UnchargedWork, OfEndlessFlushesDoesNotGrowWithTheDatabasesInUse) {
   EXPECT_LT(bystanders_wait_behind(flushes, "too much work"), 4 * usual);
 }
 #endif
+
+// In 256 MB it takes 300,000.
+TEST_F(Admitted, KnownFaultOverwritingManySmallKeysIsTooMuchWork) {
+  world.run_for(100ms);
+  rig.machine->ground().state.catalog.capacity.fit_memory(64 * kMiB);
+  const auto write = [&](int first, int count) {
+    const uint64_t script = send({{"EVAL", "for i = ARGV[1], ARGV[2] do redis.call('SET', 'player:' .. i, i) end", "0",
+                                   std::to_string(first), std::to_string(first + count - 1)}});
+    bystanders_wait_for(script);
+    return replies[script];
+  };
+  for (int first = 0; first < 40'000; first += 10'000) ASSERT_EQ(write(first, 10'000), "nil");
+  EXPECT_KNOWN_FAULT(write(0, 40'000).starts_with("-ERR too much work"), "the notes of each change stay in memory");
+}
+
+// In 256 MB it takes over 150,000.
+TEST_F(Admitted, KnownFaultAScriptThatListsVeryManyColdKeysHoldsUpAllWrites) {
+  fill_and_go_cold("for i = 1, 120000 do redis.call('SET', i, 1) end");
+  rig.machine->ground().cache.set_budget(2 * kMiB);
+  const uint64_t script = send({{"EVAL",
+                                 "local at = '0' repeat at = redis.call('SCAN', at, 'MATCH', 'x*', 'COUNT', 200)[1] "
+                                 "until at == '0' return redis.call('INCR', 'scans')",
+                                 "0"}});
+  const Duration wait = bystanders_wait_for(script);
+  EXPECT_EQ(replies[script], "1");
+  EXPECT_KNOWN_FAULT(wait > 200ms, "the names that cannot be kept for it are read in the log");
+std::cerr << "WAIT " << wait / 1ms << "\n";
+}
 
 // In so little memory the board is buffered, and the script comes near the work limit.
 TEST_F(Admitted, AScriptOnAHugeBoardComesToAnEnd) {
@@ -385,6 +414,26 @@ TEST_F(ResentJob, RunsThoughEachTryHasAnotherArgument) {
   Bytes reply;
   for (int tries = 0; tries < 16 && reply.empty(); ++tries) reply = attempt(walk(100, 2900, tries));  // reads for 15 s
   EXPECT_EQ(reply, "3000");
+}
+
+TEST_F(ResentJob, RunsThoughManyOfItsKeysDifferInEachTry) {
+  const Bytes script = R"(
+    local function walk(key, links)
+      for i = 1, links do key = tonumber(redis.call('GET', key)) end
+      return key
+    end
+    walk(0, 1000)
+    return walk(ARGV[1], 160) - ARGV[1])";
+  Bytes reply;
+  for (int tries = 0; tries < 10 && reply.empty(); ++tries)
+    reply = attempt({"EVAL", script, "0", std::to_string(1000 + 200 * tries)});
+  EXPECT_EQ(reply, "160");
+}
+
+TEST_F(ResentJob, KnownFaultNeverRunsIfThoseThatDifferTakeLongerThanItMayWait) {
+  Bytes reply;
+  for (int tries = 0; tries < 7 && reply.empty(); ++tries) reply = attempt(walk(100 + 400 * tries, 400));
+  EXPECT_KNOWN_FAULT(reply.empty(), "no try reads what the next one needs");
 }
 
 TEST_F(ResentJob, RunsThoughItsReplyProvesLargeOnlyAtItsDeadline) {
@@ -670,6 +719,13 @@ TEST_F(Admitted, ScriptsThatFollowOneLinkEachHoldUpNobody) {
   EXPECT_EQ(rig.read("GET head"), R"("a800")");
   EXPECT_TRUE(rig.machine->admission().paces_links(rig.env.loop.now()));
   EXPECT_FALSE(rig.machine->admission().paces_links(rig.env.loop.now() + 1s));
+}
+
+TEST_F(Admitted, KnownFaultTheirFirstBurstHoldsUpAllWritesForAWhile) {
+  fill_and_go_cold(kChains);
+  for (int link = 0; link < 200; ++link)
+    send({{"EVAL", "redis.call('SET', 'head', redis.call('GET', redis.call('GET', 'head')))", "0"}});
+  EXPECT_KNOWN_FAULT(bystanders_wait_for_all() > 200ms, "nothing shows the chain before they are in the log");
 }
 
 TEST_F(Admitted, NorDoThoseThatFollowThirty) {

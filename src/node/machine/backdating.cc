@@ -14,6 +14,13 @@ UnixMs time_after_told(UnixMs log_time, const keyspace::Catalog& catalog) {
   return std::clamp((catalog.since3.told_time.microseconds + 1) / 1000, log_time, log_time + kLeadMsMax);
 }
 
+// A TIME that is further ahead came from an earlier behaviour or log, and might be waited for without end.
+bool has_outrun_log_time(const keyspace::Context& context) {
+  const keyspace::ToldTime& told = context.catalog.since3.told_time;
+  return context.catalog.behaviour >= 5 && told.version == context.version &&
+         told.microseconds == (context.now + 1) * 1000;
+}
+
 void keep_time_of_preflight(const Terms& terms, keyspace::Context& context) {
   if (context.catalog.behaviour != 3 || !terms.plan || context.now - terms.plan->time > kPreflightAgeMsMax) return;
   context.preflighted_at = terms.plan->time;

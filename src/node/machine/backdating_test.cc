@@ -36,5 +36,36 @@ TEST(ToldTime, ScriptsThatUseUpAMillisecondMoveExpiryOnWithThem) {
   EXPECT_EQ(rig.machine->state().time, log.now + 3);
 }
 
+TEST(ToldTime, AScriptWaitsForTheLogsTimeOnceExpiryMayBeMovedNoFurther) {
+  constexpr View kLeadOfTime = R"(
+    local time = redis.call('TIME')
+    redis.call('SET', 'lease', 1, 'PX', 5000)
+    return time[1] * 1000 + math.floor(time[2] / 1000) + 5000 - redis.call('PEXPIRETIME', 'lease'))";
+  sim::World world(1);
+  testing::WrittenLog log;
+  testing::MachineRig rig(world, {});
+  bool time_stands_still = true;
+  const auto commit = rig.env.loop.alarm([&] { rig.receive(log); });
+  rig.on_proposal = [&](Bytes payload) {
+    log.now -= time_stands_still ? 1 : 0;
+    log.propose(std::move(payload));
+    if (!commit->pending()) commit->after(1ms);
+  };
+  rig.outbox.add_signal(Kind::kUpgrade, {});
+  const testing::Parsed time({{"TIME"}});
+  for (int asked = 0; asked < 50'999; ++asked) rig.outbox.add(time.request, 0);
+  ASSERT_TRUE(world.run_until([&] { return rig.outbox.operations() == 0; }, 10s));
+  std::vector<Bytes> replies;
+  rig.on_reply = [&](uint64_t /*ticket*/, View reply) { replies.emplace_back(reply); };
+  testing::Parsed script({{"EVAL", Bytes(kLeadOfTime), "0"}});
+  script.request.connection = 1;
+  script.request.expires = rig.env.loop.now() + 2s;
+  for (const uint64_t ticket : {1, 2}) rig.submit(script.request, ticket);
+  world.run_until([&] { return !replies.empty() && rig.machine->admission().counters().bounces > 2; }, 100ms);
+  time_stands_still = false;
+  world.run_until([&] { return replies.size() == 2; }, 1s);
+  EXPECT_THAT(replies, ::testing::ElementsAre(":0\r\n", ":0\r\n"));
+}
+
 }  // namespace
 }  // namespace lockstep::machine

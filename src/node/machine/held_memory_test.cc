@@ -46,6 +46,11 @@ constexpr Data kPending{R"(
     if i == 1 then call('XGROUP', 'CREATE', 'a', 'g', 0) end
     if i % 1000 == 0 then call('XREADGROUP', 'GROUP', 'g', 'c', 'STREAMS', 'a', '>') end)",
                         80'000, 10};
+constexpr Data kPendingOfLongName{R"(
+    call('XADD', 'a', i, 'f', 1)
+    if i == 1 then call('XGROUP', 'CREATE', 'a', 'g', 0) end
+    if i % 1000 == 0 then call('XREADGROUP', 'GROUP', 'g', text('c', 4000), 'STREAMS', 'a', '>') end)",
+                                  5000, 0};
 
 struct Job {
   const char* name;
@@ -98,6 +103,15 @@ constexpr Job kJobsTried[] = {
     {"Xreadgroup", kStream, "XREADGROUP GROUP g c STREAMS a >"},
     {"XaddLoop", kNothing, "local v = text(1, 1000) for i = 1, 50000 do call('XADD', 'a', 'MAXLEN', 99, i, 1, v) end"},
     {"Xautoclaim", kPending, "XAUTOCLAIM a g other 0 0 COUNT 80000"},
+    {"XautoclaimAmongLongNames", kPendingOfLongName, "XAUTOCLAIM a g other 3600000 0 COUNT 5000"},
+    {"DumpAmongLongNames", kPendingOfLongName, "call('SET', 'size', #call('DUMP', 'a'))"},
+    {"XaddOfOneStringManyTimes", kNothing,
+     "local t, v = {}, text(1, 1e6) for i = 1, 40 do t[i] = v end redis.pcall('XADD', 'a', '*', unpack(t))"},
+    {"BlockOnOneKeyManyTimes", kNothing,
+     "local t, v = {}, text(1, 1e6) for i = 1, 40 do t[i] = v end t[41] = 1 call('BLPOP', unpack(t))"},
+    {"XreadOfOneKeyManyTimes", kNothing,
+     "local t, v = {}, text(1, 1e6) for i = 1, 20 do t[i], t[20 + i] = v, 0 end "
+     "call('XREAD', 'BLOCK', 1, 'STREAMS', unpack(t))"},
     {"Delconsumer", kPending, "XGROUP DELCONSUMER a g c"},
 };
 

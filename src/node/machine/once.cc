@@ -23,6 +23,31 @@ void keep_to(Share share, Context& context) {
   refuse(kNoRoomError);
 }
 
+// Once the share for new ids is used up, each user may still make a few, so that no one of them shuts out the others.
+// They come out of the room that is kept for known ids to grow, of which one user can take about a twentieth.
+class Reserve {
+ public:
+  static bool is_needed(const std::optional<Once::User>& user, Context& context) {
+    return user && context.catalog.behaviour >= 5 &&
+           context.exceeds(context.catalog.since2.once.ids, Share::kNewOnceIds);
+  }
+
+  Reserve(const Once::User& user, Context& context)
+      : ids_max_(context.txn.size(context.catalog.since2.once.ids).records / kIdsPerReservedId),
+        count_(context.txn.find(context.catalog.since2.once.ids, fmt::format("reserve:{:016x}", user.name))) {}
+
+  bool has_room() const { return taken() < ids_max_; }
+  void take() { count_.assign(serialize(taken() + 1)); }
+
+ private:
+  static constexpr uint64_t kIdsPerReservedId = 64;
+
+  uint64_t taken() const { return deserialize<uint64_t>(count_.value()).value_or(0); }
+
+  uint64_t ids_max_;
+  cache::Record count_;
+};
+
 bool is_small(View reply) { return KeptReply::decode(reply).resp2.size() <= OnceLedger::kSmallReplyBytesMax; }
 
 // A record holds the replies of neighbouring numbers of one id, each behind its number. Names come round again once
@@ -194,7 +219,8 @@ bool OnceLedger::replay(resp::Reply& reply) {
 
 void OnceLedger::admit() const {
   if (!record_ || record_->exists() || (old_ && old_->knows_client()) || context_.txn.cold()) return;
-  keep_to(Share::kNewOnceIds, context_);
+  const bool is_reserved = Reserve::is_needed(user_, context_) && Reserve(*user_, context_).has_room();
+  keep_to(is_reserved ? Share::kOnceIds : Share::kNewOnceIds, context_);
 }
 
 void OnceLedger::remember(View resp2, View resp3, const Outcome& outcome) {
@@ -213,6 +239,7 @@ void OnceLedger::remember(View resp2, View resp3, const Outcome& outcome) {
       old_->remember(sequence_, reply, std::min(context_.catalog.capacity.stored_bytes / 16, kOldRepliesBytesMax));
     return;
   }
+  if (!record_->exists() && Reserve::is_needed(user_, context_)) Reserve(*user_, context_).take();
   note_run(context_, name_, id_, sequence_, reply);
   if (user_ && !id_.owner) id_.owner = user_->name;
   // An older id does not take room for its identity from the part of the share that keeps known ids working.

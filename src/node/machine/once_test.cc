@@ -19,10 +19,11 @@ class OnceFixture : public ::testing::Test {
     const std::vector<Bytes> owned = absl::StrSplit(words, ' ');
     const std::vector<View> args(owned.begin(), owned.end());
     const Step step{commands::lookup(args), args};
-    return resp::describe(redis.run({.steps = {&step, 1}, .once = Once{client, sequence}}));
+    return resp::describe(redis.run({.steps = {&step, 1}, .once = Once{client, sequence, user}}));
   }
 
   testing::Session redis;
+  std::optional<Once::User> user;
 };
 
 struct OnceTest : OnceFixture, ::testing::WithParamInterface<std::tuple<bool, uint32_t>> {
@@ -36,6 +37,21 @@ struct OnceShares : OnceFixture, ::testing::WithParamInterface<bool> {
   uint64_t id_bytes() { return redis.cache().sizes()[redis.catalog.since2.once.ids].stored_bytes(); }
 };
 INSTANTIATE_TEST_SUITE_P(HotAndCold, OnceShares, ::testing::Bool());
+
+TEST_P(OnceShares, AUserThatUsesUpTheRoomForIdsLeavesSomeToEachOther) {
+  redis.catalog.behaviour = 5;
+  redis.catalog.capacity.stored_bytes = 4 * kCapacityBytes;
+  const auto ids_given_to = [&](uint64_t name) {
+    user = {name, true};
+    int ids = 0;
+    while (once(fmt::format("{}:{}", name, ids), 1, "SET key 1") == "OK") ++ids;
+    return ids;
+  };
+  const int first = ids_given_to(1);
+  for (uint64_t name = 2; name < 10; ++name) EXPECT_GE(ids_given_to(name), first / 70);
+  EXPECT_LT(ids_given_to(1), first + first / 100);
+  EXPECT_EQ(once("1:0", 2, "INCR key"), "2");
+}
 
 TEST_P(OnceTest, ARepeatHasNoEffectAndGetsTheFirstReply) {
   EXPECT_EQ(once("a", 1, "INCR n"), "1");

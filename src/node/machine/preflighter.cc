@@ -128,6 +128,16 @@ void Preflighter::begin_long(const PreflightPtr& preflight, const Request& reque
   (*lender)->findings ? borrow(*preflight) : (*lender)->borrowers_.push_back(preflight);
 }
 
+// Then only the records in which the two differ are read one by one.
+void Preflighter::read_ahead_by_earlier_try(Preflight& preflight) const {
+  const auto earlier = std::find_if(long_.rbegin(), long_.rend(), [&](const PreflightPtr& other) {
+    return other.use_count() == 1 && other->findings && !other->findings->allows_anything() &&
+           other->resembles(preflight);
+  });
+  if (earlier != long_.rend())
+    preflight.run_->hold().footprint = std::make_shared<const Bytes>((*earlier)->findings->footprint);
+}
+
 void Preflighter::borrow(Preflight& preflight) {
   DryRun::Findings& found = preflight.run_->findings;
   const uint64_t seed = found.seed;  // two writes must never draw alike
@@ -164,6 +174,7 @@ Preflighter::Preflight* Preflighter::choose_long(Instant now) {
       Preflight& newest = **std::find_if_not(long_.rbegin(), long_.rend(), is_begun);
       newest.sliced_ = std::make_unique<Preflight::Sliced>(ground_.env, ground_.cache);
       CHECK(newest.sliced_->operation.decode(newest.operation_));
+      read_ahead_by_earlier_try(newest);
     }
   }
   if (Preflight* alone = bulky()) return alone->run_->hold().waiting() ? nullptr : alone;

@@ -8,9 +8,10 @@
 // is cut short, and its write may then meet any records. So is one that follows a like preflight which ended too late,
 // as when a worker tries the same script again with a new time.
 //
-// Such a try cannot take over the first one's preflight, its *forerunner*, but keeps that going. If its own preflight
-// is too late even after that has ended, as in a job larger than the cache, the next try *borrows* the forerunner's
-// findings. It is held to them like any write, so it only bounces if it is another job after all.
+// Such a try cannot take over the first one's preflight, its *forerunner*, but keeps that going, and reads ahead by it
+// once it has ended. If its own preflight is too late even so, as in a job larger than the cache, the next try
+// *borrows* the forerunner's findings. It is held to them like any write, so it only bounces if it is another job after
+// all.
 #pragma once
 
 #include <list>
@@ -93,6 +94,7 @@ class Preflighter {
   void advance();
   void run_short(const PreflightPtr& preflight);
   void begin_long(const PreflightPtr& preflight, const Request& request);
+  void read_ahead_by_earlier_try(Preflight& preflight) const;
   void borrow(Preflight& preflight);
   Preflight* choose_long(Instant now);
   Preflight* bulky() const;

@@ -109,6 +109,7 @@ struct Outcome {
   bool sweeps_on = false;                  // it was a pass of a sweep, and another follows
   bool failed = false;                     // one of its commands replied with an error
   bool outgrew_room = false;               // it bounced for its reply
+  bool awaits_time = false;                // or until the log's time has moved on: see backdating.h
   bool committed = false;                  // it is a transaction whose commands have run, and were not undone
   bool discarded = false;                  // by a watch
   uint64_t discarded_by = 0;               // its id, if it was left behind

@@ -197,6 +197,11 @@ Runner::End Runner::try_run(const Request* request, const Run& how, resp::Reply&
       open_keys(*request);  // it may stop at each
     }
     if (how.reply_room > 0) hold_to_room(how.reply_room, outcome);
+    if (how.purpose == Purpose::kApply && request->terms && how.rerun == nullptr && !outcome.bounced &&
+        has_outrun_log_time(context)) {
+      outcome.bounced = outcome.awaits_time = true;
+      outcome.changed_bytes = 0;
+    }
     requests_.report(outcome);
     outcome.once = request->once;
     if (context.rng() != Rng(how.seed)()) outcome.drawn_with = how.seed;

@@ -179,6 +179,7 @@ TEST_F(ColdWork, NorDoThoseThatAreColdOnOnlyOneNode) {
   sim::Member& cold = cluster.node(4);
   cold.stop();
   ASSERT_TRUE(world.run_until([&] { return !cold.machine.running(); }, 20s));
+  cold.machine.disk().remove("data/hot").IgnoreError();
   cold.start();
   heal();
   cold.machine.disk().timing().read = {20ms, 20ms};
@@ -207,6 +208,7 @@ class MassExpiry : public ColdWork {
     sim::Member& cold = cluster.node(kCold);
     cold.stop();
     ASSERT_TRUE(world.run_until([&] { return !cold.machine.running(); }, 20s));
+    cold.machine.disk().remove("data/hot").IgnoreError();
     cold.start();
     heal();
     slow_down(kCold);
@@ -229,6 +231,13 @@ TEST_F(MassExpiry, DbsizeIsAnsweredWhileTheSweepsAreFarBehind) { EXPECT_FALSE(fa
 TEST_F(MassExpiry, TheClientsOfAColdNodeWithAVerySlowDiskGetNoErrors) {
   EXPECT_FALSE(fails_meanwhile(kCold, {"INCR", "hot"}));
   EXPECT_EQ(cluster.node(kCold).figure("leases_lost"), 0);
+}
+
+TEST_F(MassExpiry, NorDoTheyIfItLastsForOverAMinute) {
+  ASSERT_TRUE(world.run_until([&] { return cluster.node(kCold).figure("expired_keys") > kKeys / 2; }, 20s));
+  cluster.node(kCold).machine.disk().timing().read = {300ms, 300ms};
+  EXPECT_FALSE(fails_meanwhile(kCold, {"INCR", "hot"}));
+  EXPECT_GT(world.now(), 90s);
 }
 
 TEST_F(ColdWork, ANodeThatDiesWhileItReadsIsNotWaitedForLong) {

@@ -5,6 +5,7 @@
 #include "sim/cluster/connection.h"
 #include "sim/cluster/new_node.h"
 #include "sim/cluster/seeds.h"
+#include "testing/known_fault.h"
 
 namespace lockstep::node {
 namespace {
@@ -65,6 +66,12 @@ TEST_F(CrowdedDraws, ACostlyDrawThatIsRefusedStandsWhenItIsSentAgain) {
     wins += tally.replies["won"];
   }
   EXPECT_NEAR(wins, 100, 25);
+}
+
+TEST_F(CrowdedDraws, KnownFaultTheAnsweredLeanToCheapDrawsIfTheRefusedAreNotSentAgain) {
+  set_turn(40us);
+  Tally tally = call(Bytes(kCostlyWin), 200, 1);
+  EXPECT_KNOWN_FAULT(2 * tally.replies["won"] < tally.replies["lost"], "costly work is refused first");
 }
 
 TEST_F(CrowdedDraws, ACrowdOfOneWideScriptIsRefusedNoMoreOftenIfItDraws) {

@@ -64,6 +64,7 @@ Status Node::start() {
   has_unchecked_file_ = owes_size_check_ =
       !absl::IsNotFound(io::read_sealed(env_.disk, options_.directory, Identity::kUncheckedFileName).status());
   catchup::Tail::clear(env_.disk, options_.directory + "/tail");
+  disk_room_.measure(store_options().directory);
   if (!recovery_.is_damaged()) {
     const auto gate = file_jobs_.make_gate();
     RETURN_IF_ERROR(adopt_copy(gate, store::open(gate->env(), store_options())));
@@ -388,6 +389,7 @@ void Node::announce() {
   if (current == announced_state_ && applied() == announced_position_) return;
   if (current != announced_state_) log_info("{} at position {}", name_of(current), applied());
   if (current != announced_state_ && announced_state_ == feed::NodeState::kServing) ++counters_.leases_lost;
+  if (current == feed::NodeState::kServing) hot_keys_.on_service();
   announced_state_ = current;
   announced_position_ = applied();
   if (submitter_ != nullptr) submitter_->on_progress();

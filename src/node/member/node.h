@@ -7,6 +7,7 @@
 #include "node/machine/cold_reads.h"
 #include "node/member/brake.h"
 #include "node/member/copy.h"
+#include "node/member/disk_room.h"
 #include "node/member/file_jobs.h"
 #include "node/member/hot_keys.h"
 #include "node/member/identity.h"
@@ -280,6 +281,7 @@ class Node final : public machine::Backend,
   MemoryBudget memory_{env_.loop, options_};
   size_t bytes_since_disk_fit_ = 0;
   uint64_t disk_in_use_ = 0;
+  DiskRoom disk_room_{env_.loop, options_};
 
   struct Counters {  // for INFO
     uint64_t leases_lost = 0;

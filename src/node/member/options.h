@@ -31,6 +31,9 @@ struct Options {
 
   // All the memory that the process is charged for. Without it, `memory_bytes` bounds just the cache and the store.
   std::function<size_t(size_t wanted_bytes)> memory_in_use;
+  // What the files in a directory may come to on its disk. It blocks. Without it, the disk is taken to be as large as
+  // said.
+  std::function<Result<uint64_t>(View directory)> room_for;
   bool (*allocated_much)() = nullptr;  // says when to measure again
 };
 

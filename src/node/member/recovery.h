@@ -119,7 +119,7 @@ class Recovery {
   bool is_news_of_tie(Position position) const;
   void on_divergence();
   void on_choice_logged(Position position);  // by another node, which has a copy of the same directory
-  bool gives_up_replay();  // call often. True if the copy is to be replaced for that reason
+  bool gives_up_replay();                    // call often. True if the copy is to be replaced for that reason
 
   // What becomes of the fetch and the tail.
   bool accepts_offer();                                            // false if damaged files must go first

@@ -104,7 +104,7 @@ Result<store::Options> Node::prepare_to_fill() {
   RETURN_IF_ERROR(check_size_for(seeker_->offer()));
   if (!recovery_.accepts_offer()) return failure("the damaged files must go first");
   store::Options options = store_options();
-  options.disk_bytes -= tail_bytes_max();
+  options.disk_bytes = disk_room_.bytes() - tail_bytes_max();
   options.snapshots_are_brief = true;
   return options;
 }

@@ -14,14 +14,18 @@ constexpr uint64_t kBothCopiesShareOfDisk = 2;
 
 }  // namespace
 
-uint64_t Node::tail_bytes_max() const { return options_.self.disk_bytes / kTailShareOfDisk; }
+uint64_t Node::tail_bytes_max() const { return disk_room_.bytes() / kTailShareOfDisk; }
 
 void Node::fit_disk() {
   bytes_since_disk_fit_ = 0;
   const std::optional<store::Usage> usage = copy_     ? copy_->machine().usage()
                                             : seeker_ ? seeker_->store_usage()
                                                       : std::nullopt;
-  const uint64_t disk_bytes = options_.self.disk_bytes;
+  if (copy_ && usage->overfull && disk_room_.is_short()) {
+    disk_room_.disregard();
+    return copy_->machine().store().leave_room(0);
+  }
+  const uint64_t disk_bytes = disk_room_.bytes();
   const uint64_t overflow_bytes = copy_ ? copy_->machine().cache().overflow().disk_bytes() : 0;
   if (usage) disk_in_use_ = usage->disk_bytes + overflow_bytes + (tail_ ? tail_->bytes() : 0);
   if (tail_) {
@@ -29,7 +33,9 @@ void Node::fit_disk() {
     const uint64_t taken = (usage ? usage->disk_bytes : disk_bytes / 32 * 29) + disk_bytes / 32;
     tail_->set_limit(std::min(tail_bytes_max(), disk_bytes - std::min(disk_bytes, taken)));
   }
-  if (copy_) copy_->machine().store().leave_room(overflow_bytes + (tail_ || tails_leaving_ > 0 ? tail_bytes_max() : 0));
+  const uint64_t others_bytes = overflow_bytes + (tail_ || tails_leaving_ > 0 ? tail_bytes_max() : 0);
+  if (copy_)
+    copy_->machine().store().leave_room(options_.self.disk_bytes - disk_bytes + std::min(others_bytes, disk_bytes / 2));
   if (copy_ && usage->overfull && copy_->machine().cache().stored_bytes() > disk_bytes / 32 * 17) return on_too_much();
   if (copy_) copy_->digests().give_way(*usage, disk_bytes);
   if (copy_ && (usage->short_of_disk || usage->short_of_memory)) {
@@ -73,6 +79,7 @@ Status Node::check_size_for(View checkpoint) {
     on_too_much();
     return failure("it is too much for this node's disk");
   }
+  if (total_of(state->sizes).stored_bytes() > disk_room_.bytes() / 2) disk_room_.disregard();
   if (!machine::is_smaller_than_all(*state, options_.memory_bytes)) return {};
   seeker_->limit_chunks(keyspace::record_bytes_max(options_.memory_bytes));
   return index_fits(total_of(state->sizes), options_.memory_bytes) ? Status()

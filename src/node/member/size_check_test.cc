@@ -117,6 +117,24 @@ TEST_F(SmallNewcomer, OwesNoCheckOnceItHasServedForAWhile) {
   EXPECT_FALSE(is_unchecked());
 }
 
+TEST_F(SmallNewcomer, StillOwesACheckThatOutlastsThatWhile) {
+  sim::Member& small = sim::add_node(cluster, 64 * kMiB);
+  const auto delay_the_writer = [&](Duration delay) {
+    for (sim::Member& replica : cluster.replicas())
+      world.network().set_delay(cluster.node(1).machine.name(), replica.machine.name(), {delay, delay});
+  };
+  ASSERT_TRUE(world.run_until([&] { return small.figure("stored_bytes") > 5 * kMiB; }, 2s));
+  delay_the_writer(700ms);
+  sim::Connection late(cluster, verdict, 1);
+  late.send({"HSET", "save", "blob", testing::random_bytes(world.rng(), 6 * kMiB)}, [](const sim::Answer&) {});
+  ASSERT_TRUE(serves(small));
+  small.machine.disk().timing().read = {5s, 5s};
+  ASSERT_TRUE(world.run_until([&] { return late.idle(); }, 9s));
+  delay_the_writer(1ms);
+  world.run_for(15s);
+  EXPECT_THAT(small.machine.disk().paths(), ::testing::Contains("data/unchecked"));
+}
+
 TEST_F(SmallNewcomer, ServesIfThatValueIsStoredInPieces) {
   EXPECT_TRUE(serves(join_during({"SET", "save"})));
   EXPECT_TRUE(world.run_until([&] { return limiting_memory() == 64 * kMiB; }, 1s));

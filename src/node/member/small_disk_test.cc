@@ -152,7 +152,22 @@ TEST_F(SmallDiskJoins, ItServesIfTheDataFitsAndAgainOnceTheClusterIsFull) {
   EXPECT_TRUE(world.run_until([&] { return cluster.healthy(); }, 15s));
 }
 
-TEST_F(SmallDiskJoins, KnownFaultOneWhoseDiskIsSmallerThanItSaysEndsAtEachStart) {
+TEST_F(SmallDiskJoins, OneWhoseDiskIsSmallerThanItSaysKeepsWithinThatWhileItsDataFits) {
+  constexpr uint64_t kRealBytes = 24 * kMiB;
+  sim::Member& member = sim::add_node(cluster, 256 * kMiB);
+  member.crash(false);
+  member.machine.disk().set_capacity(kRealBytes);
+  member.node_options.room_for = [=](View /*directory*/) { return kRealBytes; };
+  member.start();
+  ASSERT_TRUE(world.run_until([&] { return cluster.healthy(); }, 15s));
+  for (int write = 0; write < 400 && member.machine.running(); ++write) {
+    ASSERT_EQ(ask({"SET", std::to_string(write % 80), testing::random_bytes(world.rng(), 128 * kKiB)}), "OK");
+    world.run_for(100ms);
+  }
+  EXPECT_TRUE(cluster.healthy()) << member.last_words;
+}
+
+TEST_F(SmallDiskJoins, KnownFaultOneWhoseDiskIsSmallerThanTheDataEndsAtEachStart) {
   sim::Member& member = sim::add_node(cluster, 256 * kMiB);
   ASSERT_TRUE(world.run_until([&] { return cluster.healthy(); }, 15s));
   member.machine.disk().set_capacity(kMiB);

@@ -14,7 +14,8 @@ constexpr Duration kSlowReading = 25ms;
 constexpr int kSlackDivisor = 2;
 constexpr Duration kTellingGap = 30ms;  // of several nodes that wait, the slowest so has the last word
 constexpr Duration kTakenFor = 1s;
-constexpr Duration kTakenMax = 60s;  // a node that cannot keep up with steady expiry must not fill the cluster
+// Unless the data shrinks meanwhile: a node that cannot keep up with steady expiry must not fill the cluster.
+constexpr Duration kTakenMax = 60s;
 
 }  // namespace
 
@@ -67,7 +68,12 @@ void Sweeper::keep_telling() {
 void Sweeper::on_outrun(bool this_node) {
   const Instant now = ground_.env.loop.now();
   const bool had_them = taken_here_ && is_taken_over();
-  if (now > std::exchange(taken_until_, now + kTakenFor) + kTakenFor) taken_since_ = now;
+  const uint64_t records = ground_.cache.total().records;
+  const bool gains = is_taken_over() && now > taken_since_ + kTakenMax / 2 && records < records_when_taken_;
+  if (now > std::exchange(taken_until_, now + kTakenFor) + kTakenFor || gains) {
+    taken_since_ = now;
+    records_when_taken_ = records;
+  }
   taken_here_ = this_node;
   if (!this_node || !is_taken_over() || had_them) return;
   taken_here_since_ = now;

@@ -49,6 +49,7 @@ class Sweeper {
   keyspace::Version cold_sweep_ = 0;
   Instant cold_since_;
   Instant told_at_;
+  uint64_t records_when_taken_ = 0;
   Instant taken_since_;  // without a break
   Instant taken_until_;
   Instant taken_here_since_;

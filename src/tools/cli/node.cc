@@ -6,6 +6,7 @@
 #include "common/base/logging.h"
 #include "common/io/directory_id.h"
 #include "common/io/memory.h"
+#include "common/io/room.h"
 #include "node/monitor/pages.h"
 #include "node/server/server.h"
 #include "tools/cli/directory.h"
@@ -113,6 +114,7 @@ class Node final : public Verb {
     options_.replicas = process_.replicas();
     options_.read_delay = std::chrono::milliseconds(read_delay_ms_);
     options_.memory_in_use = io::resident_bytes;
+    options_.room_for = io::room_for;
     options_.allocated_much = io::allocated_much;
     serving_.cpu_time = io::cpu_time;
     serving_.password_file = process_.password_file();

@@ -29,7 +29,8 @@ Charge charge(const QueuedOperation& queued, const Request& request, const cache
   if (!request.terms) return cost;
   const Terms& terms = *request.terms;
   const uint64_t granted = was_denied ? 0 : state.allowances.grant(terms, queued.bytes.size());
-  const bool ran_out = outcome.bounced && !outcome.strayed && !outcome.outgrew_room && outcome.contested_by.empty();
+  const bool ran_out = outcome.bounced && !outcome.strayed && !outcome.outgrew_room && !outcome.awaits_time &&
+                       outcome.contested_by.empty();
   cost.units = ran_out ? granted : std::min(cost.units, granted);
   cost.disk_units = std::min(cost.disk_units, granted);
   state.allowances.spend(terms, queued.bytes.size(), cost.units + cost.disk_units);
