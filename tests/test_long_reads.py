@@ -11,6 +11,7 @@ import pytest
 
 from harness import Error, wait_until
 from harness.busy_machine import outcome
+from open_bugs.clients import insist
 
 MEMBERS = 500_000
 SPIN = "for i = 1, 2e7 do end"
@@ -36,6 +37,13 @@ def test_replies_past_the_work_limit_arrive_whole(cluster):
         assert (sorted(found), listed) == (sorted(members), elements) and pong in ("PONG", b"PONG")
         cluster.nodes[0].restart()
         cluster.wait_until_serving()
+
+
+def test_keys_lists_names_that_are_too_long_to_hold_at_once(make_cluster):
+    (node,) = make_cluster(nodes=1, logs=1, node_flags=["--memory", "64mb"]).nodes
+    for batch in range(300):
+        insist(node, "MSET", *[word for key in range(10) for word in (f"{batch}:{key}:" + "p" * 6000, 1)])
+    assert len(insist(node, "KEYS", "7:*")) == 10
 
 
 def test_a_string_past_the_work_limit_can_be_read(cluster):

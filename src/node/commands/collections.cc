@@ -119,8 +119,13 @@ uint64_t count_up_to(uint64_t limit, uint64_t size, Visitor<void(Range, uint64_t
 void block(Call& call, Args keys, Duration timeout) {
   constexpr size_t kBytesPerKey = 32;
   if (call.context().catalog.behaviour >= 3) call.txn().charge_bytes(keys.size() * kBytesPerKey);
-  call.scope.blocked = Blocked{.keys = {keys.begin(), keys.end()}, .timeout = timeout};
+  note_blocked(call, keys, timeout);
   call.reply.null_array();
+}
+
+// Nothing waits in a script, whose arguments can add up to far more than a request's.
+void note_blocked(Call& call, Args keys, Duration timeout) {
+  if (!call.scope.is_compound) call.scope.blocked = Blocked{.keys = {keys.begin(), keys.end()}, .timeout = timeout};
 }
 
 }  // namespace lockstep::commands

@@ -69,6 +69,7 @@ constexpr View kNegativeLimit = "ERR LIMIT can't be negative";
 
 // Gives the reply of a timeout, and asks the server to wait for one of the keys.
 void block(Call& call, Args keys, Duration timeout);
+void note_blocked(Call& call, Args keys, Duration timeout);  // with no charge or reply
 
 // Whether a command that waits is to take this key for absent.
 inline bool waits_past(Call& call, View key, keyspace::Type type) {

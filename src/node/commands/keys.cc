@@ -142,7 +142,7 @@ void stream_keys(Call& call) {
 void keys(Call& call) {
   const uint64_t records = call.txn().size(call.context().catalog.databases[call.db.index()].keys).records;
   const bool is_lone_read = call.context().stretch != nullptr;
-  const bool streams = is_lone_read && records > Database::kKeysPerStep;
+  const bool streams = is_lone_read && records > call.db.keys_per_step();
   if (streams) call.txn().stream();
   call.txn().charge(records);  // fails, or makes it a long read, before any is read
   if (streams) return stream_keys(call);
@@ -184,7 +184,7 @@ void randomkey(Call& call) {
         if (call.context().needs_sweep || call.txn().cold()) return;
         call.txn().stream();  // and so it goes on as KEYS does
         call.txn().let_go_of_all();
-        count = Database::kKeysPerStep;
+        count = call.db.keys_per_step();
       }
     } while (candidates.empty() && cursor != 0);
   };

@@ -107,7 +107,7 @@ void xpending_summary(Call& call) {
   resp::Reply& reply = call.reply;
   reply.array(4);
   reply_count(reply, group.pending_count());
-  const std::vector<Pending> first = group.pending({}, 1);
+  const streams::PendingList first = group.pending({}, 1);
   if (first.empty()) {
     reply.null();
     reply.null();
@@ -145,7 +145,7 @@ void xpending(Call& call) {
   const resp::Reply::Gap start = call.reply.leave_gap();
   size_t listed = 0;
   for (size_t batch = count; listed < count; batch *= 2) {
-    const std::vector<Pending> found = group.pending(interval, batch, consumer);
+    const streams::PendingList found = group.pending(interval, batch, consumer);
     for (const Pending& pending : found) {
       if (listed == count || elapsed_ms(call, pending.delivered) < least_idle_ms) continue;
       call.reply.array(4);
@@ -188,7 +188,7 @@ void add_progress(Fields& fields, const Group& group) {
 
 void add_pending(Fields& fields, const Group& group, uint64_t limit, std::optional<View> consumer) {
   reply_count(fields["pel-count"], group.pending_count(consumer));
-  const std::vector<Pending> listed = group.pending({}, limit, consumer);
+  const streams::PendingList listed = group.pending({}, limit, consumer);
   resp::Reply& reply = fields["pending"];
   reply.array(listed.size());
   for (const Pending& pending : listed) {

@@ -80,7 +80,7 @@ bool reply_streams(Call& call, const ReadOptions& read, Visitor<bool(View key, V
     return false;
   }
   call.reply.null_array();
-  if (read.timeout) call.scope.blocked = {.keys = {read.keys.begin(), read.keys.end()}, .timeout = *read.timeout};
+  if (read.timeout) note_blocked(call, read.keys, *read.timeout);
   return read.timeout.has_value();
 }
 
@@ -145,9 +145,9 @@ void deliver(Call& call, const ReadOptions& read, const Stream& stream, Group& g
 }
 
 void deliver_again(Call& call, const ReadOptions& read, const Stream& stream, Group& group, Id after) {
-  std::vector<Pending> owned = group.pending({.first = after.next().value_or(after)}, read.count, read.consumer);
+  const streams::PendingList owned = group.pending({.first = after.next().value_or(after)}, read.count, read.consumer);
   call.reply.array(owned.size());
-  for (Pending& pending : owned) {
+  for (Pending pending : owned) {
     if (stream.find(pending.id, [&](const Entry& entry) { reply_entry(call.reply, entry); })) {
       pending.delivered = call.context().now;
       if (pending.deliveries < INT64_MAX) ++pending.deliveries;
@@ -287,13 +287,13 @@ void xautoclaim(Call& call) {
   require_group(call, group);
 
   const size_t attempts = count * kAttemptsPerEntry;
-  const std::vector<Pending> candidates = group.pending({.first = first}, attempts + 1);
+  const streams::PendingList candidates = group.pending({.first = first}, attempts + 1);
   const resp::Reply::Gap start = call.reply.leave_gap();
   std::vector<Id> deleted;
   size_t claimed = 0;
   size_t tried = 0;
   for (; tried < std::min(attempts, candidates.size()) && claimed + deleted.size() < count; ++tried) {
-    const Pending& pending = candidates[tried];
+    const Pending pending = candidates[tried];
     if (drop_if_deleted(call, stream, group, pending.id)) {
       deleted.push_back(pending.id);
     } else if (claim.ripe(pending, now)) {

@@ -51,10 +51,13 @@ void Admission::submit(Request request, uint64_t ticket, Outbox& outbox) {
   const Instant now = loop_.now();
   submission.seed = draws_.seed_for(request, now);
   if (hides_keys(request) && may_meet_cold_records()) submission.kind = Depths::kind_of(request);
-  const bool preflighted = submission.preflighted = needs_preflight(request) || was_crowded_out(submission);
+  // An attempt in the log could take the memory that its own preflight holds, which would then have to begin again.
+  const bool is_resent = preflighter_.has_unclaimed(request) && !getenv("NOFIX");
+  const bool preflighted = submission.preflighted =
+      is_resent || needs_preflight(request) || was_crowded_out(submission);
   if (preflighted || must_queue(request.connection, now)) {
     Waiting waiting{submission, operation_of(request)};
-    if (preflighted) waiting.preflight = preflighter_.preflight(request, names_many_keys(request), submission.seed);
+    if (preflighted) waiting.preflight = preflighter_.preflight(request, is_resent || names_many_keys(request), submission.seed);
     Queue& queue = queue_of(request.connection);
     return wait(queue, queue.waiting.size(), std::move(waiting));
   }
@@ -72,7 +75,7 @@ void Admission::submit(Request request, uint64_t ticket, Outbox& outbox) {
 bool Admission::submit_plain(const EncodedRequest& request, uint64_t ticket, Instant now, Outbox& outbox) {
   outbox_ = &outbox;
   const OpenTerms terms = OpenTerms::of(request);
-  if (draws_.keeps_any() || must_queue(terms.connection, now) || chaos_.sometimes("a plain write is decoded")) {
+  if (draws_.keeps_any() || preflighter_.has_unclaimed() || must_queue(terms.connection, now) || chaos_.sometimes("a plain write is decoded")) {
     return false;
   }
   const Submission submission{.ticket = ticket,

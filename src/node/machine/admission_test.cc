@@ -404,6 +404,14 @@ TEST_F(ResentJob, OfFewButLargeRecordsDoesNotReadThemOneByOneInTheLog) {
   EXPECT_EQ(reply, "800");
 }
 
+TEST_F(ResentJob, DoesNotTakeTheMemoryOfItsOwnPreflight) {
+  Words job = walk(100, 700);
+  job[1].insert(0, "local held = string.rep('x', 3e6) for i = 1, 2e5 do end ");
+  Bytes reply;
+  for (int tries = 0; tries < 5 && reply.empty(); ++tries) reply = attempt(job);
+  EXPECT_EQ(reply, "800");
+}
+
 TEST_F(ResentJob, RunsThoughEachTryIsANewTransaction) {
   Bytes reply;
   for (uint64_t tries = 0; tries < 5 && reply.empty(); ++tries) reply = attempt(walk(100, 700), Guard{.number = tries});

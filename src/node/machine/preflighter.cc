@@ -72,6 +72,13 @@ Preflighter::PreflightPtr Preflighter::preflight(const Request& request, bool ma
   return preflight;
 }
 
+bool Preflighter::has_unclaimed(const Request& request) const {
+  return std::ranges::any_of(long_, [&](const PreflightPtr& other) {
+    return is_unclaimed(other) && other->kind_ == Depths::kind_of(request) &&
+           other->fingerprint_ == fingerprint_of(request);
+  });
+}
+
 std::optional<uint64_t> Preflighter::leave(const PreflightPtr& preflight) {
   if (const PreflightPtr forerunner = preflight->findings ? nullptr : preflight->forerunner_.lock()) {
     if (forerunner->findings && forerunner->loan_ == Preflight::Loan::kNone)

@@ -73,6 +73,9 @@ class Preflighter {
   // borrow the findings of an equal write that has begun in the same way.
   PreflightPtr preflight(const Request& request, bool may_be_long, std::optional<uint64_t> seed = std::nullopt,
                          bool may_borrow = true);
+  // Whether one that nobody waits for is still under way: for any write, or for an equal one.
+  bool has_unclaimed() const { return std::ranges::any_of(long_, is_unclaimed); }
+  bool has_unclaimed(const Request& request) const;
   // The next such write needs a new one. Those that share this one keep its findings, but draw other numbers.
   void use_up(const PreflightPtr& preflight) {
     if (preflight->lender_) preflight->lender_->loan_ = Preflight::Loan::kSpent;
@@ -91,6 +94,7 @@ class Preflighter {
   uint64_t begun() const { return begun_; }
 
  private:
+  static bool is_unclaimed(const PreflightPtr& preflight) { return preflight.use_count() == 1 && preflight->sliced_; }
   void advance();
   void run_short(const PreflightPtr& preflight);
   void begin_long(const PreflightPtr& preflight, const Request& request);

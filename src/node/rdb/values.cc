@@ -15,6 +15,7 @@ namespace {
 using keyspace::Database;
 
 constexpr View kBadData = "ERR Bad data format";
+constexpr size_t kShortNameBytesMax = 15;  // take no memory of their own
 
 void send_stream(const Database& db, View key, ValueSink& sink) {
   streams::Stream stream(db, key);
@@ -23,7 +24,14 @@ void send_stream(const Database& db, View key, ValueSink& sink) {
   sink.totals(stream.totals());
   for (const Bytes& name : stream.group_names()) {
     const streams::Group stored(stream, name);
-    Group group{name, stored.progress().value_or(streams::Progress{}), {}, stored.pending({}, UINT64_MAX)};
+    Group group{name, stored.progress().value_or(streams::Progress{}), {}, {}};
+    const streams::PendingList pending = stored.pending({}, UINT64_MAX);
+    group.pending.reserve(pending.size());
+    for (streams::Pending each : pending) {
+      const bool is_long = each.consumer.size() > kShortNameBytesMax;
+      if (is_long && db.context().catalog.behaviour >= 5) db.context().txn.charge_bytes(each.consumer.size());
+      group.pending.push_back(std::move(each));
+    }
     for (auto& [consumer, activity] : stored.consumers()) group.consumers.push_back({std::move(consumer), activity});
     sink.group(group);
   }

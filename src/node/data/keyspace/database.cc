@@ -245,10 +245,18 @@ uint64_t Database::scan(uint64_t cursor, size_t count, Visitor<void(View key, Ty
   }
 }
 
+// Fewer if the records are large, since that may be for their names. Nothing that is logged depends on it.
+size_t Database::keys_per_step() const {
+  if (context_->stretch == nullptr) return kKeysPerStep;
+  const cache::SpaceSize size = txn().size(contents().keys);
+  const uint64_t bytes_each = 1 + (size.bytes / std::max<uint64_t>(size.records, 1));
+  return std::clamp<uint64_t>(context_->catalog.work_bytes() / 4 / bytes_each, 16, kKeysPerStep);
+}
+
 void Database::scan_all(Visitor<void(View key, Type type)> visit) {
   uint64_t cursor = 0;
   do {
-    cursor = scan(cursor, kKeysPerStep, visit);
+    cursor = scan(cursor, keys_per_step(), visit);
     txn().let_go_of_all();
   } while (cursor != 0 && !txn().cold() && !context_->needs_time);
 }

@@ -90,6 +90,7 @@ class Database {
   uint64_t scan(uint64_t cursor, size_t count, Visitor<void(View key, Type type)> visit);
   // For a read that streams: it holds only a step's keys at a time. It ends early if the read has to run again.
   static constexpr size_t kKeysPerStep = 2048;
+  size_t keys_per_step() const;
   void scan_all(Visitor<void(View key, Type type)> visit);
   uint64_t size();
 

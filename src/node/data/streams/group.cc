@@ -7,6 +7,7 @@ namespace {
 
 constexpr uint64_t kPendingPerPart = 4096;
 constexpr size_t kPendingErasedSinglyMax = 32;
+constexpr size_t kBytesPerName = 64;
 
 template <typename T>
 std::optional<T> decoded(std::optional<View> bytes) {
@@ -15,6 +16,11 @@ std::optional<T> decoded(std::optional<View> bytes) {
 }
 
 }  // namespace
+
+Pending PendingList::operator[](size_t index) const {
+  const Item& item = items_[index];
+  return {item.id, *item.consumer, item.delivered, item.deliveries};
+}
 
 Pending read_pending(Id id, Decoder& in) {
   Pending pending{.id = id};
@@ -146,19 +152,29 @@ uint64_t Group::pending_count(std::optional<View> consumer) const {
   return stream_.locate(pending_prefix(consumer)).count;
 }
 
-std::vector<Pending> Group::pending(Interval interval, uint64_t limit, std::optional<View> consumer) const {
+PendingList Group::pending(Interval interval, uint64_t limit, std::optional<View> consumer) const {
   const ItemKey prefix = pending_prefix(consumer);
   Range range = stream_.locate(prefix, interval);
   range.count = std::min(range.count, limit);
-  stream_.home_.txn().charge_bytes(range.count * sizeof(Pending));
-  std::vector<Pending> found;
+  cache::Txn& txn = stream_.home_.txn();
+  txn.charge_bytes(range.count * sizeof(Pending));
+  PendingList found;
+  found.items_.reserve(range.count);
+  const bool charges_names = stream_.db_.context().catalog.behaviour >= 5;
+  const auto item_of = [&](Pending pending) {
+    const auto [name, is_new] = found.names_->insert(std::move(pending.consumer));
+    if (is_new && charges_names) txn.charge_bytes(kBytesPerName + name->size());
+    return PendingList::Item{pending.id, &*name, pending.delivered, pending.deliveries};
+  };
   stream_.read(range, prefix, Direction::kForward, [&](Decoder& in) {
     const Id id = read_id(in);
-    found.push_back(read_pending(id, in));
+    found.items_.push_back(item_of(read_pending(id, in)));
   });
   // A consumer's own list has only the ids.
   if (consumer) {
-    for (Pending& owned : found) owned = find_pending(owned.id).value_or(owned);
+    for (PendingList::Item& owned : found.items_) {
+      if (std::optional<Pending> pending = find_pending(owned.id)) owned = item_of(*std::move(pending));
+    }
   }
   return found;
 }

@@ -1,6 +1,8 @@
 // A consumer group: how far it has read, its consumers, and the entries delivered but not yet acknowledged.
 #pragma once
 
+#include <set>
+
 #include "node/data/streams/stream.h"
 
 namespace lockstep::streams {
@@ -26,6 +28,39 @@ struct Pending {
 
 Pending read_pending(Id id, Decoder& in);  // from what follows the id in its item
 
+// Many entries mostly have few consumers, whose names may be long. So each name is kept once.
+class PendingList {
+ public:
+  struct Iterator {
+    Pending operator*() const { return (*list)[index]; }
+    void operator++() { ++index; }
+    bool operator==(const Iterator&) const = default;
+
+    const PendingList* list;
+    size_t index;
+  };
+
+  size_t size() const { return items_.size(); }
+  bool empty() const { return items_.empty(); }
+  Pending operator[](size_t index) const;
+  Pending front() const { return (*this)[0]; }
+  Pending back() const { return (*this)[size() - 1]; }
+  Iterator begin() const { return {this, 0}; }
+  Iterator end() const { return {this, size()}; }
+
+ private:
+  friend class Group;
+  struct Item {
+    Id id;
+    const Bytes* consumer;
+    UnixMs delivered;
+    int64_t deliveries;
+  };
+
+  std::vector<Item> items_;
+  std::unique_ptr<std::set<Bytes>> names_ = std::make_unique<std::set<Bytes>>();
+};
+
 // A handle that keeps nothing, for a group that need not exist. It lasts as long as the stream's, and its name.
 class Group {
  public:
@@ -44,7 +79,7 @@ class Group {
 
   // Without a consumer, the whole group's.
   uint64_t pending_count(std::optional<View> consumer = {}) const;
-  std::vector<Pending> pending(Interval interval, uint64_t limit, std::optional<View> consumer = {}) const;
+  PendingList pending(Interval interval, uint64_t limit, std::optional<View> consumer = {}) const;
   Id last_pending() const;
   std::optional<Pending> find_pending(Id id) const;
   void set_pending(const Pending& pending);  // takes it from its earlier consumer, if any

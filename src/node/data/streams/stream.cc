@@ -65,8 +65,12 @@ void Stream::store_totals(const Totals& totals) { object_.splice(0, sizeof total
 
 void Stream::append(Id id, std::span<const View> strings) {
   Bytes encoded;
-  for (const View string : strings) Encoder(encoded).string(string);
-  if (encoded.size() > cache::kValueBytesMax) refuse("ERR Elements are too large to be stored");
+  size_t bytes = 0;  // a script can pass one long string any number of times
+  for (const View string : strings) bytes += string.size();
+  if (bytes <= cache::kValueBytesMax) {
+    for (const View string : strings) Encoder(encoded).string(string);
+  }
+  if (std::max(bytes, encoded.size()) > cache::kValueBytesMax) refuse("ERR Elements are too large to be stored");
   put(entries().with(id), encoded);
   Totals now = totals();
   if (now.length++ == 0) now.first = id;

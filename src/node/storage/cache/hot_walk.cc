@@ -6,14 +6,13 @@ namespace lockstep::cache {
 bool Cache::visit_hot(HotWalk& walk, size_t count, Visitor<void(const store::Key&)> visit) const {
   constexpr std::array kOrder{kMain, kProbation, kSpare};
   constexpr size_t kRecordBytesMax = 64 * kKiB;  // few larger ones fit, so their reads cannot add up to much
-  constexpr unsigned kCreditMin = 2;
   for (; walk.queue < kOrder.size(); walk = {walk.queue + 1, 0}) {
     const std::deque<Item*>& items = queues_[kOrder[walk.queue]].items();
     for (; walk.passed < items.size(); ++walk.passed) {
       if (count-- == 0) return true;
       Item& item = *items[items.size() - 1 - walk.passed];
       // A write alone brings a record into the main queue, so after a bulk load that is full of ones that nobody reads.
-      const bool used = item.count_uses() > 0 || item.credit >= kCreditMin;
+      const bool used = item.count_uses() > 0;
       if (used && item.present != 0 && item.allocation() <= kRecordBytesMax) visit(item.key());
     }
   }

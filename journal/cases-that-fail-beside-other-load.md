@@ -1,0 +1,11 @@
+# Three cases that fail beside other load
+
+They were run on four cores of a machine whose load was 50 to 80 on 32. None was mended. A fourth [was](reload-reads-what-nobody-wants.md).
+
+**`bounds/pipeline-on-large-cold-fields`,** and `one-hdel-of-large-cold-fields` with the same set-up. It held once, after 131 s, and twice ran out of its 165 s. In a traced run the 1,000 writes of 4 MB that come before the pipeline took 132 s.
+Each node used 36 s of processor time for them, 25 of it in the kernel, and a profile was led by page faults, unmapping and copies. The first 100 writes cost 15 ms each, and 17 on 0.5.0.
+So the case fails in its set-up, for want of cores. The likely cause of the faults is that a node with a full cache gives freed pages back at once, to keep within `--memory`, and takes new ones for the next copy of a value. Keeping them would weaken that bound, so we did not try.
+
+**`bounds/long-digest-on-a-small-disk`.** It held twice, and once one node lost its lease during the last rewrites, after both digests had been dropped. That is what [starved merges](digest-holds-disk-space.md) did before. The run that kept the nodes' output held, so this adds no evidence.
+
+**`stalls/work-limit-misses-large-members`.** It held twice, with bystanders waiting 0.3 and 0.7 s of the 2 allowed. The command runs up to the work limit, which is counted in units and not in time. So by reading, it fails where a node gets under a sixth of a core.
