@@ -13,6 +13,4 @@ It is written when the copy closes, and every minute in which the cache has had 
 
 **Result.** With 10 MB of hot keys in 200 MB, a hot key took 31 to 46 bytes of disk reads after a restart or a pause, and a cold one 1,320.
 
-The list was later [narrowed](reload-reads-what-nobody-wants.md).
-
 **A side effect.** Three simulated tests restarted their nodes to make them cold, and failed. They now remove the file.

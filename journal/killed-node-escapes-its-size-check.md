@@ -19,6 +19,8 @@ with nothing left to check, since a write that was accepted under the old limits
 
 `SmallNewcomer.IsRefusedTooIfItLosesPowerOnceItHasLoweredTheLimits` and `OwesNoCheckOnceItHasServedForAWhile`.
 
+A kill during a later check was listed as a known issue. By reading, the file stays while any check runs, and `StillOwesACheckThatOutlastsThatWhile` finds it there 15 s after a late write.
+
 ## Cost
 
 Two syncs when a small node first joins.

@@ -10,4 +10,4 @@ Found by: a tester of memory (a model), on a real node.
 
 **Cost.** While there is such a preflight, writes from client threads are decoded on the loop.
 
-**Test.** `ResentJob.DoesNotTakeTheMemoryOfItsOwnPreflight`.
+**Test.** `ResentJob.DoesNotTakeTheMemoryOfItsOwnPreflight`, seen to fail. In the tester's case the fourth try now runs.

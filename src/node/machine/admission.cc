@@ -52,7 +52,7 @@ void Admission::submit(Request request, uint64_t ticket, Outbox& outbox) {
   submission.seed = draws_.seed_for(request, now);
   if (hides_keys(request) && may_meet_cold_records()) submission.kind = Depths::kind_of(request);
   // An attempt in the log could take the memory that its own preflight holds, which would then have to begin again.
-  const bool is_resent = preflighter_.has_unclaimed(request) && !getenv("NOFIX");
+  const bool is_resent = preflighter_.has_unclaimed(request);
   const bool preflighted = submission.preflighted =
       is_resent || needs_preflight(request) || was_crowded_out(submission);
   if (preflighted || must_queue(request.connection, now)) {

@@ -214,7 +214,6 @@ TEST_F(Admitted, KnownFaultAScriptThatListsVeryManyColdKeysHoldsUpAllWrites) {
   const Duration wait = bystanders_wait_for(script);
   EXPECT_EQ(replies[script], "1");
   EXPECT_KNOWN_FAULT(wait > 200ms, "the names that cannot be kept for it are read in the log");
-std::cerr << "WAIT " << wait / 1ms << "\n";
 }
 
 // In so little memory the board is buffered, and the script comes near the work limit.

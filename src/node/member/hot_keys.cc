@@ -11,8 +11,7 @@ constexpr size_t kBytesMax = 64 * kMiB;  // some millions of names, which a disk
 constexpr size_t kBytesMin = 16 * kKiB;  // fewer records are back within a moment anyway
 constexpr Duration kListingPeriod = 60s;
 constexpr size_t kListedPerTurn = 1024;
-constexpr size_t kReloadedAtOnce = 1024;
-constexpr size_t kReloadedAtOnceInService = 128;  // when clients' reads queue behind them
+constexpr size_t kReloadedAtOnce = 128;
 
 }  // namespace
 
@@ -27,7 +26,6 @@ HotKeys::HotKeys(io::Env& env, const Options& options)
 void HotKeys::attach(cache::Cache& cache) {
   cache_ = &cache;
   reload_.emplace();
-  is_in_service_ = false;
   auto names = std::make_shared<Bytes>();
   worker_->run([this, names] { *names = io::read_sealed(disk_, directory_, kFileName).value_or(Bytes()); },
                [this, names, attachment = ++attachments_] {
@@ -60,8 +58,7 @@ void HotKeys::reload_some() {
     return next_listing_->after(kListingPeriod);
   }
   View later = rest;
-  const size_t count_max = is_in_service_ ? kReloadedAtOnceInService : kReloadedAtOnce;
-  for (size_t count = 0; count < count_max && !later.empty(); ++count)
+  for (size_t count = 0; count < kReloadedAtOnce && !later.empty(); ++count)
     later = cache::Footprint::read(later, [](const auto& /*record*/) {}, [](const auto& /*range*/) {});
   const View part = rest.substr(0, rest.size() - later.size());
   cache::Hold& hold = reload_->hold.emplace(*cache_, [this] { next_reload_->next_turn(); });

@@ -15,7 +15,6 @@ class HotKeys {
 
   void attach(cache::Cache& cache);  // a new one, which it begins to fill
   void detach();                     // before the cache ends. It saves the names first
-  void on_service() { is_in_service_ = true; }
   void await_save(Task done) { worker_->run(nullptr, std::move(done)); }
 
  private:
@@ -39,8 +38,7 @@ class HotKeys {
   const size_t bytes_max_;
   cache::Cache* cache_ = nullptr;
   uint64_t attachments_ = 0;
-  bool is_in_service_ = false;  // or has been, with this cache
-  uint64_t saved_hash_ = 0;     // of the last list. It is the worker's
+  uint64_t saved_hash_ = 0;  // of the last list. It is the worker's
   std::optional<Reload> reload_;
   std::optional<Listing> listing_;
   std::unique_ptr<io::Alarm> next_reload_;

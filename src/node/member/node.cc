@@ -389,7 +389,6 @@ void Node::announce() {
   if (current == announced_state_ && applied() == announced_position_) return;
   if (current != announced_state_) log_info("{} at position {}", name_of(current), applied());
   if (current != announced_state_ && announced_state_ == feed::NodeState::kServing) ++counters_.leases_lost;
-  if (current == feed::NodeState::kServing) hot_keys_.on_service();
   announced_state_ = current;
   announced_position_ = applied();
   if (submitter_ != nullptr) submitter_->on_progress();

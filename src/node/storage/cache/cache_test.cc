@@ -362,18 +362,5 @@ TEST(Cache, WorksOffALowerBudgetOverManyTurnsIfItHasLeeway) {
   EXPECT_LT(largest_step, 256 * kKiB);
 }
 
-TEST(HotWalk, LeavesOutWhatWasOnlyWritten) {
-  testing::CacheRig rig(1, kMiB);
-  for (int name = 0; name < 5000; ++name) {
-    for (int use = 0; use < 2; ++use) rig.put(std::to_string(name), Bytes(1000, 'v'));  // as a dry run and apply do
-  }
-  for (int use = 0; use < 400; ++use) rig.get(std::to_string(use % 100));
-  Cache::HotWalk walk;
-  size_t listed = 0;
-  rig.cache.visit_hot(walk, SIZE_MAX, [&](const store::Key& /*key*/) { ++listed; });
-  EXPECT_GE(listed, 100);
-  EXPECT_LT(listed, 200);
-}
-
 }  // namespace
 }  // namespace lockstep::cache

@@ -11,8 +11,7 @@ bool Cache::visit_hot(HotWalk& walk, size_t count, Visitor<void(const store::Key
     for (; walk.passed < items.size(); ++walk.passed) {
       if (count-- == 0) return true;
       Item& item = *items[items.size() - 1 - walk.passed];
-      // A write alone brings a record into the main queue, so after a bulk load that is full of ones that nobody reads.
-      const bool used = item.count_uses() > 0;
+      const bool used = item.queue == kMain || std::atomic_ref(item.uses).load(std::memory_order_relaxed) > 0;
       if (used && item.present != 0 && item.allocation() <= kRecordBytesMax) visit(item.key());
     }
   }
