@@ -8,4 +8,4 @@ Found by: a tester of memory (a model), on real processes in cgroups of 256 MB.
 
 **Fix.** `XADD` adds up the sizes first, and nothing is noted for a wait inside a script or transaction. No outcome or charge changes, so this also gets a node past such an entry in an old log. The tester tried 53 other forms of commands, which stayed within the bound.
 
-**Tests.** `HeldMemory`, with `XaddOfOneStringManyTimes`, `BlockOnOneKeyManyTimes` and `XreadOfOneKeyManyTimes`.
+**Tests.** `HeldMemory`, with `XaddOfOneStringManyTimes`, `BlockOnOneKeyManyTimes` and `XreadOfOneKeyManyTimes`, seen to fail.

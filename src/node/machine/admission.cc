@@ -57,7 +57,8 @@ void Admission::submit(Request request, uint64_t ticket, Outbox& outbox) {
       is_resent || needs_preflight(request) || was_crowded_out(submission);
   if (preflighted || must_queue(request.connection, now)) {
     Waiting waiting{submission, operation_of(request)};
-    if (preflighted) waiting.preflight = preflighter_.preflight(request, is_resent || names_many_keys(request), submission.seed);
+    if (preflighted)
+      waiting.preflight = preflighter_.preflight(request, is_resent || names_many_keys(request), submission.seed);
     Queue& queue = queue_of(request.connection);
     return wait(queue, queue.waiting.size(), std::move(waiting));
   }
@@ -75,7 +76,8 @@ void Admission::submit(Request request, uint64_t ticket, Outbox& outbox) {
 bool Admission::submit_plain(const EncodedRequest& request, uint64_t ticket, Instant now, Outbox& outbox) {
   outbox_ = &outbox;
   const OpenTerms terms = OpenTerms::of(request);
-  if (draws_.keeps_any() || preflighter_.has_unclaimed() || must_queue(terms.connection, now) || chaos_.sometimes("a plain write is decoded")) {
+  if (draws_.keeps_any() || preflighter_.has_unclaimed() || must_queue(terms.connection, now) ||
+      chaos_.sometimes("a plain write is decoded")) {
     return false;
   }
   const Submission submission{.ticket = ticket,
