@@ -19,6 +19,6 @@ Cells lie in order of their tags, so a scan now reads only those of occupied str
 
 **Cost.** 8 KB for each large table that has been scanned. A record still shares its stretch with absent ones: 15 for each million. So the second tester's 2,000 scans take 2.5 s, against 0.4 s without absent keys, and a bystander was still refused once.
 
-**Finer marks.** So in a large table each stretch now has 64 *slivers*, which are marked in the same way. They take 512 KB, only in a table of over 100,000 items or so, and go when it shrinks. Among 400,000 absent items, a scan of 1,000 live keys looks at under 250 of them (`Vacancies.AScanLooksAtHardlyAny...`).
+**Finer marks did not help.** With 64 marks within each stretch, a scan of 1,000 live keys among 400,000 absent items looked at under 250 of those. But on a real, busy node the 2,000 scans still took 3.6 s against 0.7 s, and a bystander was refused twice. So the time probably goes to reading the cells, and the marks were taken out again.
 
 **Tests.** `UnchargedWork.OfScansAmongAMillionAbsentKeysHoldsUpNobody`, `Cost.OfAScanDoesNotGrowWithTheAbsentKeysInTheCache`, `Cost.OfAScanCountsTheKeysThatItsScriptHasErased` and `Vacancies.*`. In the first tester's case bystanders now wait 0.2 s.

@@ -175,7 +175,7 @@ TEST_F(UnchargedWork, OfScansAmongAMillionAbsentKeysHoldsUpNobody) {
   for (int book = 0; book < 20; ++book)
     bystanders_wait_behind(fmt::format("for page = 1, 50000 do redis.call('DEL', '{}:' .. page) end", book));
   bystanders_wait_behind("redis.call('KEYS', '*')");
-  EXPECT_LT(bystanders_wait_behind(scans), 30 * usual);
+  EXPECT_LT(bystanders_wait_behind(scans), 30 * usual);  // each live key shares its stretch with 15 absent ones
 }
 
 TEST_F(UnchargedWork, OfEndlessFlushesDoesNotGrowWithTheDatabasesInUse) {

@@ -1,6 +1,5 @@
 #include "node/storage/cache/hash_index.h"
 
-#include <absl/container/inlined_vector.h>
 #include <sanitizer/lsan_interface.h>
 
 #include "common/base/check.h"
@@ -10,7 +9,6 @@ namespace {
 
 constexpr uint32_t kCellsMin = 8;
 constexpr uint32_t kUnsplitItemsMax = 512;
-constexpr uint32_t kCellsWorthSlivers = 256;  // in one part. The table's cells then take four times as much
 
 }  // namespace
 
@@ -107,10 +105,7 @@ void HashIndex::remove_from(Part& part, uint32_t gap) {
   }
   cells.set(gap, {});
   part.sequence.store(sequence + 2, std::memory_order_release);
-  if (--part.count < cells.size / 4 && cells.size >= 2 * kCellsMin) {
-    resize(part, cells.size / 2);
-    if (cells.size < kCellsWorthSlivers / 2) vacancies_.forget_slivers();
-  }
+  if (--part.count < cells.size / 4 && cells.size >= 2 * kCellsMin) resize(part, cells.size / 2);
 }
 
 void HashIndex::insert(Item* item) {
@@ -188,34 +183,19 @@ void HashIndex::visit(uint64_t from, uint64_t last, Visitor<void(const Item&)> v
 void HashIndex::visit_for_scan(uint64_t from, uint64_t last, Visitor<void(const Item&)> visit, SnapshotNumber snapshot,
                                Visitor<bool(const Item&)> is_idle) {
   if (!is_split()) return this->visit(from, last, visit, snapshot);
-  const Vacancies::Stretches whole = Vacancies::within(from, last);
-  Vacancies::Stretches vacant = whole;
+  Vacancies::Stretches vacant = Vacancies::within(from, last);
   const Cells cells = part_of(from).cells();
-  const bool marks_slivers = cells.size >= kCellsWorthSlivers;
-  std::vector<uint64_t> absent;
-  absl::InlinedVector<uint64_t, 32> others;
-  const auto start_of_hash = [part_start = from >> (64 - kPartBits) << (64 - kPartBits)](Cell cell) {
-    return part_start | cell.tag() << (64 - kPartBits - kTagBits);
-  };
   vacancies_.visit_occupied(from, last, [&](uint64_t range_from, uint64_t range_last) {
+    cells.visit_tags(tag_of(range_from), tag_of(range_last), [](Cell cell) { __builtin_prefetch(cell.named()); });
     cells.visit_tags(tag_of(range_from), tag_of(range_last), [&](Cell cell) {
-      if (!vacancies_.is_in_vacant_sliver(start_of_hash(cell))) __builtin_prefetch(cell.named());
-    });
-    cells.visit_tags(tag_of(range_from), tag_of(range_last), [&](Cell cell) {
-      const uint64_t hash = start_of_hash(cell);
-      if (vacancies_.is_in_vacant_sliver(hash)) return;
+      const Vacancies::Stretches stretch = Vacancies::stretch_of(cell.tag() << (64 - kPartBits - kTagBits));
       const Item* item = cell.seen_by(snapshot);
-      if (!cell.has_chain() && item->present == 0 && item->loading == 0 && is_idle(*item)) {
-        if (marks_slivers && (whole & Vacancies::stretch_of(hash)) != 0) absent.push_back(hash);
-        return;
-      }
-      vacant &= ~Vacancies::stretch_of(hash);
-      if (marks_slivers) others.push_back(hash);
+      if (!cell.has_chain() && item->present == 0 && item->loading == 0 && is_idle(*item)) return;
+      vacant &= ~stretch;
       if (item != nullptr && item->hash >= from && item->hash <= last) visit(*item);
     });
   });
   vacancies_.add(from, vacant);
-  vacancies_.add_slivers(absent, others);
 }
 
 }  // namespace lockstep::cache

@@ -3,14 +3,10 @@
 // Deletions and misses leave any number of such items, and a scan cannot be charged for them, since they differ from
 // node to node. So only the first scan passes them, and marks their stretch as *vacant*. It stays so until an item is
 // put there or one is opened, which must come before any write to it. This is for the writer's thread.
-//
-// Among very many such items, each live record shares its stretch with several. The 64 *slivers* of a stretch are then
-// marked in the same way.
 #pragma once
 
 #include <algorithm>
 #include <bit>
-#include <span>
 #include <vector>
 
 #include "common/base/bytes.h"
@@ -49,31 +45,15 @@ class Vacancies {
     parts_[part_of(hash)] |= stretches;
   }
   void occupy(uint64_t hash) {
-    if (parts_.empty()) return;
-    parts_[part_of(hash)] &= ~stretch_of(hash);
-    if (!stretches_.empty()) stretches_[hash >> kBitsWithin] &= ~sliver_of(hash);
+    if (!parts_.empty()) parts_[part_of(hash)] &= ~stretch_of(hash);
   }
-
-  bool is_in_vacant_sliver(uint64_t hash) const {
-    return !stretches_.empty() && (stretches_[hash >> kBitsWithin] & sliver_of(hash)) != 0;
-  }
-  // After `add`. Between them the two must have every item of the first's slivers.
-  void add_slivers(std::span<const uint64_t> absent_hashes, std::span<const uint64_t> other_hashes) {
-    if (absent_hashes.empty()) return;
-    stretches_.resize(size_t{64} << kPartBits);
-    for (const uint64_t hash : absent_hashes) stretches_[hash >> kBitsWithin] |= sliver_of(hash);
-    for (const uint64_t hash : other_hashes) stretches_[hash >> kBitsWithin] &= ~sliver_of(hash);
-  }
-  void forget_slivers() { stretches_ = std::vector<uint64_t>(); }  // which take 512 KB
 
  private:
   static constexpr int kBitsWithin = 64 - kPartBits - 6;  // a stretch
 
   static size_t part_of(uint64_t hash) { return hash >> (64 - kPartBits); }
-  static uint64_t sliver_of(uint64_t hash) { return uint64_t{1} << (hash >> (kBitsWithin - 6) & 63); }
 
-  std::vector<Stretches> parts_;     // empty until some stretch is vacant
-  std::vector<uint64_t> stretches_;  // a bit for each sliver. Likewise
+  std::vector<Stretches> parts_;  // empty until some stretch is vacant
 };
 
 }  // namespace lockstep::cache

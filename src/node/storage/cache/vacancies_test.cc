@@ -48,39 +48,5 @@ TEST(Vacancies, HideNoRecordFromAnyTransaction) {
   }
 }
 
-TEST(Vacancies, AScanLooksAtHardlyAnyAbsentItemsBesideTheLiveOnesAndMissesNone) {
-  Epochs epochs;
-  size_t bytes = 0;
-  HashIndex table(epochs, bytes);
-  Heap heap;
-  std::vector<Item*> items;
-  for (int index = 0; index < 400'000; ++index) {
-    const Bytes name = std::to_string(index);
-    table.insert(items.emplace_back(heap.make(store::Key::of(kSpace, name), 0)));
-    items.back()->present = items.back()->loading = 0;
-  }
-  size_t live = 0;
-  size_t absent_seen = 0;
-  const auto scan = [&] {
-    size_t found = absent_seen = 0;
-    for (uint64_t from = 0, parts = 0; parts < 1024; ++parts, from = table.part_end(from) + 1) {
-      table.visit_for_scan(
-          from, table.part_end(from), [&](const Item& item) { found += item.present; }, kLatest,
-          [&](const Item& /*item*/) { return ++absent_seen > 0; });
-    }
-    return found;
-  };
-  for (int round = 0; round < 4; ++round) {
-    for (int written = 0; written < 250; ++written, ++live) {
-      table.note_opened(*items[live]);
-      items[live]->present = 1;
-    }
-    EXPECT_EQ(scan(), live);
-  }
-  EXPECT_EQ(scan(), live);
-  EXPECT_LT(absent_seen, live / 4);
-  std::ranges::for_each(items, Item::destroy);
-}
-
 }  // namespace
 }  // namespace lockstep::cache
