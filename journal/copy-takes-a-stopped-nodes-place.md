@@ -11,5 +11,6 @@ Found by: an engineer (a model), as what was left of [the rule for moves](which-
 **Cost.** After a move by `cp` or `rsync`, the old address counts until `remove-node`. So it does on a file system that numbers its inodes anew at each mount.
 
 **What is left.** A clone of the whole disk is the same bytes as that disk on another machine (`Crew.KnownFaultACloneOfAStoppedNodesWholeDiskTakesItsPlace`). To refuse both would let containers that keep their volumes fill the log.
+A cloud's volumes have serial numbers that a clone lacks. To mix those into the label has not been tried, for want of such a device.
 
 **Test.** `test_a_moved_directory_takes_its_place_along_but_a_copy_does_not`.

@@ -1,21 +1,23 @@
-# On small data, a long log delays a replica's vote (open)
+# On small data, a long log delayed an empty replica's vote
 
-The restart has [since been mended](replica-start.md). Only the empty disk is still open.
+Found by: a tester of the core (a model), on the real system. A restart was slow too, and was [mended before](replica-start.md).
 
-Found by: a tester of the core (a model), on the real system.
+**How it showed.** With 5 MB of data and 1.6 GB of retained log, a replica voted 5.0 s after losing its disk. 2 s are promised. Nothing was lost.
 
-**How it shows.** With 5 MB of data and 1.6 GB of retained log, a replica votes 4.1 s after a restart and 5.0 s after losing its disk. 2 s are promised. With a log of 20 MB it takes 0.2 s. Nothing is lost.
+**Cause.** An empty replica stored the leader's whole log before the entry that makes it trusted.
 
-**Cause.** A start checks every retained segment, and an empty replica stores the leader's whole log before the entry that makes it trusted. The log is trimmed only when it nears `--retain`.
+**Fix.** If the rest would take over a second, the leader has the nodes checkpoint, and gives the replica a base at what may then be trimmed. With 1.5 GB on a RAM disk it voted after 0.5 s, where a whole copy took 1.9 (one run).
 
-**Not fixed.** These were weighed, and none was built.
+That had been turned down, since nodes and backups would fall off a log that others still have. Readers now ask each replica. And the older entries stay on a majority: no further replica is spared them, and a leader that lacks them hands over before it fills an empty one.
 
-| option | against |
+| also weighed | against |
 | --- | --- |
-| Keep less log while the data is small | `--retain` and its default of 2 GB are part of the interface, and a backup that follows the log relies on them |
-| Start an empty replica at the position that may be trimmed | It would hold less than `--retain`, and if it then led, nodes and backups would fall off a log that the others still have. It does nothing for a restart |
-| Check old segments after voting | The right fix for a restart. But the membership and the index of positions are rebuilt by that scan, so they would have to be stored: a change of format, too large to be sure of now |
+| Keep less log while the data is small | `--retain` is part of the interface, and a backup relies on it |
+| Vote by the admission's stamp, before having the entries | Safe, but the replica could commit nothing |
+| Fetch the older entries afterwards | The whole fix. But segments are chained from the first, so it needs a second log beside the first |
 
-A smaller `--retain` shortens it in proportion.
+**Cost.** One replica of three has a shorter history until its log has grown again. A reader of an older release believes the first replica that it asks.
 
-**Test.** `Disks.KnownFaultAnEmptyOneVotesOnlyOnceItHasAllThatIsRetained`, which is skipped while the fault lasts.
+**What is left.** A second empty replica copies everything, as does one beside too few nodes. With syncs of 150 ms the vote takes 3.3 s in place of 4.4.
+
+**Tests.** In `Disks`: `AnEmptyOneVotesSoonAndAMajorityKeepsTheOlderEntries`, and the two known faults beside it.

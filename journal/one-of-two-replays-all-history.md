@@ -12,4 +12,7 @@ So any peer that serves will do. If the two copies would not fit together, in ha
 **Tests.** `LongHistory.AndOneWhoseOnlyRunningPeerIsNoMajority` and `LongHistoryOfTwo.TheLateNodeCopiesItsPeerInTime`. They replace two tests which required that no copy is made, for the sake of the node's checkpoint.
 `LongHistoryOfTwo.ItKeepsItsOwnCheckpointUntilTheCopyIsWhole` now holds that directly: the donor loses its disk three quarters of the way through, and nothing is lost.
 
-**Cost.** Room for both copies while it lasts. Data of over a quarter of `--disk` is still replayed.
+**Cost.** Room for both copies while it lasts.
+
+**Larger data.** Data of over a quarter of `--disk` was still replayed, since the node reckoned with two whole copies. But it fetches only what has changed, and the fetch stops by itself when the disk has no room. So that guess is deleted
+(`LongHistoryOnASmallDisk.ItStillCopiesItsOnlyRunningPeer`). If most of such data has changed, the node still replays, as the known fault beside that test shows.

@@ -66,6 +66,12 @@ Those writes got "TRYAGAIN the cluster is overloaded", the nodes logged nothing,
 We looked again for a third opinion. A node that saw no gap agrees with the slower replica in both histories if it runs on that machine, and nothing tells whether two virtual machines share a host.
 The faster replica's own history has a gap in both. So the writes stay refused.
 
+### The nodes as the third opinion, tried
+
+Nodes [now tell their clocks](long-standstill-passes-for-a-jump.md) after a gap of 10 minutes. We lowered that to 2 s. Writes then went on after a jump of a minute on real processes, and the open test passed.
+But when a machine with one replica and every node stood still for 5 s beside a paused replica, writes were stamped 4,985 ms late, in 3 seeds of 3. One machine's clocks must do no such harm, so it was taken out again.
+`Time.NorIsAShortOneOfAMachineThatHasEveryNodeToo` now holds that. Drift, which has no gap, was not helped at all.
+
 ## Wrong guess
 
 A dead replica's last reading, carried on by the leader's clock, seemed a fair third opinion for 2 s. But if that clock is the slow one, it is only the leader's own opinion again:

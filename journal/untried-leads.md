@@ -19,6 +19,7 @@ A lead comes from reading the code unless it says *seen*. Those marked *0.5.0* w
 
 ## Copies, disks and large jobs
 
+- *Seen in simulation:* a node with a slow processor that replayed an overwrite of all its 22 MB passed a `--disk` of 48 MB by 130 KB, 95 s into `LongHistoryOnASmallDisk.KnownFaultItReplaysIfAllHasChanged`.
 - *Seen* with the index 98% full (96 MB, 18 million keys) under overwrites: `LOCKSTEP DIGEST` got `TRYAGAIN` in two runs of three, where 0.5.0 answered. Audits may starve likewise. Once a backup gave writers `TRYAGAIN`, and once an emptied node did not serve in 60 s.
 - A `Brake` with no room at its start holds all writes while the copy moves. A full index gives it none.
 - A restored node that is killed between a salvage and its first save may be refused by `Directory::examine`.

@@ -70,13 +70,28 @@ def test_with_a_replica_down_the_only_node_restarts_but_a_copy_of_it_waits(make_
     node.wait_for("serving")
 
 
-def test_with_a_replica_down_a_clone_of_the_only_nodes_machine_waits(make_cluster, tmp_path):
+def after_another_boot(tmp_path):
     (boot_id := tmp_path / "boot_id").write_text("another boot")
     mount = f'mount --bind {boot_id} /proc/sys/kernel/random/boot_id && exec "$@"'
     as_clone = ["unshare", "--map-root-user", "--mount", "sh", "-c", mount, "sh"]
     if subprocess.run([*as_clone, "true"], capture_output=True).returncode != 0:
         pytest.skip("no mount namespace can be made here")
-    cluster = make_cluster(nodes=1)
+    return as_clone
+
+
+def test_with_a_replica_down_the_only_node_serves_after_a_clean_reboot(make_cluster, tmp_path):
+    rebooted, cluster = after_another_boot(tmp_path), make_cluster(nodes=1)
+    (node,) = cluster.nodes
+    await_voters(cluster)
+    next(log for log in cluster.logs if log is not cluster.leader()).kill()
+    assert node.stop() == 0
+    node.command[:0] = rebooted
+    node.start()
+    node.wait_for("serving")
+
+
+def test_with_a_replica_down_a_clone_of_the_only_nodes_machine_waits(make_cluster, tmp_path):
+    as_clone, cluster = after_another_boot(tmp_path), make_cluster(nodes=1)
     node, down = cluster.nodes[0], next(log for log in cluster.logs if log is not cluster.leader())
     await_voters(cluster)
     down.kill()

@@ -11,6 +11,7 @@ from harness import PROGRAM, lockstep, wait_until
 from harness.counting import Counting
 from harness.poison import POISON, with_bug
 from harness.releases import OUTDATED, OLDEST_PEER, form_with_outdated_nodes, release, set_program
+from open_bugs import expect, open_bug
 
 COUNT = "return #redis.call('ZRANGE', KEYS[1], 0, -1)"
 
@@ -243,6 +244,19 @@ def test_removing_a_survivor_does_not_let_the_others_skip_what_it_has_answered(i
     remove(survivor, incident.cluster)
     wait_until(lambda: len(incident.cluster.status()["nodes"]) == 1)
     skip(spot, victim)
+    assert is_refused(victim, "a node got past")
+
+
+@open_bug("What a survivor answered in its last 10 s leaves no proof, so the others skip past it", rare=True)
+def test_nor_if_it_had_no_time_to_leave_proof(incident):
+    survivor, victim = incident.cluster.nodes
+    spot = incident.crash(victim)
+    wait_until(lambda: Afresh(survivor).ask("INCR", "gold") == 1)
+    survivor.kill()
+    remove(survivor, incident.cluster)
+    skip(spot, victim)
+    wait_until(lambda: not victim.running or victim.state() == "serving")
+    expect(not victim.running, "it serves without an operation that the survivor had run")
     assert is_refused(victim, "a node got past")
 
 

@@ -23,6 +23,8 @@ struct Identity {
   Address nearby_leader;                        // if it is in this zone
   size_t history_bytes_max = kHistoryBytesMax;  // in one reply, of which it may hold two
 
+  uint64_t ended = 0;  // as in `Hello`. Once that is this start, it bears no more witness
+
   std::set<Address> named;  // as replicas, by the log. The others in `replicas` may be aliases
 
   void learn(const std::vector<Address>& more) {

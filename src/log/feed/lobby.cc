@@ -56,7 +56,9 @@ std::unique_ptr<ServiceCall> Lobby::dial(const Address& replica) {
 void Lobby::say_hello(ServiceCall& call) {
   // A replica that has not answered may yet be refused as too old, and would take a member's origin for the time.
   const bool understood = !self_.joined() || call.has_answered();
-  call.send(Hello{self_.caller, self_.vitals, understood ? self_.origin : 0});
+  Hello hello{self_.caller, self_.vitals, understood ? self_.origin : 0};
+  if (!self_.joined() && call.dialect() >= 3) hello.ended = self_.ended;
+  call.send(hello);
 }
 
 void Lobby::greet() {
@@ -193,7 +195,7 @@ void Lobby::on_forked(const Address& replica) {
 void Lobby::testify(ServiceCall& call, const Summon& summon) {
   const bool again = summon.epoch == self_.caller.epoch && summon.epoch == testified_.epoch &&
                      summon.candidate == testified_.candidate;
-  const bool may_testify = self_.joined() || call.cluster() == cluster_;
+  const bool may_testify = (self_.joined() || call.cluster() == cluster_) && self_.ended != self_.caller.nonce;
   if (!may_testify || (summon.epoch <= self_.caller.epoch && !again)) return;
   testified_ = summon;
   self_.caller.epoch = summon.epoch;

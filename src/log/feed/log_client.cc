@@ -82,6 +82,7 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
             [this] { on_uncongested(); }),
         watch_(env.loop.alarm([this] { watch(); })) {
     if (options.cluster != 0) endpoint.set_cluster(options.cluster);
+    self_.ended = origin_->ended();
     lobby_.set_open(true);
   }
 
@@ -112,6 +113,9 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
   }
   bool may_serve_with(Position checkpoint) const override { return gate_.admits(checkpoint); }
   void find_donors(Callback<void(std::vector<Bytes>)> done) override { donors_.find(std::move(done)); }
+  void say_farewell() override {
+    if (self_.joined()) origin_->save_farewell(self_.ended = self_.caller.nonce);
+  }
   void keep_seat(const Member& absent) override { petitions_.keep_seat(absent); }
   void turn_away(const Member& outdated) override { petitions_.turn_away(outdated); }
   std::vector<Bytes> replicas() const override { return self_.replicas; }

@@ -81,6 +81,8 @@ class LogClient {
   virtual bool may_serve_with(Position checkpoint) const = 0;
   // The peer addresses of serving members, the best donors of a snapshot first. Keeps asking until it has some.
   virtual void find_donors(Callback<void(std::vector<Bytes>)> done) = 0;
+  // Before a clean stop. The next start can then show that this one has ended, even if the machine restarts between.
+  virtual void say_farewell() {}
   // Each is to be repeated until the roster shows its effect.
   virtual void keep_seat(const Member& /*absent*/) {}    // registers in that node's name, unless it has a seat
   virtual void turn_away(const Member& /*outdated*/) {}  // tells a node of release 0.4.0 that it must be upgraded

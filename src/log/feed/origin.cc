@@ -7,6 +7,7 @@ namespace {
 
 constexpr View kFileName = "origin";
 constexpr View kLabelFileName = "label";
+constexpr View kFarewellFileName = "farewell";
 
 }  // namespace
 
@@ -17,6 +18,7 @@ Origin::Origin(io::Disk& disk, Bytes directory, uint64_t birth, uint64_t random,
       address_(read(kFileName)),
       label_(deserialize<uint32_t>(read(kLabelFileName)).value_or(0)),
       birth_(static_cast<uint32_t>(birth >> 34) << 1),
+      ended_(deserialize<uint64_t>(io::read_sealed(disk, directory_, kFarewellFileName).value_or("")).value_or(0)),
       is_label_saved_(label_ != 0) {
   if (label_ == 0) label_ = static_cast<uint32_t>(random >> 33) | 1;
 }
@@ -43,6 +45,8 @@ void Origin::save_label() {
 void Origin::set(View address) {
   if (address != address_) save(kFileName, address_ = address);
 }
+
+void Origin::save_farewell(uint64_t nonce) { save(kFarewellFileName, serialize(ended_ = nonce)); }
 
 void Origin::repeat_failed_writes() {
   if (!write_failed_->exchange(false)) return;

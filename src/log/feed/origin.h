@@ -21,9 +21,11 @@ class Origin {
   const Status& status() const { return status_; }
   void save_label();
   void set(View address);
-  void repeat_failed_writes();  // call now and then
+  void save_farewell(uint64_t nonce);  // that start will never bear witness again
+  void repeat_failed_writes();         // call now and then
 
   raft::AddressTag tag() const { return address_.empty() ? 0 : raft::tag_of(address_); }
+  uint64_t ended() const { return ended_; }           // the nonce of the last farewell, or 0
   uint32_t label() const { return label_ ^ birth_; }  // 31 bits, and odd
 
  private:
@@ -37,6 +39,7 @@ class Origin {
   raft::Address address_;
   uint32_t label_ = 0;
   uint32_t birth_ = 0;
+  uint64_t ended_ = 0;
   bool is_label_saved_ = false;
   std::shared_ptr<std::atomic<bool>> write_failed_ = std::make_shared<std::atomic<bool>>();
 };

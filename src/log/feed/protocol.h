@@ -137,7 +137,8 @@ struct Hello {
   Caller caller;
   Vitals vitals;
   raft::AddressTag origin = 0;  // the address at which its directory last served, or 0
-  FIELDS(caller, vitals, origin)
+  Added<uint64_t> ended;        // the nonce of an earlier start, which has said farewell. From dialect 3
+  FIELDS(caller, vitals, origin, ended)
 };
 struct Testimony {
   raft::Incarnation candidate = 0;

@@ -93,7 +93,9 @@ struct Extra {
   Added<std::map<Address, Seat, std::less<>>> last_seats;  // of the base's membership. Likewise
   Added<Silences> silences;                                // with a leader's handover. Likewise
   Added<bool> has_just_moved;  // another machine may still hold a memento for its address. Likewise
-  FIELDS(admitted, roll, removed, no_later_than, room, vouched, crew, rebuilds, last_seats, silences, has_just_moved)
+  Added<Position> base;        // of the sender's log. Likewise
+  FIELDS(admitted, roll, removed, no_later_than, room, vouched, crew, rebuilds, last_seats, silences, has_just_moved,
+         base)
 };
 
 struct Message {

@@ -228,7 +228,7 @@ TEST_P(Disks, SoDoesOneWhoseTrimmingHangs) {
 }
 
 // The retained log stands for the default's 2 GB, and the disk is as much slower than one of 400 MB a second.
-TEST_P(Disks, KnownFaultAnEmptyOneVotesOnlyOnceItHasAllThatIsRetained) {
+TEST_P(Disks, KnownFaultAnEmptyOneOnAVerySlowDiskVotesLate) {
   begin({.retain_bytes = 64 * kMiB});
   write_megabytes(60);
   const size_t emptied = leader() + 1;
@@ -238,7 +238,40 @@ TEST_P(Disks, KnownFaultAnEmptyOneVotesOnlyOnceItHasAllThatIsRetained) {
   replica(emptied).start();
   const bool in_time = trusted_within(emptied, 2s);
   ASSERT_TRUE(trusted_within(emptied, 1min));
-  EXPECT_KNOWN_FAULT(!in_time, "the time grows with the retained log, however small the data");
+  EXPECT_KNOWN_FAULT(!in_time, "it stores a first window, and then a new base, which takes many syncs");
+}
+
+TEST_P(Disks, AnEmptyOneVotesSoonAndAMajorityKeepsTheOlderEntries) {
+  begin({.retain_bytes = 256 * kMiB});
+  write_megabytes(100);
+  for (size_t i = 0; i < 3; ++i) {
+    const size_t emptied = (i + GetParam()) % 3;
+    replica(emptied).kill();
+    replica(emptied).disk().wipe();
+    replica(emptied).disk().timing().sync = {70ms, 70ms};
+    replica(emptied).start();
+    ASSERT_TRUE(trusted_within(emptied, i == 0 ? 2s : 15s));
+    ASSERT_EQ(cluster().command(MoveLeader{cluster().addresses()[GetParam() % 3]}), Status());
+    size_t whole = 0;
+    for (size_t each = 0; each < 3; ++each) whole += cluster().standing(each)->first == 1 ? 1 : 0;
+    EXPECT_EQ(whole, 2);
+  }
+  EXPECT_TRUE(cluster().settles_within(2s));
+}
+
+TEST_P(Disks, KnownFaultASecondEmptyOneCopiesAllThatIsRetained) {
+  begin({.retain_bytes = 256 * kMiB});
+  write_megabytes(100);
+  bool in_time = true;
+  for (const size_t emptied : {leader() + 1, leader() + 2}) {
+    ASSERT_TRUE(in_time);
+    replica(emptied).kill();
+    replica(emptied).disk().wipe();
+    replica(emptied).disk().timing().sync = {70ms, 70ms};
+    replica(emptied).start();
+    in_time = trusted_within(emptied, 2s);
+  }
+  EXPECT_KNOWN_FAULT(!in_time, "only one replica would be left with the older entries");
 }
 
 TEST_P(Disks, DamageThatAStartDoesNotReadIsRepairedSoonAfter) {

@@ -107,6 +107,14 @@ class LostZone : public lockstep::testing::LogStory {
       machine->start();
     }
   }
+  bool only_node_serves_after_reboot(bool clean) {
+    begin({.nodes = 1});
+    replica(leader() + 1).kill();
+    if (clean) cluster().node(0)->client().say_farewell();
+    cluster().node_machine(0).power_off();
+    cluster().replace_node(0, cluster().node_machine(0).disk().copy());
+    return cluster().settles_within(15s);
+  }
   void expect_all_to_serve_again() {
     bring_back(lost);
     EXPECT_TRUE(cluster().settles_within(15s)) << report();
@@ -323,6 +331,27 @@ TEST_P(LostZone, OneOrderAlsoAdmitsNodesWhoseMachinesHaveAllRestarted) {
   EXPECT_EQ(recover(), Status());
   EXPECT_TRUE(others_serve_within(15s)) << report();
   expect_all_to_serve_again();
+}
+
+TEST_P(LostZone, ANodeThatWasStoppedCleanlyNeedsNoOrderAfterAReboot) {
+  EXPECT_TRUE(only_node_serves_after_reboot(true));
+}
+
+TEST_P(LostZone, ButItsCloneWaitsOnceItHasRunAgain) {
+  begin({.nodes = 1});
+  replica(leader() + 1).kill();
+  cluster().node(0)->client().say_farewell();
+  cluster().node_machine(0).kill();
+  sim::DiskImage clone = cluster().node_machine(0).disk().copy();
+  cluster().node_machine(0).start();
+  ASSERT_TRUE(cluster().settles_within(2s));
+  cluster().node_machine(0).pause();
+  cluster().replace_node(0, std::move(clone));
+  EXPECT_FALSE(cluster().settles_within(5s));
+}
+
+TEST_P(LostZone, KnownLimitOneThatLostPowerNeedsAnOrder) {
+  EXPECT_KNOWN_FAULT(!only_node_serves_after_reboot(false), "it looks like a clone of a machine that only hangs");
 }
 
 TEST_P(LostZone, OneAlsoAdmitsNodesThatWereDroppedAndReturnAsTheOthersDie) {

@@ -128,6 +128,11 @@ raft::Confirmation MemberManager::vouch_for(raft::Confirmation confirmed) {
   return confirmed;
 }
 
+void MemberManager::want_checkpoint(Position position) {
+  position = std::min(position, core_.log().commit());
+  if (position > core_.state().trimmable) outlook_.checkpoint_wanted = std::max(outlook_.checkpoint_wanted, position);
+}
+
 void MemberManager::work() {
   // The first commit may need a replica that waits for this (raft::Leader::stream).
   if (std::ranges::any_of(leader().peers(),
@@ -145,6 +150,7 @@ void MemberManager::work() {
     core_.set_shown(stored_everywhere());
     note_holders();
     record_shown();
+    vouch_for_successors();
     find_trimmable();
     note_silences();
     muster_crew();
@@ -185,6 +191,19 @@ void MemberManager::vouch_for_restarts(std::span<const feed::Incarnation> ended)
     const bool has_copy = copy != core_.state().copies.end() && copy->second.last.position > 0;
     if (seat.usurper || (!seat.admitted && has_copy))
       last_vouched_start_ = std::max(last_vouched_start_, seat.incarnation);
+  }
+}
+
+// A log that lacks such a start needs its predecessor as a witness, or a start to which that one's directory has moved.
+void MemberManager::vouch_for_successors() {
+  for (const auto& [node, copy] : core_.state().copies) {
+    const raft::Seat* seat = core_.log().committed().find_seat(node.address);
+    if (copy.ended == 0 || seat == nullptr || seat->nonce != node.nonce || !seat->usurper) continue;
+    const raft::Membership before = core_.log().membership_at(seat->incarnation - 1);
+    const raft::Seat* former = before.find_seat(node.address);
+    if (former != nullptr && former->nonce == copy.ended && former->may_serve() &&
+        trail_of(node.address, before).back() == node.address)
+      last_vouched_start_ = std::max(last_vouched_start_, seat->incarnation);
   }
 }
 

@@ -30,6 +30,7 @@ class MemberManager {
   // What every replica has, and so any recovery keeps. One that was removed counts until a data node has seen that.
   Position stored_everywhere() const;
   void work();
+  void want_checkpoint(Position position);
   const feed::Outlook& outlook() const { return outlook_; }
   size_t leader_fanout() const;
   bool hears_most_nodes() const;
@@ -51,6 +52,7 @@ class MemberManager {
   bool has_held_copy(const raft::Seat& seat) const;
   std::map<View, Position> checkpoints_on_distinct_disks(const raft::Crew& crew) const;
   bool a_replica_left_unseen() const;
+  void vouch_for_successors();
   void admit();
   void record_shown();
   void note_holders();

@@ -109,6 +109,7 @@ void NodeService::on_hello(Guest& guest, feed::Hello hello) {
   host_.wake();
   raft::Copy& copy = core_.copies_in_touch()[guest.caller.start()];
   copy = {guest.caller.claim(), hello.origin, guest.checkpointed, guest.caller.bookmark.time};
+  copy.ended = hello.ended.value_or(0);
   if (core_.leader_address().empty()) trace_moves(guest.caller, core_.log().latest(), copy);  // for a recovery
   core_.witnesses_in_touch()[guest.caller.start()] = {guest.caller.epoch, hello.vitals.seen};
   if (guest.caller.incarnation != 0) {

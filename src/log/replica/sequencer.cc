@@ -24,7 +24,8 @@ Sequencer::Sequencer(raft::Core& core, const Storage& storage, Census& census, c
       census_(census),
       wake_(std::move(wake)),
       term_(core.state().term()),
-      member_manager_(core, storage, census, options) {}
+      member_manager_(core, storage, census, options),
+      head_start_(core, storage, options) {}
 
 void Sequencer::submit(raft::Slice runs) {
   dropped_ |= closed();
@@ -125,6 +126,7 @@ Instant Sequencer::seal_at() const {
 
 void Sequencer::work() {
   member_manager_.work();
+  member_manager_.want_checkpoint(head_start_.work());
   heed_dispute();
   if (dropped_ && !closed()) {
     dropped_ = false;

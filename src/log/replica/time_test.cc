@@ -175,6 +175,19 @@ TEST_P(Time, ALongStandstillDuringTheOnlyOthersPauseIsNotTakenForAJump) {
   }
 }
 
+TEST_P(Time, NorIsAShortOneOfAMachineThatHasEveryNodeToo) {
+  begin();
+  world().run_for(1s);
+  const size_t first = leader();
+  replica(first + 2).kill();
+  for (const size_t other : {0, 2}) replica(first + other).loop().step_clocks(5s);
+  cluster().ledger().wall_at_start += 5s / 1ms;
+  world().run_for(3s);
+  EXPECT_FALSE(cluster().settles_within(2s)) << truth() - cluster().ledger().history.back().time << " ms behind";
+  replica(first + 2).start();
+  expect_service_on_time();
+}
+
 TEST_P(Time, KnownLimitALongStandstillOfHalfTheNodesTooLooksLikeAJump) {
   begin();
   world().run_for(1s);

@@ -103,6 +103,7 @@ void Node::finish_stopping() {
   if (!on_stopped_) return;
   hot_keys_.detach();
   hot_keys_.await_save([this, done = std::exchange(on_stopped_, nullptr)]() mutable {
+    if (log_) log_->say_farewell();
     file_jobs_.run_at_once(nullptr, std::move(done));
   });
 }

@@ -10,7 +10,6 @@ namespace lockstep::node {
 namespace {
 
 constexpr uint64_t kTailShareOfDisk = 8;
-constexpr uint64_t kBothCopiesShareOfDisk = 2;
 
 }  // namespace
 
@@ -86,13 +85,13 @@ Status Node::check_size_for(View checkpoint) {
                                                                    : absl::OutOfRangeError("its index is too large");
 }
 
+// In memory. The disk needs room only for what has changed, which the fetch finds out.
 bool Node::fits_beside_own_copy(View checkpoint) const {
   const Result<machine::Checkpoint> state = machine::Checkpoint::decode(checkpoint);
   if (!state.ok()) return false;
   cache::SpaceSize both = total_of(state->sizes);
   both.add(own_copy_size_);
-  return both.stored_bytes() <= options_.self.disk_bytes / kBothCopiesShareOfDisk &&
-         index_fits(both, options_.memory_bytes);
+  return index_fits(both, options_.memory_bytes);
 }
 
 bool Node::remember_size_check() {

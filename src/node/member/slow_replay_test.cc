@@ -6,6 +6,7 @@
 #include "sim/cluster/connection.h"
 #include "sim/cluster/invariants.h"
 #include "sim/cluster/seeds.h"
+#include "testing/known_fault.h"
 #include "testing/store_driver.h"
 
 namespace lockstep::node {
@@ -22,6 +23,7 @@ class LongHistory : public ::testing::Test {
   static void SetUpTestSuite() { set_least_severity(Severity::kFatal); }
   void SetUp() override {
     ASSERT_TRUE(world.run_until([&] { return cluster.healthy(); }, 15s));
+    before_the_absence();
     late().crash(false);
     for (int write = 0; write < kWrites; ++write) {
       ask(0, {"EVAL", "for i = 1, 3e6 do end return redis.call('INCR', 'runs')", "0"});
@@ -30,6 +32,7 @@ class LongHistory : public ::testing::Test {
     world.chaos().force("a long operation pauses", 1);
     late().machine.loop().processor().set_costs({.turn = 3ms});
   }
+  virtual void before_the_absence() {}
   void TearDown() override { EXPECT_EQ(verdict.text(), ""); }
 
   Bytes ask(size_t node, const sim::Words& words) {
@@ -102,6 +105,48 @@ TEST_F(LongHistoryOfTwo, ItKeepsItsOwnCheckpointUntilTheCopyIsWhole) {
   EXPECT_TRUE(has_whole_checkpoint());
   expect_service_within(5min, 0);
   EXPECT_EQ(ask(2, {"GET", std::to_string(kValues - 1)}).size(), 100 * kKiB);
+}
+
+// Its disk has no room for two whole copies.
+class LongHistoryOnASmallDisk : public LongHistory {
+ protected:
+  static constexpr uint64_t kDiskBytes = 48 * kMiB;
+
+  void write_all() {
+    for (int key = 0; key < 225; ++key)
+      ASSERT_EQ(ask(0, {"SET", std::to_string(key), testing::random_bytes(world.rng(), 100 * kKiB)}), "OK") << key;
+  }
+  void before_the_absence() override {
+    write_all();
+    bool is_saved = false;
+    world.run_for(1s);
+    late().node()->stop([&] { is_saved = true; });
+    ASSERT_TRUE(world.run_until([&] { return is_saved; }, 10s));
+    late().node_options.self.disk_bytes = kDiskBytes;
+  }
+};
+
+TEST_F(LongHistoryOnASmallDisk, ItStillCopiesItsOnlyRunningPeer) {
+  cluster.node(1).lose_disk(false);
+  late().start();
+  expect_service_within(15s, 1);
+  EXPECT_LE(late().machine.disk().used_bytes(), kDiskBytes);
+}
+
+TEST_F(LongHistoryOnASmallDisk, KnownFaultItReplaysIfAllHasChanged) {
+  cluster.node(1).lose_disk(false);
+  world.run_for(3s);
+  world.chaos().force("a long operation pauses", 0);
+  write_all();
+  world.chaos().force("a long operation pauses", 1);
+  late().start();
+  const auto serves = [&] {
+    EXPECT_LE(late().machine.disk().used_bytes(), kDiskBytes);
+    return late().node()->state() == feed::NodeState::kServing;
+  };
+  const bool in_time = world.run_until(serves, 15s);
+  expect_service_within(5min, 0);
+  EXPECT_KNOWN_FAULT(!in_time, "its checkpoint must stay, and leaves no room for the new data");
 }
 
 TEST_F(LongHistory, ItGoesOnWithItsOwnCopyIfThePeersGoMeanwhile) {
