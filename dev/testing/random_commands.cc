@@ -1,6 +1,8 @@
 #include "testing/random_commands.h"
 
+#include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
+#include <fmt/format.h>
 
 #include <array>
 
@@ -37,7 +39,8 @@ Bytes one_of(View words, Choose choose) {
 
 class Writer {
  public:
-  Writer(View group, Choose choose, std::vector<Bytes>& out) : group_(group), choose_(choose), out_(out) {}
+  Writer(View group, Choose choose, std::optional<Repeats> repeats, std::vector<Bytes>& out)
+      : group_(group), choose_(choose), repeats_(repeats), out_(out) {}
 
   void expand(View syntax) {
     const std::vector<View> choices = alternatives(syntax);
@@ -46,7 +49,9 @@ class Writer {
       const View part = rest.substr(0, end_of(rest, " "));
       rest.remove_prefix(std::min(part.size() + 1, rest.size()));
       if (part == "...") {
-        repeat_from(start);
+        if (!repeats_) repeat_from(start);
+      } else if (repeats_ && part.starts_with('[') && part.ends_with(" ...]") && !part.ends_with(" ...]]")) {
+        repeat(part.substr(1, part.size() - 2));
       } else if (part.starts_with('<') || part.starts_with('[')) {
         if (part.front() == '<' || choose_(3) == 0) expand(part.substr(1, part.size() - 2));
       } else {
@@ -85,12 +90,29 @@ class Writer {
     }
   }
 
+  void repeat(View syntax) {
+    for (copy_ = 1; copy_ < repeats_->times; ++copy_) expand(syntax);
+    copy_ = 0;
+  }
+
+  // Among many words an odd one would be certain, and the call would be refused for it.
+  std::optional<Bytes> word_among_repeats(View part) const {
+    if (part.starts_with("num")) return std::to_string(repeats_->times);
+    if (copy_ == 0) return std::nullopt;
+    if (part == "type") return "u8";
+    const Bytes padding(repeats_->padding_bytes, 'x');
+    if (part == "pattern") return "*" + padding;
+    const bool is_text = absl::StrContains("key member field element value channel", to_absl(part));
+    return is_text ? fmt::format("{}{}", copy_, padding) : std::to_string(1 + copy_ % 64);
+  }
+
   Bytes word_for(View part) {
     if (part.find('|') != View::npos) {
       const std::vector<Bytes> words = absl::StrSplit(to_absl(part), '|');
       return words[choose_(words.size())];
     }
     if (part.empty() || part.front() < 'a' || part.front() > 'z' || part.size() == 1) return Bytes(part);
+    if (auto word = repeats_ ? word_among_repeats(part) : std::nullopt) return *std::move(word);
     if (choose_(24) == 0) return one_of(kOddities, choose_);
     if ((part.find("key") != View::npos && part != "numkeys") || part == "source" || part == "destination") {
       const bool any_type = group_ == "generic" || choose_(16) == 0;
@@ -108,6 +130,8 @@ class Writer {
 
   View group_;
   Choose choose_;
+  std::optional<Repeats> repeats_;
+  size_t copy_ = 0;  // which of those is being written
   std::vector<Bytes>& out_;
 };
 
@@ -132,9 +156,9 @@ std::vector<Bytes> random_command(Choose choose) {
   return random_call(group, *command, choose);
 }
 
-std::vector<Bytes> random_call(View group, const commands::Command& command, Choose choose) {
+std::vector<Bytes> random_call(View group, const commands::Command& command, Choose choose, std::optional<Repeats> repeats) {
   std::vector<Bytes> words = absl::StrSplit(to_absl(command.name), '|');
-  Writer(group, choose, words).expand(command.syntax);
+  Writer(group, choose, repeats, words).expand(command.syntax);
   return words;
 }
 

@@ -66,6 +66,7 @@ Bytes Session::run(const machine::Request* request, uint32_t sweep_pass) {
   if (writes) how.allowance.units = allowance;
   if (writes && catalog.behaviour >= 3) how.allowance.disk_units = allowance;
   how.purpose = writes ? Runner::Purpose::kApply : Runner::Purpose::kRead;
+  if (is_dry) how.purpose = Runner::Purpose::kPlan;
   Bytes out;
   resp::Reply reply(out, options.protocol);
   for (;; ++restarts) {

@@ -43,11 +43,13 @@ class Session {
   uint64_t fingerprint() const { return runner_.fingerprint(); }
   uint64_t units() { return runner_.txn().units(); }                 // that the last command was charged
   uint64_t allowance_units() { return runner_.txn().disk_units(); }  // and toward its allowance alone
+  uint64_t peak_bytes() { return runner_.txn().peak_bytes(); }
 
   Options options;
   keyspace::Catalog catalog;
   UnixMs now = 1'700'000'000'000;  // log time; tests move it
   bool full = false;
+  bool is_dry = false;  // commands are undone, as in a preflight
   uint64_t allowance = UINT64_MAX;  // in units
   int database = 0;
   keyspace::Effects* effects = nullptr;

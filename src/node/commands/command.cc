@@ -94,6 +94,16 @@ bool may_stay_in_a_cold_run(const Command& command) {
   return std::ranges::count(std::ranges::find(all, "list", &Family::group)->commands, command.name, &Command::name) > 0;
 }
 
+// A command may copy an argument a few times: for a search, to parse it, or to quote it in an error. A node has
+// headroom for that with any value that can be stored, but a script can make a string as large as its work limit.
+void charge_for_huge(const Command& command, View argument, const keyspace::Context& context) {
+  constexpr size_t kCopies = 3;
+  constexpr auto kStoreAnyLength = std::to_array<View>({"append", "lockstep|extend", "restore", "setrange"});
+  const uint64_t usual_max = keyspace::record_bytes_max(context.catalog.capacity.memory_bytes);
+  if (context.catalog.behaviour < 5 || argument.size() <= std::min<uint64_t>(usual_max, cache::kValueBytesMax)) return;
+  if (std::ranges::count(kStoreAnyLength, command.name) == 0) context.txn.charge_bytes(kCopies * argument.size());
+}
+
 // Redis prints names with "%.128s".
 View clipped(View text, size_t bytes = 128) { return text.substr(0, std::min(bytes, text.find('\0'))); }
 
@@ -173,6 +183,9 @@ bool run(const Command& command, Args args, Scope& scope, resp::Reply& reply) {
     size_t bytes = 0;
     for (const View arg : args) bytes += kBytesPerArgument + arg.size();
     context.txn.charge_pass(bytes);
+    if (bytes > kMiB) {
+      for (const View arg : args) charge_for_huge(command, arg, context);
+    }
     Call call{args, scope, keyspace::Database(context, scope.database), reply};
     const uint64_t holes = context.txn.holes();
     const cache::SpaceSize size_before = context.txn.total();

@@ -46,7 +46,8 @@ struct LexBound {
   }
   uint64_t rank(const SortedSet& set) const {
     if (!member || !set) return after ? set.size() : 0;
-    const Bytes least_beyond = after ? Bytes(*member) + '\0' : Bytes(*member);
+    Bytes least_beyond(member->size() + (after ? 1 : 0), '\0');
+    member->copy(least_beyond.data(), member->size());
     const double score = score_at(set, 0);
     if (score == score_at(set, set.size() - 1)) return set.rank(score, least_beyond);
     // With unequal scores the result is undefined, but Redis gives the expected one if the members are in order.

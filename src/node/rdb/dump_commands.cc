@@ -119,7 +119,7 @@ void extend(Call& call) {
 
 void function_dump(Call& call) {
   rdb::Writer writer(rdb::kRedis70Version, while_it_fits(call));
-  for (const script::Library& library : script::Libraries(call.scope).all()) writer.library(library.source);
+  for (const auto& library : script::Libraries(call.scope).all()) writer.library(library.load().source);
   reply_payload(call, writer);
 }
 

@@ -94,19 +94,19 @@ void function_list(Call& call) {
       refuse(fmt::format("ERR Unknown argument {:.128}", options.next()));
     }
   }
-  std::vector<Library> libraries = Libraries(call.scope).all();
+  std::vector<Libraries::Stored> libraries = Libraries(call.scope).all();
   if (pattern) {
     std::erase_if(libraries,
-                  [&](const Library& each) { return !matches_pattern(call.txn(), *pattern, lower(each.name)); });
+                  [&](const auto& each) { return !matches_pattern(call.txn(), *pattern, lower(each.name)); });
   }
   call.reply.array(libraries.size());
-  for (const Library& library : libraries) describe(library, with_code, call.reply);
+  for (const Libraries::Stored& library : libraries) describe(library.load(), with_code, call.reply);
 }
 
 void function_stats(Call& call) {
-  const std::vector<Library> libraries = Libraries(call.scope).all();
+  const std::vector<Libraries::Stored> libraries = Libraries(call.scope).all();
   int64_t functions = 0;
-  for (const Library& library : libraries) functions += std::ssize(library.functions);
+  for (const Libraries::Stored& library : libraries) functions += std::ssize(library.load().functions);
   resp::Reply& reply = call.reply;
   reply.map(2);
   reply.bulk("running_script");

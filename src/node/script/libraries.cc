@@ -75,14 +75,16 @@ void Libraries::spare(View name) {
 }
 
 void Libraries::spare_all() {
-  for (const Library& library : all()) spare(library.name);
+  for (const Stored& library : all()) spare(library.name);
 }
 
 bool Libraries::is_spared(View name) {
   return scope_.context.has_room && !scope_.context.must_lack && record(kSpared, name).exists();
 }
 
-std::vector<Library> Libraries::all() {
+Library Libraries::Stored::load() const { return deserialize<Library>(record.value()).value_or(Library()); }
+
+std::vector<Libraries::Stored> Libraries::all() {
   constexpr size_t kStep = 256;
   std::vector<Bytes> names;
   uint64_t from = 0;
@@ -92,9 +94,9 @@ std::vector<Library> Libraries::all() {
     });
   } while (from != 0 && !txn_.cold());
   std::ranges::sort(names);
-  std::vector<Library> libraries;
-  for (const Bytes& name : names) {
-    if (auto library = deserialize<Library>(record(kLibrary, name).value())) libraries.push_back(std::move(*library));
+  std::vector<Stored> libraries;
+  for (Bytes& name : names) {
+    if (const cache::Record found = record(kLibrary, name); found.exists()) libraries.push_back({std::move(name), found});
   }
   return libraries;
 }

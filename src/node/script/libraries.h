@@ -23,7 +23,14 @@ class Libraries {
   void spare_all();
   bool is_spared(View name);
   bool remove(View name);
-  std::vector<Library> all();  // by name
+  // Their sources may take most of the work limit, so they are copied one at a time.
+  struct Stored {
+    Library load() const;
+
+    Bytes name;
+    cache::Record record;
+  };
+  std::vector<Stored> all();  // by name
 
   struct Callee {
     const Program& program;

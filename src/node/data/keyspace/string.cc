@@ -277,6 +277,8 @@ void String::append(View bytes) {
     extend(db_, pieces, bytes);
     object_.set_body(pieces.body());
   } else if (goes_in_pieces(db_, size() + bytes.size())) {
+    if (db_.context().catalog.behaviour >= 5 && bytes.size() > cache::kValueBytesMax)
+      db_.context().txn.charge_bytes(bytes.size());
     assign(Bytes(object_.body()).append(bytes));
   } else {
     object_.splice(size(), 0, bytes);
