@@ -411,6 +411,16 @@ TEST_F(ResentJob, DoesNotTakeTheMemoryOfItsOwnPreflight) {
   EXPECT_EQ(reply, "800");
 }
 
+TEST_F(ResentJob, NorThatOfAnEarlierTryWithAnotherArgument) {
+  Bytes reply;
+  for (int tries = 0; tries < 16 && reply.empty(); ++tries) {
+    Words job = walk(100, 1500, tries);
+    job[1].insert(0, "local held = string.rep('x', 1e7) ");
+    reply = attempt(job);
+  }
+  EXPECT_EQ(reply, "1600");
+}
+
 TEST_F(ResentJob, RunsThoughEachTryIsANewTransaction) {
   Bytes reply;
   for (uint64_t tries = 0; tries < 5 && reply.empty(); ++tries) reply = attempt(walk(100, 700), Guard{.number = tries});
