@@ -17,6 +17,13 @@ using keyspace::Database;
 constexpr View kBadData = "ERR Bad data format";
 constexpr size_t kShortNameBytesMax = 15;  // take no memory of their own
 
+// The payload is the copy that is charged for.
+void send_string(keyspace::String string, Writer& writer) {
+  const std::span<const View> parts = string.read_parts();
+  string.charge_for_joining(parts);
+  writer.whole_string(parts);
+}
+
 void send_stream(const Database& db, View key, ValueSink& sink) {
   streams::Stream stream(db, key);
   stream.each(stream.locate(streams::Interval{}), tree::Direction::kForward,
@@ -176,18 +183,18 @@ void send_entry(const streams::Entry& entry, ValueSink& sink) {
   sink.entry(entry.id, strings);
 }
 
-void send_value(Database db, View key, ValueSink& sink) {
+void send_value(Database db, View key, Writer& sink) {
   const keyspace::Object object = db.find(key);
   const auto send_alone = [&](View element) { sink.element(element, {}); };
   if (has_field_deadlines(object.type(), object.body())) {
     sink.begin_timed_hash();
-    types::Hash(db, key).each_with_deadline(std::bind_front(&ValueSink::timed_field, &sink));
+    types::Hash(db, key).each_with_deadline(std::bind_front(&Writer::timed_field, &sink));
     return sink.end();
   }
   sink.begin(object.type());
   switch (object.type()) {
     case Type::kString:
-      send_alone(keyspace::String(db, key, object).read());
+      send_string(keyspace::String(db, key, object), sink);
       break;
     case Type::kList:
       types::List(db, key).each({}, tree::Direction::kForward, send_alone);

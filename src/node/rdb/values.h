@@ -2,11 +2,11 @@
 #pragma once
 
 #include "node/data/keyspace/database.h"
-#include "node/rdb/sink.h"
+#include "node/rdb/writer.h"
 
 namespace lockstep::rdb {
 
-void send_value(keyspace::Database db, View key, ValueSink& sink);  // of a key that exists
+void send_value(keyspace::Database db, View key, Writer& sink);  // of a key that exists
 void send_entry(const streams::Entry& entry, ValueSink& sink);
 
 // Adds a payload's contents to a key, which is absent or of the same type. Throws CommandError.

@@ -155,6 +155,16 @@ void Writer::begin(Type type, Code code) {
   if (type != Type::kString) open_count();
 }
 
+void Writer::whole_string(std::span<const View> parts) {
+  constexpr size_t kTrailerBytes = 10;
+  size_t bytes = 0;
+  for (const View part : parts) bytes += part.size();
+  put_length(bytes);
+  out_.reserve(out_.size() + bytes + kTrailerBytes);  // so that it is never copied
+  for (const View part : parts) out_ += part;
+  drain(kBufferBytes);
+}
+
 void Writer::long_string(uint64_t bytes) {
   in_parts_ = true;
   put_length(bytes);

@@ -32,6 +32,7 @@ class Writer final : public ValueSink {
   // Redis and Valkey do not load each other's form of these. They make the file or payload Valkey 9's.
   void begin_timed_hash() override;
   void timed_field(View field, View value, UnixMs deadline) override;
+  void whole_string(std::span<const View> parts);  // in a payload, in place of `element`
   void long_string(uint64_t bytes);  // behind `begin`, if the string's elements are its parts
 
   // In place of `group`, for one of any size: its pending entries, and then each consumer with the ids of its own.

@@ -1,6 +1,7 @@
 #include "node/script/host.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_cat.h>
 
 #include <cmath>
 
@@ -225,7 +226,8 @@ int error_reply(lua_State* lua) {
   text = text.substr(0, text.find('\0')).substr(text.starts_with('-') ? 1 : 0);
   const size_t space = text.find(' ');
   const bool coded = space != View::npos;
-  push_error(lua, fmt::format("{} {}", coded ? text.substr(0, space) : "ERR", error_line(text.substr(space + 1))));
+  push_error(lua, absl::StrCat(to_absl(coded ? text.substr(0, space) : "ERR"), " ",
+                               to_absl(error_line(text.substr(space + 1)))));  // the code may be huge: one copy
   return 1;
 }
 

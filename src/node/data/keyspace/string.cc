@@ -1,5 +1,7 @@
 #include "node/data/keyspace/string.h"
 
+#include <numeric>
+
 #include "common/base/numbers.h"
 
 namespace lockstep::keyspace {
@@ -220,15 +222,19 @@ void String::each_part(uint64_t offset, uint64_t count, Visitor<bool(View part)>
   });
 }
 
+void String::charge_for_joining(std::span<const View> parts) const {
+  if (parts.size() <= 1) return;
+  const size_t bytes = std::transform_reduce(parts.begin(), parts.end(), size_t{0}, std::plus(), std::ranges::size);
+  db_.context().txn.charge(bytes / (8 * kKiB));
+  if (!Pieces::of(object_.body()).holes.empty() || bytes > cache::kValueBytesMax) db_.context().txn.charge_bytes(bytes);
+}
+
 View String::read(uint64_t offset, uint64_t count) {
   const std::span<const View> parts = read_parts(offset, count);
   if (parts.size() <= 1) return parts.empty() ? View() : parts[0];
-  size_t bytes = 0;
-  for (const View part : parts) bytes += part.size();
-  db_.context().txn.charge(bytes / (8 * kKiB));
-  if (!Pieces::of(object_.body()).holes.empty() || bytes > cache::kValueBytesMax) db_.context().txn.charge_bytes(bytes);
+  charge_for_joining(parts);
   joined_.clear();
-  joined_.reserve(bytes);
+  joined_.reserve(std::min(count, size() - offset));
   for (const View part : parts) joined_.append(part);
   return joined_;
 }

@@ -32,6 +32,7 @@ class String {
   // Both stop at the string's end. The views last until the next call.
   View read(uint64_t offset = 0, uint64_t count = UINT64_MAX);
   std::span<const View> read_parts(uint64_t offset = 0, uint64_t count = UINT64_MAX);
+  void charge_for_joining(std::span<const View> parts) const;  // as `read` does
   // For a range within one that is in pieces. It lets go of each piece, so a read that streams may be of any length.
   void each_part(uint64_t offset, uint64_t count, Visitor<bool(View part)> visit) const;  // until false
   bool is_in_pieces() const { return object_ && object_.paged(); }

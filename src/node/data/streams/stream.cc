@@ -68,6 +68,7 @@ void Stream::append(Id id, std::span<const View> strings) {
   size_t bytes = 0;  // a script can pass one long string any number of times
   for (const View string : strings) bytes += string.size();
   if (bytes <= cache::kValueBytesMax) {
+    encoded.reserve(bytes + (strings.size() * sizeof(uint32_t)));
     for (const View string : strings) Encoder(encoded).string(string);
   }
   if (std::max(bytes, encoded.size()) > cache::kValueBytesMax) refuse("ERR Elements are too large to be stored");
