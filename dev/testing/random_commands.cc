@@ -156,7 +156,8 @@ std::vector<Bytes> random_command(Choose choose) {
   return random_call(group, *command, choose);
 }
 
-std::vector<Bytes> random_call(View group, const commands::Command& command, Choose choose, std::optional<Repeats> repeats) {
+std::vector<Bytes> random_call(View group, const commands::Command& command, Choose choose,
+                               std::optional<Repeats> repeats) {
   std::vector<Bytes> words = absl::StrSplit(to_absl(command.name), '|');
   Writer(group, choose, repeats, words).expand(command.syntax);
   return words;

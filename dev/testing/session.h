@@ -49,7 +49,7 @@ class Session {
   keyspace::Catalog catalog;
   UnixMs now = 1'700'000'000'000;  // log time; tests move it
   bool full = false;
-  bool is_dry = false;  // commands are undone, as in a preflight
+  bool is_dry = false;              // commands are undone, as in a preflight
   uint64_t allowance = UINT64_MAX;  // in units
   int database = 0;
   keyspace::Effects* effects = nullptr;

@@ -162,11 +162,11 @@ TEST_P(UnchargedMemoryOnData, OfEveryCommand) {
     }
     check(views_of(words), false);
   });
-  for (const View call : {"XPENDING stream1 h - + 100000", "XPENDING stream1 g - + 100000", "XINFO GROUPS stream2",
-                          "XREADGROUP GROUP g g STREAMS stream1 0", "XAUTOCLAIM stream1 h g 1 0 COUNT 100000",
-                          "XINFO STREAM stream1 FULL COUNT 0", "XINFO STREAM stream2 FULL", "XDELEX stream2 ACKED IDS 1 1",
-                          "DUMP stream1", "DUMP stream2",
-                          "FUNCTION LIST", "FUNCTION LIST WITHCODE"})
+  for (const View call :
+       {"XPENDING stream1 h - + 100000", "XPENDING stream1 g - + 100000", "XINFO GROUPS stream2",
+        "XREADGROUP GROUP g g STREAMS stream1 0", "XAUTOCLAIM stream1 h g 1 0 COUNT 100000",
+        "XINFO STREAM stream1 FULL COUNT 0", "XINFO STREAM stream2 FULL", "XDELEX stream2 ACKED IDS 1 1",
+        "DUMP stream1", "DUMP stream2", "FUNCTION LIST", "FUNCTION LIST WITHCODE"})
     check(views_of(absl::StrSplit(to_absl(call), ' ')), false);
 }
 

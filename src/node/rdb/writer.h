@@ -33,7 +33,7 @@ class Writer final : public ValueSink {
   void begin_timed_hash() override;
   void timed_field(View field, View value, UnixMs deadline) override;
   void whole_string(std::span<const View> parts);  // in a payload, in place of `element`
-  void long_string(uint64_t bytes);  // behind `begin`, if the string's elements are its parts
+  void long_string(uint64_t bytes);                // behind `begin`, if the string's elements are its parts
 
   // In place of `group`, for one of any size: its pending entries, and then each consumer with the ids of its own.
   void begin_group(View name, const streams::Progress& progress);

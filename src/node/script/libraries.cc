@@ -96,7 +96,8 @@ std::vector<Libraries::Stored> Libraries::all() {
   std::ranges::sort(names);
   std::vector<Stored> libraries;
   for (Bytes& name : names) {
-    if (const cache::Record found = record(kLibrary, name); found.exists()) libraries.push_back({std::move(name), found});
+    if (const cache::Record found = record(kLibrary, name); found.exists())
+      libraries.push_back({std::move(name), found});
   }
   return libraries;
 }
