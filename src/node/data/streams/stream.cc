@@ -142,11 +142,12 @@ Id Stream::last_entry() const {
 }
 
 std::vector<Bytes> Stream::group_names() const {
+  constexpr size_t kBytesPerName = 64;
   const ItemKey prefix(Section::kGroup);
   std::vector<Bytes> names;
   read(locate(prefix), prefix, Direction::kForward, [&](Decoder& in) {
     const Bytes name = read_name(in);
-    if (db_.context().catalog.behaviour >= 5) home_.txn().charge_bytes((2 * sizeof name) + name.size());
+    if (db_.context().catalog.behaviour >= 5) home_.txn().charge_bytes(kBytesPerName + name.size());
     names.push_back(name);  // a copy has no spare room
   });
   return names;
