@@ -8,6 +8,7 @@
 
 #include "node/machine/behaviour.h"
 #include "testing/costs.h"
+#include "testing/known_fault.h"
 #include "testing/random_commands.h"
 #include "testing/session.h"
 
@@ -130,6 +131,13 @@ TEST_F(UnchargedMemory, OfOneHugeArgument) {
       huge.replace(0, words[index].size(), words[index].size(), '1');
     }
   });
+}
+
+TEST_F(UnchargedMemory, KnownFaultItIsCopiedForNothingUntilAnUpgradeEnds) {
+  redis.catalog.behaviour = 4;
+  const Bytes huge(cache::kValueBytesMax + 1, '1');
+  const size_t held = testing::peak_bytes([&] { redis({"ZCOUNT", "board", huge, "1"}); });
+  EXPECT_KNOWN_FAULT(held > redis.peak_bytes() + kFreeBytes, "the charges of behaviour 4 cannot change");
 }
 
 TEST_F(UnchargedMemory, OfManyLongArguments) {
