@@ -21,7 +21,7 @@ Charging for every argument would refuse scripts that store values of legal size
 
 **Cost.** A script that passes over about 24 MB in one argument, in 256 MB, now gets `too much work`, which it cannot catch. It used to get a miss or the command's own error. The same goes for `PUBLISH`, `PFADD` and `ECHO`, which worked.
 
-**What is left.** Under behaviour 4, so during an upgrade, huge arguments are copied as before. Up to 10 MB an argument is still copied a few times for nothing.
+**What is left.** Under behaviour 4, so during an upgrade, huge arguments are copied as before. Up to 10 MB an argument is still copied a few times for nothing. `XADD` holds about five times its entry, which has that limit too; a longer search (`SEED=7 TIMES=3`) fails on that alone.
 The test passes over scans of keys, whose listings the cache counts, and over commands that the server runs itself.
 
 **Tests.** `UnchargedMemory` and `UnchargedMemoryOnData`. `SEED` and `TIMES` in the environment give other and more forms.
