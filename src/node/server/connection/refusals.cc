@@ -72,6 +72,7 @@ void Refusals::on_input(const Input& input, Instant now) {
   }
   if (input.continues && burst_.requests > 0 && !more_expected_ && now - active_at_ >= kSlowPieceMin) {
     if (now - std::exchange(slow_piece_at_, now) >= kGapMax) slow_pieces_ = 0;
+    pace_ = std::max<Duration>(now - active_at_, slow_pieces_ > 0 ? pace_ * 3 / 4 : 0us);
     if (slow_pieces_ < kManyArrivals) ++slow_pieces_;
   }
   if (burst_.is_listened_to) overhear(now);
@@ -132,7 +133,7 @@ bool Refusals::looks_like_packet(uint64_t end) const {
 
 bool Refusals::is_amid_pipeline(Instant now) const {
   const bool has_written = burst_.writes > 0 || burst_.sequel != Sequel::kNone;
-  return has_written && slow_pieces_ == kManyArrivals && now - slow_piece_at_ < kGapMax;
+  return has_written && slow_pieces_ == kManyArrivals && now - slow_piece_at_ < kGapMax && now - active_at_ < 2 * pace_;
 }
 
 void Refusals::on_timeout_ahead_of_input(bool may_move, Instant now) {

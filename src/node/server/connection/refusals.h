@@ -38,7 +38,8 @@ class Refusals {
   void on_timeout_ahead_of_input(bool may_move, Instant now);
 
   // For a node that stops, which must not close a pipeline between two of its packets. Only a link that keeps cutting
-  // requests in two is evidence of that: a program that shares its connection sends them whole.
+  // requests in two is evidence of that: a program that shares its connection sends them whole, or leaves its link idle
+  // between them for longer than that takes for a packet.
   bool is_amid_pipeline(Instant now) const;
 
   // What a library may be led to send again.
@@ -88,6 +89,7 @@ class Refusals {
   uint8_t lone_bursts_left_ = 0;  // of one request each, before a refused pipeline is taken to be over
   uint8_t slow_pieces_ = 0;       // arrivals, without a long gap, for which a request behind others had to wait
   Instant slow_piece_at_;
+  Duration pace_{};  // the longest of their recent waits
   Burst burst_;
   uint64_t refused_until_ = 0;
   Instant refused_at_;

@@ -240,6 +240,17 @@ class Stop : public LostLog {
     for (size_t start = 0; start < 21'000; start += 1000) packets.push_back(increments(1000).substr(start, 1000));
     return packets;
   }
+  bool stops_soon_beside_cut_pipelines(Duration idle) {
+    const Bytes pipeline = increments(40);
+    for (int64_t count = -10; count < 200ms / (idle + 2ms) && !client_.closed; ++count) {
+      if (count == 0) stop();
+      client_.send_raw(pipeline.substr(0, 500));
+      front_.world.run_for(2ms);
+      client_.send_raw(pipeline.substr(500));
+      front_.world.run_for(idle);
+    }
+    return client_.closed;
+  }
 
   bool has_stopped_ = false;
 };
@@ -262,6 +273,12 @@ TEST_F(Stop, RefusesNothingOfAClientThatSharesItsConnection) {
     if (!saver.closed) saver.send("SET key " + Bytes(6000, 'x'));
   }
   EXPECT_TRUE(has_stopped_);
+}
+
+TEST_F(Stop, NorIfItsLinkCutsEachOfItsPipelinesInTwo) { EXPECT_TRUE(stops_soon_beside_cut_pipelines(18ms)); }
+
+TEST_F(Stop, KnownFaultItDoesIfThoseKeepTheLinkAlmostFull) {
+  EXPECT_KNOWN_FAULT(!stops_soon_beside_cut_pipelines(2ms), "they look like one slow pipeline");
 }
 
 TEST_F(Stop, RefusesNothingOfAClientThatSendsOnePipelineAfterAnother) {
