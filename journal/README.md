@@ -236,6 +236,16 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [An export missed that its target's counts were reset](export-misses-a-reset-of-counts.md)
 - [An import that was run again left half of an expired key](import-keeps-half-a-key.md)
 - [`restore --time` refused a time after the last write](restore-refuses-an-idle-time.md)
+- [`changes --from` took a position of another history after a skip or a restore](changes-resume-past-a-skip-or-restore.md)
+- [An export said "has every write" of a target that another client had changed](export-overlooks-other-writers.md)
+- [Following Redis 6.2 dropped pending entries whose items were deleted](import-drops-claims-of-redis-6.md)
+- [An import dropped live keys if a machine's clock was wrong](import-goes-by-wrong-clocks.md)
+- [An import from an export's target made writes go round](import-loops-with-an-export.md)
+- [An import went on in another cluster, or another history](import-outlives-its-cluster.md)
+- [Readers saw a wrong value until an import had fetched it, which behind a busy source was never](import-shows-wrong-values.md)
+- [`--flush` took an import that it had no record of for no import](shard-guard-trusts-its-list.md)
+- [`restore --skip` gave later scripts another `TIME`](skip-shifts-time.md)
+- [Errors repeated a secret that was given as a host, a number or a file](tools-repeat-values-that-they-refuse.md)
 
 ### Client libraries and cluster mode
 
@@ -309,6 +319,9 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [The wrappers retried a script's own error](wrappers-retry-a-scripts-error.md)
 - [Vouching could end in the middle of an inquiry](vouching-ends-amid-an-inquiry.md)
 - [A forgotten watch tied a worker to a node that was cut off](watch-ties-a-worker-to-its-node.md)
+- [Other keys' removals spoiled a watch that was left behind on an absent key](absent-key-under-a-watch-left-behind.md)
+- [A stall of the log could discard a transaction though no connection broke](log-stall-silences-a-watchs-holder.md)
+- [A client stayed with a node that was cut off, whether or not it sent UNWATCH](unwatch-ties-a-client-to-its-node.md)
 
 ### Upgrades
 
@@ -457,6 +470,9 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [A write that waited for room took the reserve, and the replica ended](waiting-write-takes-the-reserve.md)
 - [A change of leader delays the dropping of a lost zone's nodes](new-leader-delays-the-drop.md)
 - [A replica's removal that had long finished counts as unseen](replica-removal-counts-as-unseen.md)
+- [A replica's directory passed its bound](log-passes-its-bound.md)
+- [`recover` asked for no evidence after a forced removal, and believed any refusal](recover-after-a-forced-removal.md)
+- [Many slow zones got a replica killed for memory](slow-zones-pass-a-replicas-memory.md)
 
 ### Users and settings
 
@@ -495,6 +511,7 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [UNSUBSCRIBE dropped messages that had been counted for the subscriber](unsubscribe-drops-messages.md)
 - [One subscriber's patterns got every PUBLISH refused](huge-patterns-stop-publishing.md)
 - [A restarted node's subscribers were counted twice](restarted-nodes-subscribers-count-twice.md)
+- [PUBLISH miscounted after an empty restart, a pause, or a new subscription](publish-miscounts-around-changes.md)
 
 ### Pipelines, refusals and blocking commands
 
@@ -573,6 +590,14 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [A stopping node took a steady reader for a stuck one](steady-reader-looks-paused.md)
 - [Idle waiters slowed pipelines of writes to other keys](waiters-slow-other-pipelines.md)
 - [A waiter under a watch got an error when its node stopped](watching-waiter-gets-an-error-at-a-stop.md)
+- [A waiter was passed while its claim queued behind long pipelines](busy-nodes-waiter-is-passed.md)
+- [Waiters missed what a script, a transaction, MOVE or SWAPDB pushed, and slowed pipelines that took nothing](hidden-push-passes-a-waiter.md)
+- [A backup or follower gave up on entries that another replica still had](reader-believes-one-trimmed-replica.md)
+- [Each try of a large job ended its own preflight](resent-job-ends-its-own-preflight.md)
+- [A slow reader is still closed when its node needs the room](slow-reader-or-the-nodes-return.md)
+- [A node that stopped closed a slow pipeline between two packets](stop-closes-a-slow-pipeline.md)
+- [Waking a crowd of stream readers took uncharged memory](stream-readers-keep-too-many-states.md)
+- [A waiter under a watch got an error in an outage, and a second outage closed a transaction at once](watching-waiter-gets-an-error-in-an-outage.md)
 
 ### Copies, disks and catching up
 
@@ -617,6 +642,9 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [Any file that could not be opened ended its member at every start](file-that-cannot-be-opened.md)
 - [A node copied everything because its only neighbour was new](new-node-in-zone-forces-whole-copy.md)
 - [A salvage deleted sound tables after one failed call](salvage-deletes-sound-tables.md)
+- [A copy that was both disputed and damaged never took the chosen one](damaged-disputed-copy-stays-halted.md)
+- [A node whose disk was smaller than `--disk` ended at each start](disk-smaller-than-its-flag.md)
+- [Hung donors delayed a returning node](hung-donors-delay-a-return.md)
 
 ### Commands, cold data and memory
 
@@ -684,3 +712,36 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [Quick scripts over large hot keys took turns](hot-bulky-scripts-take-turns.md)
 - [A waiter missed an element that RENAME or SORT brought](rename-is-no-push.md)
 - [A scan paid for keys erased in other databases](scan-pays-for-other-spaces.md)
+- [A flush or a transaction behind BLMOVE took a waiter's element](answered-push-is-forgotten.md)
+- [Four cases that fail beside other load](cases-that-fail-beside-other-load.md)
+- [Which tests were eased since 0.5.0](changed-tests.md)
+- [The chart never formed a cluster after a failed install](chart-never-forms-after-a-failed-install.md)
+- [With a replica down, a reboot of all nodes needed an operator](clean-reboot-needs-an-order.md)
+- [A pipeline on a client thread was invited to resend as an outage began](client-thread-refuses-without-listening.md)
+- [Commands held copies that nobody was charged for](commands-copy-huge-arguments-uncharged.md)
+- [A pipelined DBSIZE still got INDOUBT on a small node](dbsize-waits-for-the-sweep.md)
+- [After a denied command, a subscriber's next reply could pass its messages](denied-command-leaves-its-place-among-messages.md)
+- [A doubted copy was erased while no peer would give one](doubted-copy-is-erased-for-the-log.md)
+- [DUMP copied a long string twice, and passed the node's memory](dump-copies-a-long-string-twice.md)
+- [A fast node outran two slower ones, whose writes ended in doubt](fast-node-outruns-slower-ones.md)
+- [Still open: a heavy write's first attempt leaves others in doubt](first-attempt-leaves-others-in-doubt.md)
+- [A stream group with an empty name was never woken](group-without-a-name-sleeps.md)
+- [ioredis 5 repeated writes six seconds after a clean restart](ioredis-breaks-its-next-connection.md)
+- [A cold job with some other keys in each try never ran](job-whose-keys-differ-in-each-try.md)
+- [`KEYS` got `TRYAGAIN` for ever among long names](keys-fails-on-long-names.md)
+- [One user could take the room for `ONCE` ids from all others](one-user-takes-all-once-ids.md)
+- [Overwriting very many small keys is too much work](overwrites-reach-the-work-limit.md)
+- [Listing pending entries copied the consumer's name for each, and killed nodes](pending-entries-copy-their-consumers-name.md)
+- [Idle Celery workers ended when their node was cut off](polling-worker-dies-in-an-outage.md)
+- [A `DUMP` that could only be refused passed the node's memory](refused-dump-passes-the-memory.md)
+- [A replica's restart just after a zone was lost needed an operator](restart-before-the-drop.md)
+- [A job that held much from its start never ran if each try had a new argument](retry-with-a-new-argument-ends-its-forerunner.md)
+- [A mistaken export from a standby ended the export to it](reverse-export-ends-the-right-one.md)
+- [A script's arguments were copied with no charge, and killed every node](script-arguments-are-copied-uncharged.md)
+- [A slow node left writes in doubt, and kept its clients](slow-node-keeps-its-clients.md)
+- [A spare copy of a chosen directory settled the next tie](stale-choice-settles-the-next-tie.md)
+- [After a minute of a mass expiry, a slow node lost the sweeps](sweeps-leave-the-slow-node-after-a-minute.md)
+- [Client threads filled a user's cached right to ONCE without a lock](threads-share-a-users-cached-right.md)
+- [`TIME` ran ahead after 50,000 scripts in a millisecond of the log](time-outruns-a-standing-log.md)
+- [A half copy could keep writes that the second of two quick orders gave up](two-quick-orders-fool-a-half-copy.md)
+- [A write of about a second put two healthy nodes out of service](write-of-a-second-costs-leases.md)
