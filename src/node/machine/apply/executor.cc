@@ -20,6 +20,11 @@ constexpr size_t kReplyBytesKept = 64 * kKiB;
   DIE("the log holds an operation that this program does not know: upgrade it");
 }
 
+// A client that only reads may load scripts too.
+bool is_only_about_scripts(const Request& request) {
+  return std::ranges::all_of(request.steps, [](const Step& step) { return step.command->name.starts_with("script|"); });
+}
+
 }  // namespace
 
 Executor::Executor(const DryRun::Ground& ground, Parts parts)
@@ -283,7 +288,7 @@ bool Executor::settle(QueuedOperation& first, const Operation& operation) {
   const Request& request = operation.request;
   if (operation.kind == Kind::kRequest) replay_.on_outcome(first, request, outcome_);
   const Charge cost = charge(first, request, *ran_in_, outcome_, outcome_.bounced && needs_checkpoint(), state_);
-  if (has_changed_data() && operation.kind == Kind::kRequest) ++counters_.writes;
+  if (has_changed_data() && operation.kind == Kind::kRequest && !is_only_about_scripts(request)) ++counters_.writes;
   if (request.terms) changed_in_entry_ += outcome_.changed_bytes;
   const bool is_owed_reply = first.is_owed_reply();
   if (state_.catalog.behaviour >= 4) follow_watches(first, request);
