@@ -25,7 +25,7 @@ If the difference grows, or the count begins anew, the export reads every key at
 Not compared: a stream's idle times and delivery counts, what expires within a second, and keys that only the target has.
 If the target refuses to give a key, that is a failure if another writer was seen, and a warning after a mere restart.
 
-The cost: after a target's restart or failover, a change of the standby's node, or a resumed export of 0.5.0, the cut-over takes a whole read. A stream is dumped whatever its size, and the export holds that in memory.
+The cost: after a target's restart or failover, a change of the standby's node, or a resumed export of 0.5.0, the cut-over takes a whole read.
 
 ## Test
 

@@ -282,6 +282,70 @@ def test_large_values_are_compared_without_a_dump(make_cluster, server, tmp_path
     assert b"cmdstat_dump" not in target("INFO", "commandstats")
 
 
+def stream_of(key, letter):
+    return [
+        *(("XADD", key, f"{number}-0", "text", letter * 100_000) for number in range(1, 14)),
+        ("XGROUP", "CREATE", key, "idle", 0),
+        ("XGROUP", "CREATE", key, "busy", 0),
+        ("XREADGROUP", "GROUP", "busy", "reader", "COUNT", 5, "STREAMS", key, ">"),
+        ("XDEL", key, "3-0"),
+    ]
+
+
+def test_large_streams_are_compared_without_a_dump(make_cluster, server, tmp_path):
+    cluster, target = make_cluster(logs=1, nodes=1), server.client()
+    changes = [
+        [("XDEL", "KEY", "2-0")],
+        [("XADD", "KEY", "*", "more", 1)],
+        [("XSETID", "KEY", "99-0")],
+        [("XACK", "KEY", "busy", "4-0")],
+        [("XCLAIM", "KEY", "busy", "other", 0, "4-0")],
+        [("XCLAIM", "KEY", "busy", "reader", 0, "12-0", "FORCE")],
+        [("XGROUP", "SETID", "KEY", "idle", "$")],
+        [("XGROUP", "DESTROY", "KEY", "idle")],
+        [("XGROUP", "DESTROY", "KEY", "busy")],
+        [("EXPIRE", "KEY", 3600)],
+        [("SET", "KEY", 1)],
+        [("DEL", "KEY"), *stream_of("KEY", "y")],
+    ]
+    keys = [f"stream:{number}" for number in range(len(changes))]
+    for key in keys:
+        cluster.client().pipeline(stream_of(key, "x"))
+    with exporter(cluster, server.address, tmp_path) as export:
+        await_output(export, "following")
+        target("SET", "stray", 1)
+        finish(export)
+        assert "will be compared" in export.output() and "could not" not in export.output()
+        for key, change in zip(keys, changes, strict=True):
+            for words in change:
+                target(*(key if word == "KEY" else word for word in words))
+        export.start()
+        await_output(export, "following", 2)
+        assert export.stop() == 1 and f"{len(changes)} of the keys" in export.output()
+    assert b"cmdstat_dump" not in target("INFO", "commandstats")
+
+
+def test_a_script_that_is_loaded_in_a_standby_is_no_write(make_cluster, tmp_path):
+    cluster, standby = make_cluster(logs=1, nodes=1), make_cluster(logs=1, nodes=1)
+    with exporter(cluster, addresses(standby), tmp_path) as export:
+        await_output(export, "following")
+        standby.client()("SCRIPT", "LOAD", "return 1")
+        finish(export)
+        assert "compared" not in export.output()
+
+
+def test_a_library_that_was_rewritten_for_redis_does_not_differ(make_cluster, tmp_path):
+    """Release 0.5.0 sent it so to every target."""
+    cluster, standby = make_cluster(logs=1, nodes=1), make_cluster(logs=1, nodes=1)
+    source = "#!lua name=game\nserver.register_function('f', function() return 1 end)"
+    cluster.client()("FUNCTION", "LOAD", source)
+    with exporter(cluster, addresses(standby), tmp_path) as export:
+        await_output(export, "following")
+        standby.client()("FUNCTION", "LOAD", "REPLACE", source.replace("server", "redis"))
+        finish(export)
+        assert "will be compared" in export.output()
+
+
 @pytest.mark.parametrize("keeps_policy", [False, True])
 def test_a_target_that_evicted_and_restarted_gets_its_keys_again(make_cluster, tmp_path, keeps_policy):
     cluster, policy = make_cluster(logs=1, nodes=1), ["--maxmemory", "1gb", "--maxmemory-policy", "volatile-lru"]

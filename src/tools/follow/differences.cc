@@ -2,12 +2,10 @@
 #include "tools/follow/differences.h"
 
 #include "common/base/numbers.h"
-#include "node/data/keyspace/field_deadlines.h"
-#include "node/data/types/any.h"
-#include "node/data/values/values.h"
-#include "tools/follow/comparison.h"
+#include "node/script/for_redis.h"
 #include "tools/follow/digest.h"
 #include "tools/follow/key_commands.h"
+#include "tools/follow/large_stream.h"
 
 namespace lockstep::follow {
 namespace {
@@ -15,14 +13,8 @@ namespace {
 using keyspace::Header;
 using keyspace::kNoDeadline;
 using keyspace::Type;
-using transfer::must;
 using transfer::parse;
 using Question = Target::Question;
-
-constexpr size_t kBytesPerRound = kMiB;
-constexpr size_t kBytesPerElement = 256;  // so that a round has at most 4,096 keys or elements
-
-enum class Verdict : uint8_t { kEqual, kUnread, kChanged };
 
 void note(Differences& differences, View name, Verdict verdict) {
   if (verdict == Verdict::kEqual) return;
@@ -32,35 +24,10 @@ void note(Differences& differences, View name, Verdict verdict) {
 
 bool is_error(const Bytes& answer) { return answer.starts_with('-'); }
 
-bool has_deadline(const Bytes& answer, UnixMs deadline) {
-  const UnixMs found = parse(answer).number;
-  return (found < 0 ? kNoDeadline : found) == deadline;
-}
-
-// One database of both.
-struct Sides {
-  Target& target;
-  const Copy& copy;
-  int database;
-
-  UnixMs until() const { return std::max(target.time(), copy.state.time) + kExpirySlackMs; }
-
-  void walk(View record, Visitor<void(View element, View detail, UnixMs deadline)> visit) const {
-    const Header header = Header::read(record);
-    const View body = record.substr(header.size());
-    const store::Space pages = copy.state.catalog.databases[database].pages;
-    must(has_field_deadlines(header.type, body)
-             ? types::walk_timed(*copy.records, pages, body, visit)
-             : values::walk(*copy.records, pages, record,
-                            [&](View part, View detail) { visit(part, detail, kNoDeadline); }));
-  }
-};
-
 // Of any type but a stream.
-class LargeValue {
+class LargeValue : Examination {
  public:
-  LargeValue(const Sides& sides, View key, View record)
-      : sides_(sides), key_(key), record_(record), header_(Header::read(record)) {}
+  LargeValue(const Sides& sides, View key, View record) : Examination(sides, key, record) {}
 
   Verdict compare() {
     sides_.walk(record_, [&](View element, View detail, UnixMs deadline) {
@@ -69,12 +36,9 @@ class LargeValue {
         add(element.substr(at, kBytesPerRound), {}, deadline);
     });
     compare_piece();
-    const std::vector<Bytes> answers = ask({{length_command(), key_}, {"PEXPIRETIME", key_}});
-    if (!answers.empty()) {
-      expect(has_timed_fields_ || std::cmp_equal(parse(answers[0]).number, place_));
-      expect(has_deadline(answers[1], header_.deadline));
-    }
-    return header_.expired(sides_.until()) ? Verdict::kEqual : verdict_;
+    for (const Bytes& answer : ask({{length_command(), key_}}))
+      expect(has_timed_fields_ || std::cmp_equal(parse(answer).number, place_));
+    return conclude();
   }
 
  private:
@@ -89,19 +53,6 @@ class LargeValue {
     if (header_.type == Type::kList) return "LLEN";
     if (header_.type == Type::kSet) return "SCARD";
     return header_.type == Type::kHash ? "HLEN" : "ZCARD";
-  }
-
-  void expect(bool holds) {
-    if (!holds) verdict_ = Verdict::kChanged;
-  }
-
-  // None if the verdict is clear already.
-  std::vector<Bytes> ask(const std::vector<Question>& questions) {
-    if (verdict_ != Verdict::kEqual) return {};
-    std::vector<Bytes> answers = sides_.target.answers_to(sides_.database, questions);
-    if (std::ranges::none_of(answers, is_error)) return answers;
-    verdict_ = answers[0].starts_with("-WRONGTYPE") ? Verdict::kChanged : Verdict::kUnread;
-    return {};
   }
 
   void add(View element, View detail, UnixMs deadline) {
@@ -161,15 +112,10 @@ class LargeValue {
            found.text == (header_.type == Type::kList ? element.text : element.detail);
   }
 
-  const Sides& sides_;
-  Bytes key_;
-  View record_;
-  Header header_;
   std::vector<Element> piece_;
   size_t bytes_ = 0;
   uint64_t place_ = 0;  // how many elements or bytes have been asked for
   bool has_timed_fields_ = false;
-  Verdict verdict_ = Verdict::kEqual;
 };
 
 class Comparison {
@@ -179,8 +125,11 @@ class Comparison {
   void add(View key, View record) {
     size_t bytes = 0;
     sides_.walk(record, [&](View element, View detail, UnixMs) { bytes += 1 + element.size() + detail.size(); });
-    if (bytes > kBytesPerRound && Header::read(record).type != Type::kStream)
-      return note(differences_, key, LargeValue(sides_, key, record).compare());
+    if (bytes > kBytesPerRound) {
+      return note(differences_, key,
+                  Header::read(record).type == Type::kStream ? compare_large_stream(sides_, key, record)
+                                                             : LargeValue(sides_, key, record).compare());
+    }
     questions_.push_back({"DUMP", Bytes(key)});
     questions_.push_back({"PEXPIRETIME", Bytes(key)});
     records_.emplace_back(record);
@@ -223,8 +172,9 @@ Differences compare_values(transfer::Errand& errand, Target& target, const Copy&
   Differences differences;
   const std::optional<std::set<Bytes>> libraries = target.libraries();
   spell_libraries(copy, [&](const std::vector<Effects::Command>& part, bool /*goes_on*/) {
-    const Bytes source = target.as_sent(part[0].words.back());
-    if (libraries && libraries->contains(source)) return;
+    const Bytes& source = part[0].words.back();
+    // Redis gets a rewritten source, and so did every target from an export of release 0.5.0.
+    if (libraries && (libraries->contains(source) || libraries->contains(script::source_for_redis(source)))) return;
     note(differences, View(source).substr(0, source.find('\n')), libraries ? Verdict::kChanged : Verdict::kUnread);
   });
   uint64_t keys = 0;

@@ -244,8 +244,6 @@ std::optional<std::set<Bytes>> Target::libraries() {
   return sources;
 }
 
-Bytes Target::as_sent(View library) const { return is_redis_ ? script::source_for_redis(library) : Bytes(library); }
-
 bool Target::has_libraries() { return !parse(ask({"FUNCTION", "LIST"})).items.empty(); }
 
 std::vector<Bytes> Target::types_of(std::span<const Staging::Key> keys) {

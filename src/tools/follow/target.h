@@ -47,7 +47,6 @@ class Target {
   using Question = std::vector<Bytes>;                                               // a command that only reads
   std::vector<Bytes> answers_to(int database, std::span<const Question> questions);  // any may be an error
   std::optional<std::set<Bytes>> libraries();                                        // their sources, unless it refuses
-  Bytes as_sent(View library) const;
   bool has_libraries();                  // a user that may not list them has none
   UnixMs time() const { return time_; }  // by its own clock, no earlier than the last transaction or answer
   Duration round_trip() const { return round_trip_; }  // the shortest so far
