@@ -246,6 +246,8 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [`--flush` took an import that it had no record of for no import](shard-guard-trusts-its-list.md)
 - [`restore --skip` gave later scripts another `TIME`](skip-shifts-time.md)
 - [Errors repeated a secret that was given as a host, a number or a file](tools-repeat-values-that-they-refuse.md)
+- [An export that resumed one of 0.5.0 said that a sound library differed](export-condemns-a-rewritten-library.md)
+- [An export's last comparison took a large stream whole](export-dumps-a-large-stream.md)
 
 ### Client libraries and cluster mode
 
