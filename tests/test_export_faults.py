@@ -227,6 +227,7 @@ def test_a_target_whose_keys_were_deleted_is_no_success(make_cluster, server, tm
         "RENAME set:3 stray",
         "PFADD sketch a b c d e",
         "FUNCTION FLUSH",
+        "FUNCTION DELETE greetings",
         "SWAPDB 14 15",
         "SET stray 1",
     ],

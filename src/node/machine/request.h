@@ -101,6 +101,7 @@ struct Outcome {
   bool refused_as_full = false;            // no effect: the reply is OOM
   bool turned_down = false;                // no effect at all, for lack of room: likewise
   uint64_t changed_bytes = 0;              // see cache::Txn::changed_bytes
+  bool has_removed = false;                // it left fewer records, which changes no bytes
   bool bounced = false;                    // no effect, and no reply: see Allowances
   bool strayed = false;                    // it bounced for meeting too many records
   bool crowded_out = false;                // or for needing a link while the log held too many: see Links

@@ -116,6 +116,7 @@ void RequestRunner::run_bounded(const Request& request, keyspace::Context& conte
   if (txn_.streams() && (error || steps_.has_failed())) txn_.abandon();
   if (!error) {
     if (context.writable) outcome.changed_bytes = txn_.changed_bytes();
+    outcome.has_removed = context.writable && txn_.total().records < before.records;
     return;
   }
 

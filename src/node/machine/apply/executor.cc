@@ -275,11 +275,11 @@ void Executor::conclude(QueuedOperation& first, const Operation& operation, bool
   current_.is_delivered = true;
 }
 
-// A flush or a swap changes no bytes.
+// A removal, a flush or a swap changes no bytes.
 bool Executor::has_changed_data() {
   const keyspace::Catalog& catalog = state_.catalog;
   const bool has_new_space = std::exchange(last_space_, catalog.last_space) != catalog.last_space;
-  return has_new_space || outcome_.changed_bytes > 0 ||
+  return has_new_space || outcome_.changed_bytes > 0 || (outcome_.has_removed && !outcome_.bounced) ||
          std::ranges::count(catalog.upheavals, state_.version, &keyspace::Upheavals::swap) > 0;
 }
 
