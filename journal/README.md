@@ -324,6 +324,7 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [Other keys' removals spoiled a watch that was left behind on an absent key](absent-key-under-a-watch-left-behind.md)
 - [A stall of the log could discard a transaction though no connection broke](log-stall-silences-a-watchs-holder.md)
 - [A client stayed with a node that was cut off, whether or not it sent UNWATCH](unwatch-ties-a-client-to-its-node.md)
+- [A retried second `WATCH` lost an update beside a node of 0.4.0](further-watch-during-an-upgrade.md)
 
 ### Upgrades
 

@@ -8,7 +8,7 @@ Found by: an engineer (a model), by reading. A simulated test showed it.
 
 **Our first fix was a regression,** which a tester of the clients (a model) found. It held any burst of 512 bytes for 500 ms, and took a client that sent on meanwhile for a slow pipeline. Every shared connection does that, so a busy ioredis client got 7 s of `NOTRUN` at each restart. A fast sender, whom the node had stopped reading, passed for silent. The hold is deleted.
 
-**So was the second,** off loopback, as the next tester showed. A real link cuts each pipeline of 20 KB in two, so five separate ones passed for one that is slow. Now the node stays at the end of a request only for twice as long as the link's pieces have been apart. A client whose jobs keep its link almost full can still look like one pipeline.
+**So was the second,** off loopback, as the next tester showed. A real link cuts each pipeline of 20 KB in two, so five separate ones passed for one that is slow. Now the node stays at the end of a request only for twice as long as the link's pieces have been apart. In the middle of a request it still waits for 250 ms; at first it did not, and the tester had a pipeline closed at a pause of 60 ms. A client whose jobs keep its link almost full can still look like one pipeline.
 
 | option | why not |
 | --- | --- |

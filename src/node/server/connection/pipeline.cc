@@ -75,7 +75,9 @@ bool Pipeline::can_be_held() {
   return !refusals_.covering(inbox_.offset());
 }
 
-bool Pipeline::is_amid_pipeline() const { return refusals_.is_amid_pipeline(home_->loop.now()); }
+bool Pipeline::is_amid_pipeline() const {
+  return refusals_.is_amid_pipeline(!inbox_.rest().empty(), home_->loop.now());
+}
 
 // One barrier serves all that had arrived when it was asked for.
 bool Pipeline::strict_barrier_passed() {
@@ -233,8 +235,10 @@ bool Pipeline::can_move() {
   if (transaction->refused_at <= clients_.served_at()) transaction->refused_at = now();
   const Duration refused_for = transaction->open ? 0us : now() - transaction->refused_at;
   const bool is_watch = session_.last_command->name == "watch";
-  if (is_watch && transaction->was_turned_down)
-    return refused_for >= kGivenUpAfter || !transaction->repeats_further_watch();
+  if (is_watch && transaction->was_turned_down) {
+    // Before behaviour 4, a watch left behind does not guard a transaction that has a watch of its own.
+    return !transaction->repeats_further_watch() || (refused_for >= kGivenUpAfter && clients_.backend.behaviour() >= 4);
+  }
   if (transaction->bound) return refused_for >= kForgottenAfter;
   return refusals_.bars_writes() && (is_watch || refused_for >= kGivenUpAfter);
 }

@@ -131,9 +131,10 @@ bool Refusals::looks_like_packet(uint64_t end) const {
   return burst_.requests > 1 && end - burst_.start >= kPacketBytesMin;
 }
 
-bool Refusals::is_amid_pipeline(Instant now) const {
+bool Refusals::is_amid_pipeline(bool is_amid_request, Instant now) const {
   const bool has_written = burst_.writes > 0 || burst_.sequel != Sequel::kNone;
-  return has_written && slow_pieces_ == kManyArrivals && now - slow_piece_at_ < kGapMax && now - active_at_ < 2 * pace_;
+  return has_written && slow_pieces_ == kManyArrivals && now - slow_piece_at_ < kGapMax &&
+         (is_amid_request || now - active_at_ < 2 * pace_);
 }
 
 void Refusals::on_timeout_ahead_of_input(bool may_move, Instant now) {

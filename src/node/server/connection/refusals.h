@@ -40,7 +40,7 @@ class Refusals {
   // For a node that stops, which must not close a pipeline between two of its packets. Only a link that keeps cutting
   // requests in two is evidence of that: a program that shares its connection sends them whole, or leaves its link idle
   // between them for longer than that takes for a packet.
-  bool is_amid_pipeline(Instant now) const;
+  bool is_amid_pipeline(bool is_amid_request, Instant now) const;
 
   // What a library may be led to send again.
   enum class Resend : uint8_t {

@@ -219,6 +219,14 @@ TEST_F(LostLog, MovesAWatchingClientThatRetriesAWatchForSeconds) {
   }
 }
 
+TEST_F(LostLog, NotWhileThatWatchWouldEndTheGuardOfItsFirst) {
+  front_.node().behaviour_in_force = 3;
+  EXPECT_EQ(client_("WATCH gold"), "OK");
+  set_cut_off(true);
+  for (int second = 0; second < 6; ++second, front_.world.run_for(1100ms))
+    EXPECT_THAT(client_("WATCH hat"), StartsWith("-NOTRUN"));
+}
+
 TEST_F(LostLog, GivesAWatchingClientItsTimeAgainInASecondOutage) {
   EXPECT_EQ(client_("WATCH gold"), "OK");
   for (int outage = 0; outage < 2; ++outage) {
@@ -263,6 +271,15 @@ TEST_F(Stop, DoesNotCloseASlowPipelineBetweenItsPackets) {
   EXPECT_TRUE(front_.world.run_until([&] { return has_stopped_; }, 500ms));
   EXPECT_EQ(client_.replies.size(), 25'000);
   EXPECT_THAT(client_.replies, ::testing::Each(::testing::AnyOf(StartsWith("-NOTRUN"), Not(StartsWith("-")))));
+}
+
+TEST_F(Stop, NorAtAHiccupInTheMiddleOfACommand) {
+  send_for(100ms, slow_link());
+  stop();
+  send_for(4s, slow_link());
+  client_.send_raw(slow_link().front());
+  front_.world.run_for(200ms);
+  EXPECT_FALSE(client_.closed);
 }
 
 TEST_F(Stop, RefusesNothingOfAClientThatSharesItsConnection) {
