@@ -192,6 +192,38 @@ TEST(Sliced, ARehearsedReadHandsOverNothingIfItWouldFailLater) {
   EXPECT_TRUE(out.empty());
 }
 
+// As it is in a crowd of such reads on a small node.
+TEST(Sliced, AStringIsReadAheadAgainIfThatWasEvicted) {
+  constexpr Duration kDiskRead = 100ms;
+  constexpr size_t kValueBytes = 14'000'000;
+  WrittenLog log;
+  log.upgrade();
+  for (int half = 0; half < 2; ++half) log.write({{"APPEND", "big", Bytes(kValueBytes / 2, 'v')}});
+  log.write({split("LOCKSTEP SET work-limit-bytes 1mb")});  // so that it streams
+  sim::World world(1);
+  MachineRig rig(world, {.read_delay = kDiskRead});
+  rig.play(log);
+  rig.go_cold();
+  world.chaos().force("a read seems long", 1);
+  const testing::Parsed parsed({split("GET big")});
+  Bytes out;
+  resp::Reply reply(out, resp::Protocol::kResp2);
+  Backend::Waiter waiter{.wake = [](void*) {}, .takes_parts = true};
+  Outcome outcome;
+  const auto read_until = [&](Backend::Read wanted) {
+    while (rig.machine->read(parsed.request, 0, reply, waiter, outcome) != wanted)
+      ASSERT_TRUE(world.run_until([&] { return !waiter.hold->waiting(); }, 10s));
+  };
+  read_until(Backend::Read::kPart);
+  world.run_for(2 * kDiskRead);
+  rig.machine->set_memory(0);
+  rig.machine->set_memory(rig.options.memory_bytes);
+  const Duration began = world.now();
+  read_until(Backend::Read::kDone);
+  EXPECT_LT((world.now() - began) / kDiskRead, 20);
+  EXPECT_GT(out.size(), kValueBytes);
+}
+
 // The deadline of what is behind a huge read starts afresh.
 class LongRead : public ::testing::TestWithParam<Backend::Footing> {
  protected:

@@ -60,6 +60,8 @@ class ReadAhead {
   ReadAhead(const Database& db, const Pieces& pieces, uint64_t end) : db_(db), pieces_(pieces), end_(end) {}
 
   void past(uint64_t index) {
+    // What was asked for may have been evicted before its turn, and would then be read again one piece at a time.
+    if (index < asked_ && db_.context().txn.read_ahead(pages_of(db_), pieces_.name(index))) asked_ = index;
     for (asked_ = std::max(asked_, index + 1); asked_ < index + kPiecesReadAhead && asked_ * kPieceBytes < end_;
          ++asked_) {
       if (!pieces_.is_hole(asked_)) db_.context().txn.read_ahead(pages_of(db_), pieces_.name(asked_));
