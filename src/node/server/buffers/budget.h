@@ -31,7 +31,12 @@ class Budget {
     if (bytes <= kSmallBytes) return bytes <= kLeastBytes || !exhausted();
     return used_ <= total_ / 4 + own_input_bytes || !crowded(bytes);
   }
-  // For what cannot: a published message.
+  // For a reply that will most likely leave at once. Replies to writes keep the buffers crowded for as long as the
+  // spool's disk is behind, so it does not wait for those `unwritten_bytes`, but takes of the last quarter.
+  bool admits_past_spool(size_t bytes, size_t unwritten_bytes) const {
+    return bytes <= total_ / 4 && used_ <= total_ / 8 * 7 && used_ + bytes <= total_ / 4 * 3 + unwritten_bytes;
+  }
+  // For what cannot wait: a published message.
   bool fits(size_t bytes) const { return bytes <= kLeastBytes || calm() || used_ + bytes <= total_; }
   // What is left before even the quarter over is gone, which only replies from the log may take.
   size_t overdraft() const { return total_ + (total_ / 4) - std::min(used(), total_ + (total_ / 4)); }

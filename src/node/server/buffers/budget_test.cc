@@ -349,7 +349,7 @@ TEST(SlowSpool, AClientThatWaitsForItIsNotTakenForOneThatDoesNotRead) {
   EXPECT_FALSE(client.closed);
 }
 
-TEST(SlowSpool, KnownFaultALargeReadIsRefusedBesideManyWritersThatNeverRead) {
+TEST(SlowSpool, ALargeReadIsAnsweredBesideManyWritersThatNeverRead) {
   const auto is_refused = [](Duration disk_write) {
     testing::Front front(1, {.buffer_bytes = kBudgetBytes, .spool_bytes = 256 * kMiB});
     front.world.network().timing().window_bytes = 64 * kKiB;
@@ -364,7 +364,7 @@ TEST(SlowSpool, KnownFaultALargeReadIsRefusedBesideManyWritersThatNeverRead) {
     return front.connect()("GET big").starts_with("-TRYAGAIN");
   };
   ASSERT_FALSE(is_refused(50us));
-  EXPECT_KNOWN_FAULT(is_refused(2s), "on a slow disk it finds no memory in time");
+  EXPECT_FALSE(is_refused(2s));
 }
 
 TEST_F(Memory, APushMayFollowAReplyOfAnySize) {

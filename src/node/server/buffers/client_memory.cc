@@ -92,9 +92,7 @@ void ClientMemory::share() {
   size_t promised = 0;
   for (auto next = waiting_.begin(); next != waiting_.end();) {
     Connection& connection = *next++;
-    if (!budget().admits(promised + connection.needed_bytes(), connection.input_bytes()) ||
-        promised > budget().total() / 2)
-      continue;
+    if (!connection.has_room_for(promised + connection.needed_bytes()) || promised > budget().total() / 2) continue;
     promised += connection.needed_bytes();
     connection.wake();
   }

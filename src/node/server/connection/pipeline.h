@@ -140,6 +140,7 @@ class Pipeline {
   void on_all_refused(machine::Refusal cause);  // none of what it has in flight has reached the log, or ever will
   uint64_t barrier() const { return barrier_; }
   size_t needed_bytes() const { return first_.needed_bytes; }
+  bool has_room_for(size_t reply_bytes, size_t written_bytes = 0) const;  // so much of it is among the output already
 
  protected:
   // Commands and other parts of the node know it as `connection`. Neither that nor `replies` is used yet.
@@ -223,7 +224,6 @@ class Pipeline {
   Flow continue_reply();
   bool client_keeps_up();
   void note_read(const machine::Request& request, const machine::Outcome& outcome, bool is_long);
-  bool has_room_for(size_t reply_bytes) const;
   bool admit_reply(Bytes& out, size_t start);
 
   // trials.cc

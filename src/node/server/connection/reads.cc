@@ -143,14 +143,18 @@ void Pipeline::note_read(const machine::Request& request, const machine::Outcome
   if (cached && is_long) tracker.invalidate_for(session_.id);  // what its scripts read may have changed meanwhile
 }
 
-bool Pipeline::has_room_for(size_t reply_bytes) const {
-  return clients_.memory.budget().admits(reply_bytes, input_bytes());
+bool Pipeline::has_room_for(size_t reply_bytes, size_t written_bytes) const {
+  const ClientMemory& memory = clients_.memory;
+  if (memory.budget().admits(reply_bytes, input_bytes())) return true;
+  // Not for a draft, nor for a client that leaves replies unread, since those would only put the spool further behind.
+  return home_->is_loop() && output_bytes() <= written_bytes && unanswered_.empty() && !first_.waiter.is_long() &&
+         memory.budget().admits_past_spool(reply_bytes, memory.spool().unwritten_bytes());
 }
 
 // A reply's size is known only once it is there. If memory is short it is dropped, and made again when there is room.
 bool Pipeline::admit_reply(Bytes& out, size_t start) {
   first_.needed_bytes = out.size() - start;
-  if (has_room_for(first_.needed_bytes)) return true;
+  if (has_room_for(first_.needed_bytes, first_.needed_bytes)) return true;
   out.resize(start);
   out.shrink_to_fit();
   first_.waiter.hold.reset();
