@@ -16,6 +16,6 @@ was queued at the spool's one thread behind the others' megabytes. Memory was sh
 **Cost.** A client that does not read is found only once its socket is full. On a disk that hangs, a client with a spooled reply waits until it gives up.
 
 **Left.** That answer took about a minute, once after four `TRYAGAIN`s, since 2.7 GB of unread replies are made side by side with it. So the case, which allows 20 s, still fails on such a disk
-(`SlowDisk.KnownFaultALongReadWaitsBehindManyThatNobodyReads`). A node cannot know that a client will not read until it has something to send.
+(`SlowDisk.KnownFaultALongReadWaitsBehindManyThatNobodyReads`; [what was tried](long-read-behind-unread-ones.md)). A node cannot know that a client will not read until it has something to send.
 
 A tester of the fix (a model) found an older fault beside it, which is [fixed since](large-read-starves-behind-the-spool.md). On a node of 64 MB with a slow disk, 100 writers that never read make another client's `GET` of 1 MB get `TRYAGAIN` for up to 40 s: in 4 of 12 runs before the fix, and 4 of 8 with it.
