@@ -6,7 +6,7 @@ namespace lockstep::feed {
 
 // It replaces nobody, so it is void once that node has joined by itself.
 void Petitions::keep_seat(const Member& absent) {
-  send(Register{{absent.peer_address, self_.rng(), describe(absent, {})}, 0});
+  send(Register{{absent.peer_address, self_.rng(), describe(absent, kStandIn)}, 0});
 }
 
 void Petitions::turn_away(const Member& outdated) { send(Outdated{outdated.peer_address, outdated.incarnation}); }

@@ -12,12 +12,16 @@ struct Provenance {
   uint32_t label = 0;    // of that directory (origin.h), or 0
   bool rejoins = false;  // as in `ClientOptions`
 
+  bool operator==(const Provenance&) const = default;
   bool is_from(View address) const { return origin == static_cast<uint32_t>(raft::tag_of(address)); }
   bool has_moved_to(View address) const { return origin != 0 && !is_from(address); }
   bool may_share_directory(const Provenance& other) const {
     return label == other.label || label == 0 || other.label == 0;
   }
 };
+
+// Of a seat that another node has taken in an absent member's name. No real start rejoins without a label.
+constexpr Provenance kStandIn{.rejoins = true};
 
 inline Bytes describe(Member member, Provenance provenance) {
   member.incarnation =

@@ -47,7 +47,8 @@ void trace_moves(const feed::Caller& caller, const raft::Membership& members, ra
 feed::Dismissed dismissal_of(const feed::Caller& caller, const raft::Membership& members) {
   if (std::ranges::count(members.removed, caller.nonce) > 0) return {feed::Dismissed::Cause::kRemoved};
   const raft::Seat* seat = members.find_seat(caller.address);
-  const bool replaced = seat != nullptr && seat->nonce != caller.nonce && seat->incarnation > caller.incarnation;
+  const bool replaced = seat != nullptr && seat->nonce != caller.nonce && seat->incarnation > caller.incarnation &&
+                        feed::provenance_in(seat->description) != feed::kStandIn;
   return {replaced ? feed::Dismissed::Cause::kReplaced : feed::Dismissed::Cause::kDropped};
 }
 

@@ -252,7 +252,11 @@ void Overview::explain_nodes(std::vector<Bytes>& problems) const {
       not_checkpointed.push_back(address);
   }
   if (best_->dropped) not_checkpointed.insert(not_checkpointed.end(), best_->dropped->begin(), best_->dropped->end());
-  if (leader_ != nullptr && lacks_donor(*leader_)) {
+  if (best_->full && not_checkpointed.empty()) {
+    problems.emplace_back(
+        "The log refuses writes until enough data nodes hold the data. After a restore or a rebuild, start the node "
+        "that has it, and the others.");
+  } else if (leader_ != nullptr && lacks_donor(*leader_)) {
     std::vector<Bytes> absent = by_state["unreachable"];
     if (best_->dropped) absent.insert(absent.end(), best_->dropped->begin(), best_->dropped->end());
     problems.push_back(fmt::format(
@@ -261,10 +265,6 @@ void Overview::explain_nodes(std::vector<Bytes>& problems) const {
         absent.empty() ? "" : ", such as " + some_of(absent)));
     if (unadmitted.empty()) return;
     by_state.clear();
-  } else if (best_->full && not_checkpointed.empty()) {
-    problems.emplace_back(
-        "The log refuses writes until enough data nodes hold the data. After a restore or a rebuild, start the node "
-        "that has it, and the others.");
   } else if (best_->full) {
     problems.push_back(fmt::format(
         "The log is full and refuses writes. It trims once most data nodes have checkpointed, and is waiting for {}. "

@@ -23,6 +23,7 @@ class OlderMember final : private feed::LogClient::Listener {
              .self = {.peer_address = "older:7000", .disk_bytes = kGiB, .behaviour_version = kOlderVersion}},
             *this)) {}
   bool joined() const { return joined_; }
+  bool may_join_again() const { return expelled_; }
 
  private:
   void on_joined(ClusterId /*cluster*/, feed::Incarnation /*incarnation*/) override { joined_ = true; }
@@ -30,12 +31,13 @@ class OlderMember final : private feed::LogClient::Listener {
   void on_barrier(const feed::Barrier& /*barrier*/) override {}
   void on_trimmed(Position /*first*/) override {}
   void on_checkpoint_wanted(Position /*position*/) override {}
-  void on_expelled() override {}
+  void on_expelled() override { expelled_ = true; }
   void on_refused(const Status& cause) override { ADD_FAILURE() << cause; }
 
   std::unique_ptr<wire::Endpoint> endpoint_;
   std::unique_ptr<feed::LogClient> log_;
   bool joined_ = false;
+  bool expelled_ = false;
 };
 
 // Of a log whose replicas all lose their disks. Returns what the operator is told.
@@ -197,6 +199,19 @@ TEST_P(RebuildInAnUpgrade, AndIfItIsLateAndTheOthersHaveRestarted) {
   world_.run_for(15s);
   ASSERT_TRUE(older_member_joins());
   expect_all_to_serve_with(kOlderVersion);
+}
+
+TEST_P(RebuildInAnUpgrade, AnOlderMemberThatRunsIsNotReplacedByItsStandIn) {
+  sim::Machine& machine = world_.add_machine("older");
+  OlderMember older(machine.env(), replicas_);
+  ASSERT_TRUE(world_.run_until([&] { return older.joined(); }, 15s));
+  expect_all_to_serve_with(kOlderVersion);
+  world_.run_for(1s);
+  machine.pause();
+  ASSERT_TRUE(rebuild(cluster_).ok());
+  expect_all_to_serve_with(kOlderVersion);
+  machine.resume();
+  EXPECT_TRUE(world_.run_until([&] { return older.may_join_again(); }, 5s));
 }
 
 TEST_P(RebuildInAnUpgrade, GoesOnWithoutAnOlderMemberThatIsLost) {
