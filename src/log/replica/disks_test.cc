@@ -1,4 +1,5 @@
 // Stories of replicas whose disks hang, fill up, or have blocks that cannot be read.
+#include "log/replica/overview.h"
 #include "log/replica/scan.h"
 #include "testing/known_fault.h"
 #include "testing/log_story.h"
@@ -257,6 +258,30 @@ TEST_P(Disks, AnEmptyOneVotesSoonAndAMajorityKeepsTheOlderEntries) {
     EXPECT_EQ(whole, 2);
   }
   EXPECT_TRUE(cluster().settles_within(2s));
+}
+
+TEST_P(Disks, TheOlderEntriesAreFoundBesideOneThatBeganLate) {
+  begin({.retain_bytes = 256 * kMiB});
+  write_megabytes(100);
+  const size_t late = (leader() + 1) % 3;
+  replica(late).kill();
+  replica(late).disk().wipe();
+  replica(late).disk().timing().sync = {70ms, 70ms};
+  replica(late).start();
+  ASSERT_TRUE(trusted_within(late, 2s));
+  ASSERT_GT(cluster().standing(late)->first, 1);
+  const uint64_t copies = cluster().ledger().snapshots;
+  for (int start = 0; start < 12; ++start) {
+    sim::Machine& machine = cluster().node_machine(0);
+    machine.kill();
+    machine.disk().wipe();
+    machine.start();
+    ASSERT_TRUE(cluster().poll_until([&] { return cluster().node(0)->applied() > 0; }, 5s));
+  }
+  EXPECT_EQ(cluster().ledger().snapshots, copies);
+  replica(late).disk().timing().sync = {1ms, 1ms};
+  ASSERT_EQ(cluster().command(MoveLeader{cluster().addresses()[late]}), Status());
+  EXPECT_THAT(Overview(cluster().survey()).json(), HasSubstr(R"("first":1,)"));
 }
 
 TEST_P(Disks, KnownFaultASecondEmptyOneCopiesAllThatIsRetained) {
