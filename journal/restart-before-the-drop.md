@@ -1,4 +1,4 @@
-# A replica's restart just after a zone was lost needed an operator
+# A replica's restart just after a zone was lost needs an operator
 
 Found by: an engineer (a model), as one of [the waits that were left](exclusion-of-a-lost-replica.md#the-waits-that-are-left).
 
@@ -6,7 +6,7 @@ Found by: an engineer (a model), as one of [the waits that were left](exclusion-
 
 **Cause.** The restarted replica might be on an old disk, so every member node had to testify.
 
-**Fix.** Its [memento](former-set-takes-up-the-log.md) can show that it is not. A majority of such disks has every committed entry, unless another process has had one of their addresses meanwhile. That could count in three ways.
+**Tried, and undone.** Its [memento](former-set-takes-up-the-log.md) can show that it is not. A majority of such disks has every committed entry, unless another process has had one of their addresses meanwhile. That could count in three ways.
 
 | the other process was | what rules it out |
 | --- | --- |
@@ -17,8 +17,14 @@ Found by: an engineer (a model), as one of [the waits that were left](exclusion-
 **Wrong guesses.** At first it worked only if the leader was the one to restart. A running replica threw away the memento of a restarted one, as being of a process that was not on its roll.
 And a leader logs the restarted one's admission just before it steps down, so admissions of the processes that answer are now left out.
 
-**Cost.** `recover` can take up to 5 s longer just after a reboot. The rule was reasoned, and tried in simulation; it is not in the exhaustive model.
+**Why it was undone.** The rule was reasoned and simulated, but was not in the exhaustive model. A tester of the log (a model) broke two of the three rows on real processes, before any release had it.
 
-**What is left.** After a reboot, in a new container, on an old disk or after 7 s there is no memento. The survivors then see what they see in [counterexample 1](exclusion-of-a-lost-replica.md#the-options), and must wait. So they must if no node has kept running, or the first campaign fails.
+- Five replicas: the second row assumes that every member testified, which the rule itself makes untrue. Two recoveries won one epoch, each with its own witness, and an acknowledged write was lost.
+- Three replicas in an upgrade: one of 0.5.0 does not say that it has just moved, so an order counted it at once. Its first machine then passed for intact, and a strict read gave an old value.
 
-**Tests.** In `LostZone`: `AReplicaMayRestartBeforeItsNodesAreDropped` and the three after it. On real processes, `test_a_replica_may_restart_just_after_a_replica_and_a_node_are_lost`.
+The wait loses nothing, so it is back. A second attempt should begin in the model, with a second machine at one address.
+
+**What no memento can mend.** After a reboot, in a new container, on an old disk or after 7 s there is none. The survivors then see what they see in [counterexample 1](exclusion-of-a-lost-replica.md#the-options), and must wait.
+
+**Tests.** Expected to fail: `LostZone.KnownFaultARestartBeforeItsNodesAreDroppedNeedsAnOrder`, and on real processes `test_a_replica_may_restart_just_after_a_replica_and_a_node_are_lost`.
+Two in `LostZone` pin the wait where it is needed: `NoReplicaGoesOnFromAnOldDiskBeforeItsNodesAreDropped` and `NorAfterAnotherMachineHasStoodInForIt`.

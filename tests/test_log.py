@@ -105,22 +105,11 @@ def test_stopped_nodes_count_until_they_are_removed(make_cluster):
     assert cluster.client(6)("GET", 3) == value
 
 
-def lose_zone_and_restart_the_rest(cluster):
-    """The last replica and node stay down. No node that has run throughout is left to bear witness."""
-    for member in (cluster.logs[1], cluster.logs[2], *cluster.nodes):
-        member.kill()
-    for member in (cluster.logs[1], *cluster.nodes[:-1]):
-        member.start()
-
-
-def test_a_replica_may_restart_just_after_a_replica_and_a_node_are_lost(make_cluster):
-    cluster = make_cluster()
-    wait_until(lambda: states(cluster, "logs") == ["follower", "follower", "leader"])
-    assert cluster.client(2)("SET", "before", 1) == "OK"
-    for member in (cluster.logs[1], cluster.logs[2], cluster.nodes[2]):
+def lose_zone_and_restart_a_replica(cluster):
+    """The last replica and node stay down."""
+    for member in (cluster.logs[1], cluster.logs[2], cluster.nodes[-1]):
         member.kill()
     cluster.logs[1].start()
-    wait_until(lambda: cluster.client(0).ask("STRICT", "EXISTS", "before") == 1)
 
 
 def test_recover_ends_the_wait_for_a_replica_and_a_node_that_are_lost(make_cluster):
@@ -128,7 +117,7 @@ def test_recover_ends_the_wait_for_a_replica_and_a_node_that_are_lost(make_clust
     wait_until(lambda: states(cluster, "logs") == ["follower", "follower", "leader"])
     assert "has a leader" in lockstep("recover", "--yes", *cluster.admin_flags).stderr
     assert cluster.client(2)("SET", "before", 1) == "OK"
-    lose_zone_and_restart_the_rest(cluster)
+    lose_zone_and_restart_a_replica(cluster)
 
     wait_until(lambda: "run `lockstep recover`" in lockstep("status", *cluster.admin_flags).stdout)
     dry = lockstep("recover", *cluster.admin_flags)
@@ -191,7 +180,7 @@ def test_recover_refuses_beside_a_replica_that_would_forget_the_order(make_clust
 
 def test_a_replica_of_0_4_0_that_missed_an_order_can_make_a_majority(make_cluster):
     cluster = make_cluster()
-    lose_zone_and_restart_the_rest(cluster)
+    lose_zone_and_restart_a_replica(cluster)
     wait_until(lambda: "run `lockstep recover`" in lockstep("status", *cluster.admin_flags).stdout)
     lockstep("recover", "--yes", *cluster.admin_flags, check=True)
     ordered = cluster.status()["commit"]
@@ -211,7 +200,7 @@ def test_a_replica_of_0_4_0_that_missed_an_order_can_make_a_majority(make_cluste
 
 def test_an_older_replica_catches_up_beside_half_of_the_nodes(make_cluster):
     cluster = make_cluster(nodes=2)
-    lose_zone_and_restart_the_rest(cluster)
+    lose_zone_and_restart_a_replica(cluster)
     wait_until(lambda: "run `lockstep recover`" in lockstep("status", *cluster.admin_flags).stdout)
     lockstep("recover", "--yes", *cluster.admin_flags, check=True)
     set_program(release("0.4.0"), cluster.logs[2])

@@ -51,7 +51,6 @@ class LogCluster {
   // Each member starts with a list of all replicas there have been. This replica keeps the list as it is now instead.
   void freeze_list(size_t replica) { frozen_lists_.try_emplace(replica, addresses_); }
   void freeze_node_list(size_t node) { frozen_node_lists_.try_emplace(node, addresses_); }
-  void lose_memento(size_t replica) { mementos_[&replicas_[replica]->env()] = {}; }
   sim::Machine& add_replica();
   sim::Machine& add_node();
   void move_node(size_t i);  // restarts it on its directory, at the next port

@@ -26,6 +26,16 @@ def test_writes_go_on_after_a_clock_jumps_while_a_replica_is_away(make_cluster):
     expect(within(15, lambda: takes_writes(cluster)), ask(cluster.nodes[0], "SET", "probe", 1))
 
 
+@open_bug("A replica's restart just after a zone is lost needs `recover`")
+def test_a_replica_may_restart_just_after_a_replica_and_a_node_are_lost(make_cluster):
+    cluster = make_cluster()
+    assert cluster.client(2)("SET", "before", 1) == "OK"
+    for member in (cluster.logs[1], cluster.logs[2], cluster.nodes[2]):
+        member.kill()
+    cluster.logs[1].start()
+    expect(within(15, lambda: takes_writes(cluster)), ask(cluster.nodes[0], "SET", "probe", 1))
+
+
 @open_bug("A replica of 0.4.0 that missed a `recover` does not catch up while over half of the nodes are away")
 def test_an_older_replica_catches_up_beside_a_minority_of_the_nodes(make_cluster):
     cluster = make_cluster()

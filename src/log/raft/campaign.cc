@@ -47,20 +47,6 @@ bool witnessed(const State& state, const Witnesses& witnesses) {
   return std::ranges::any_of(witnesses, vouches) && missing_witnesses(state, witnesses).empty();
 }
 
-// A replica is intact if its memento shows that its disk has not gone back, and reaches the last admission, which might
-// be of another process at its address. An intact majority has every committed entry, as in Raft, unless another
-// process at one of its addresses has taken part in a recovery. All members testified in that, so any one can rule it
-// out, by testifying for the very next epoch.
-bool one_witness_suffices(const State& state, size_t intact, uint32_t epoch, const Witnesses& witnesses) {
-  const auto is_member = [&](const auto& witness) {
-    const Seat* seat = state.log.latest().find_seat(witness.first.address);
-    return seat != nullptr && seat->nonce == witness.first.nonce && seat->may_serve() &&
-           witness.second.seen.position >= seat->incarnation && state.log.holds(witness.second.seen);
-  };
-  return intact >= state.majority() && epoch == state.log.last().term.epoch + 1 &&
-         std::ranges::any_of(witnesses, is_member);
-}
-
 // `init` formed this replica, and no leader has been heard of. Any other empty log may have been emptied.
 bool is_founder(const State& state) { return state.log.last().term == Term{} && !state.hard_state.lost; }
 
@@ -129,15 +115,6 @@ bool PreVoter::may_be_former_set() const {
   return damaged >= state_.majority();
 }
 
-// A leader may have begun to admit a restarted replica just before it lost its majority.
-Stamp PreVoter::last_admission_of_others() const {
-  std::vector<Incarnation> present{state_.incarnation};
-  for (const Address& replica : state_.replicas()) {
-    if (const Opinion* opinion = opinion_of(replica)) present.push_back(opinion->sender);
-  }
-  return state_.log.replica_admitted_at(present);
-}
-
 bool PreVoter::is_outvoted() const {
   const Log& log = state_.log;
   const std::vector<Stamp>& own = log.latest().rebuilds;
@@ -170,9 +147,6 @@ std::optional<PreVoter::Plan> PreVoter::plan() {
   size_t trusted = state_.trusted ? 1 : 0;
   size_t trusted_willing = trusted;
   size_t damaged = state_.hard_state.lost > last ? 1 : 0;
-  const Stamp admission = last_admission_of_others();
-  size_t intact = damaged == 0 && state_.vouched >= admission ? 1 : 0;
-  size_t moved = 0;
   bool outranked = false;
   bool outranked_by_trusted = false;
   bool leader_heard = false;
@@ -191,8 +165,6 @@ std::optional<PreVoter::Plan> PreVoter::plan() {
     trusted_willing += opinion->trusted ? 1 : 0;
     if (opinion->trusted) round_trip = std::max(round_trip, opinions_.at(replica).first_after);
     damaged += opinion->lost > last ? 1 : 0;
-    intact += opinion->lost <= last && opinion->vouched >= admission ? 1 : 0;
-    moved += opinion->has_just_moved && opinion->lost <= last ? 1 : 0;
   }
   const Duration waited = state_.now.steady - began_;
   const Term term = state_.term();
@@ -207,15 +179,11 @@ std::optional<PreVoter::Plan> PreVoter::plan() {
   const bool election_likely = trusted >= state_.majority() && waited < (outranked ? 2 : 1) * kStalemateAfter;
   if (leader_heard || election_likely || willing < state_.majority()) return std::nullopt;
   if (a_node_is_ahead(state_) || state_.now.steady < state_.recover_from) return std::nullopt;
-  uint32_t epoch = term.epoch;
-  for (const auto& [node, witness] : state_.in_touch) epoch = std::max(epoch, witness.epoch);
-  // No node hears of an order first, so the machine that a voter has replaced must not be able to pass for intact.
-  const bool is_ordered = disks_are_vouched_for(state_, willing, damaged + moved);
   if (unanimous(state_, willing, damaged)) {
     const bool certain = is_founder(state_) || !nodes_to_hear(state_);
     if (!certain && (may_be_former_set() || waited < kWitnessesAfter)) return std::nullopt;
-  } else if (waited < kWitnessesAfter || !(witnessed(state_, state_.in_touch) || is_ordered ||
-                                           one_witness_suffices(state_, intact, epoch + 1, state_.in_touch))) {
+  } else if (waited < kWitnessesAfter ||
+             !(witnessed(state_, state_.in_touch) || disks_are_vouched_for(state_, willing, damaged))) {
     return std::nullopt;
   }
   // The node that was awaited calls all replicas at once, and they would split the vote.
@@ -223,8 +191,11 @@ std::optional<PreVoter::Plan> PreVoter::plan() {
   could_stand_since_ = could_since;
   if ((outranked || state_.synced < last.position) && state_.now.steady - could_since < kWitnessesAfter)
     return std::nullopt;
-  if (is_ordered) return Plan{{epoch_after_order(epoch, state_.now.wall), 0}, willing, true};
-  return Plan{.term = {epoch + 1, 0}, .voters = willing, .admission = admission};
+  uint32_t epoch = term.epoch;
+  for (const auto& [node, witness] : state_.in_touch) epoch = std::max(epoch, witness.epoch);
+  if (disks_are_vouched_for(state_, willing, damaged))
+    return Plan{{epoch_after_order(epoch, state_.now.wall), 0}, willing, true};
+  return Plan{{epoch + 1, 0}, willing};
 }
 
 PreVoter::Awaited PreVoter::awaited() const {
@@ -247,7 +218,6 @@ Candidate::Candidate(State& state, PreVoter::Plan plan, Duration patience)
     : state_(state),
       voters_expected_(plan.voters),
       ordered_(plan.ordered),
-      admission_(plan.admission),
       patience_(patience),
       began_(state.now.steady),
       close_at_(state.now.steady + kCloseVotersAfter),
@@ -257,7 +227,7 @@ Candidate::Candidate(State& state, PreVoter::Plan plan, Duration patience)
   state_.clock.begin_campaign(state_.replicas());
   state_.hard_state.vote = state_.incarnation;
   state_.save_hard_state();
-  voters_[state_.self] = {state_.incarnation, state_.hard_state.lost > state_.log.last(), state_.vouched, true};
+  voters_[state_.self] = {state_.incarnation, state_.hard_state.lost > state_.log.last(), true};
 }
 
 void Candidate::on_vote(const Address& from, Incarnation incarnation, const Vote& vote) {
@@ -266,7 +236,7 @@ void Candidate::on_vote(const Address& from, Incarnation incarnation, const Vote
   state_.clock.raise_floor(vote.time_floor);
   state_.clock.hear_voter(from, vote.time_reckoned, vote.time_floor);
   if (phase_ == Phase::kVotes) {
-    if (!vote.confirming) voters_.try_emplace(from, Voter{incarnation, vote.damaged, vote.vouched});
+    if (!vote.confirming) voters_.try_emplace(from, Voter{incarnation, vote.damaged});
   } else if (const auto voter = voters_.find(from); voter != voters_.end()) {
     voter->second.confirmed |=
         phase_ == Phase::kConfirmations && vote.confirming && voter->second.incarnation == incarnation;
@@ -289,12 +259,6 @@ void Candidate::on_testimony(const NodeStart& node, Stamp seen) {
   if (phase_ == Phase::kWitnesses) new_testimony_ |= testimony_.try_emplace(node, Witness{.seen = seen}).second;
 }
 
-bool Candidate::are_enough(const Witnesses& witnesses) const {
-  const size_t intact = std::ranges::count_if(
-      voters_, [&](const auto& voter) { return !voter.second.damaged && voter.second.vouched >= admission_; });
-  return witnessed(state_, witnesses) || one_witness_suffices(state_, intact, state_.term().epoch, witnesses);
-}
-
 void Candidate::enter(Phase phase) {
   phase_ = phase;
   ask_at_ = state_.now.steady;
@@ -305,13 +269,13 @@ void Candidate::flush() {
   if (!state_.hard_state_synced() && voters_.size() >= state_.majority()) give_up_at_ = now + patience_;
   // A late voter is left out only if the nodes can make up for it.
   if (phase_ == Phase::kVotes && recovering() && state_.hard_state_synced() && voters_.size() >= state_.majority() &&
-      (voters_.size() >= voters_expected_ || (now >= close_at_ && are_enough(state_.in_touch)))) {
+      (voters_.size() >= voters_expected_ || (now >= close_at_ && witnessed(state_, state_.in_touch)))) {
     const size_t damaged = std::ranges::count_if(voters_, [](const auto& voter) { return voter.second.damaged; });
     const bool suffice = unanimous(state_, voters_.size(), damaged) ||
                          (ordered_ && disks_are_vouched_for(state_, voters_.size(), damaged));
     enter(suffice ? Phase::kConfirmations : Phase::kWitnesses);
   }
-  if (std::exchange(new_testimony_, false) && are_enough(testimony_)) enter(Phase::kConfirmations);
+  if (std::exchange(new_testimony_, false) && witnessed(state_, testimony_)) enter(Phase::kConfirmations);
   if (now < ask_at_) return;
   ask_at_ = now + kAskAgainLatest;
   state_.effects.summon |= phase_ == Phase::kWitnesses;

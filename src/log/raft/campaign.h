@@ -1,6 +1,6 @@
 // How a replica without a leader gets one. It holds a pre-vote first, and stands only if it would win: in an ordinary
 // election if a trusted majority answers, and otherwise in a recovery, which needs every replica or else every data
-// node. One node is enough for a majority whose disks are known to be intact.
+// node.
 #pragma once
 
 #include <set>
@@ -21,10 +21,9 @@ class PreVoter {
 
   struct Plan {
     Term term;
-    size_t voters = 0;            // how many are expected
-    bool ordered = false;         // by an operator
-    Duration round_trip{};        // to the farthest voter, about
-    Stamp admission = kAnyStamp;  // which the memento of an intact voter reaches
+    size_t voters = 0;      // how many are expected
+    bool ordered = false;   // by an operator
+    Duration round_trip{};  // to the farthest voter, about
   };
   std::optional<Plan> plan();
   // A majority has gone on by an operator's order that this log lacks, and yet this log would win against theirs.
@@ -54,8 +53,7 @@ class PreVoter {
   };
 
   const Opinion* opinion_of(const Address& replica) const;
-  Stamp last_admission_of_others() const;  // than the processes that answer
-  bool may_be_former_set() const;          // once every replica has answered
+  bool may_be_former_set() const;  // once every replica has answered
 
   State& state_;
   bool has_lost_;
@@ -86,18 +84,15 @@ class Candidate {
   struct Voter {
     Incarnation incarnation = 0;
     bool damaged = false;
-    std::optional<Stamp> vouched;
     bool confirmed = false;
   };
 
   bool recovering() const { return state_.term().round == 0; }
-  bool are_enough(const Witnesses& witnesses) const;
   void enter(Phase phase);
 
   State& state_;
   size_t voters_expected_;
   bool ordered_;
-  Stamp admission_;
   Duration patience_;
   Instant began_;
   Instant close_at_;

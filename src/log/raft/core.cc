@@ -186,18 +186,14 @@ void Core::receive(const Address& from, Message message, Records records) {
   std::visit(Cases{
                  [](const PreVote&) {},
                  [&](Opinion& opinion) {
-                   opinion.sender = incarnation;
-                   // One that has restarted is on no roll yet.
-                   if (message.extra && !(replaced && opinion.trusted)) opinion.vouched = message.extra->vouched;
                    opinion.trusted &= !replaced;
-                   opinion.has_just_moved = message.extra && message.extra->has_just_moved.value_or(false);
+                   if (message.extra && !replaced) opinion.vouched = message.extra->vouched;
                    opinion.rebuilds = std::move(rebuilds);
                    if (pre_voter_) pre_voter_->on_opinion(from, opinion);
                    if (candidate_ && message.term == state_.term()) candidate_->on_vote_syncing(from);
                  },
                  [&](const VoteRequest& request) { on_vote_request(from, incarnation, request); },
-                 [&](Vote& vote) {
-                   if (message.extra) vote.vouched = message.extra->vouched;
+                 [&](const Vote& vote) {
                    if (leader_) state_.clock.hear_voter(from, vote.time_reckoned, vote.time_floor);
                    if (candidate_ && !replaced) candidate_->on_vote(from, incarnation, vote);
                  },

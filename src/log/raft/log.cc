@@ -13,10 +13,9 @@ bool is_one_of(const Control& control) {
   return (std::holds_alternative<Kinds>(control) || ...);
 }
 
-bool admits_replica(const Control& control, std::span<const Incarnation> except) {
-  if (const auto* rejoin = std::get_if<Rejoin>(&control)) return std::ranges::count(except, rejoin->incarnation) == 0;
+bool admits_replica(const Control& control) {
   const auto* lead = std::get_if<Lead>(&control);
-  return lead != nullptr && !lead->voters.empty();
+  return lead != nullptr ? !lead->voters.empty() : is_one_of<Rejoin>(control);
 }
 
 bool is_ordered_recovery(const Control& control) {
@@ -91,7 +90,7 @@ std::set<Address> Log::replicas_named() const {
   return named;
 }
 
-Position Log::last_control(Visitor<bool(const Control&)> wanted, Position otherwise) const {
+Position Log::last_control(bool (*wanted)(const Control&), Position otherwise) const {
   const auto last =
       std::find_if(controls_.rbegin(), controls_.rend(), [&](const auto& control) { return wanted(control.second); });
   return last == controls_.rend() ? otherwise : last->first;
@@ -101,10 +100,7 @@ Position Log::replicas_changed_at() const { return last_control(is_one_of<SetRep
 
 Position Log::recovery_ordered_at() const { return last_control(is_ordered_recovery, 0); }
 
-Stamp Log::replica_admitted_at(std::span<const Incarnation> except) const {
-  const auto admits = [&](const Control& control) { return admits_replica(control, except); };
-  return stamp_at(last_control(admits, base_.stamp.position));
-}
+Stamp Log::replica_admitted_at() const { return stamp_at(last_control(admits_replica, base_.stamp.position)); }
 
 Position Log::node_left_at() const { return last_control(is_one_of<Remove, Rebuild>, base_.stamp.position); }
 

@@ -40,7 +40,7 @@ class Log {
   Position replicas_changed_at() const;      // or 0, if not since the base
   Position recovery_ordered_at() const;      // likewise
   // Each is the last such entry, or the base if there was none since.
-  Stamp replica_admitted_at(std::span<const Incarnation> except = {}) const;
+  Stamp replica_admitted_at() const;
   Position node_left_at() const;
   // The members as of `shown`, and all that join later: those who must testify before a recovery.
   std::vector<NodeStart> witnesses_needed(Position shown) const;
@@ -64,7 +64,7 @@ class Log {
   void evict(size_t bytes_max, Position through) { tail_.shrink(bytes_max, through); }
 
  private:
-  Position last_control(Visitor<bool(const Control&)> wanted, Position otherwise) const;
+  Position last_control(bool (*wanted)(const Control&), Position otherwise) const;
   size_t replay(Membership& membership, Position after, Position through) const;
 
   Base base_;

@@ -16,8 +16,6 @@ struct Opinion {
   std::optional<Stamp> lost;
   std::optional<Stamp> vouched;  // it travels as an `Extra`
   std::vector<Stamp> rebuilds;   // likewise
-  bool has_just_moved = false;   // likewise
-  Incarnation sender = 0;        // from the message
   FIELDS(led, trusted, last, lost)
 };
 
@@ -32,7 +30,6 @@ struct Vote {
   bool damaged = false;  // it may have lost entries that the candidate lacks
   UnixMs time_floor = 0;
   UnixMs time_reckoned = 0;
-  std::optional<Stamp> vouched;  // it travels as an `Extra`
   FIELDS(confirming, damaged, time_floor, time_reckoned)
 };
 
@@ -92,10 +89,8 @@ struct Extra {
   Added<std::vector<Stamp>> rebuilds;  // of the sender's log, if it has any. Not for a replica before dialect 3
   Added<std::map<Address, Seat, std::less<>>> last_seats;  // of the base's membership. Likewise
   Added<Silences> silences;                                // with a leader's handover. Likewise
-  Added<bool> has_just_moved;  // another machine may still hold a memento for its address. Likewise
-  Added<Position> base;        // of the sender's log. Likewise
-  FIELDS(admitted, roll, removed, no_later_than, room, vouched, crew, rebuilds, last_seats, silences, has_just_moved,
-         base)
+  Added<Position> base;                                    // of the sender's log. Likewise
+  FIELDS(admitted, roll, removed, no_later_than, room, vouched, crew, rebuilds, last_seats, silences, base)
 };
 
 struct Message {

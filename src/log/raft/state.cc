@@ -111,12 +111,10 @@ void State::send(const Address& to, Message::Body body, Incarnation asker, Recor
     extra.rebuilds = log.latest().rebuilds;  // even none, since more follows
     extra.last_seats = rebase->base.membership.last_seats;
   }
-  if (std::holds_alternative<Handover>(body) || std::holds_alternative<Ack>(body) ||
-      (std::holds_alternative<Opinion>(body) && now.steady < recover_from)) {
+  if (std::holds_alternative<Handover>(body) || std::holds_alternative<Ack>(body)) {
     extra.rebuilds = log.latest().rebuilds;
     extra.last_seats.emplace();
     extra.silences = std::holds_alternative<Handover>(body) ? silences : Silences{};
-    extra.has_just_moved = now.steady < recover_from;
     extra.base = log.base().stamp.position;
   }
   effects.sends.push_back(

@@ -10,10 +10,10 @@ namespace lockstep::log {
 namespace {
 
 constexpr Duration kStrandedAfter = 200ms;
-constexpr Duration kRecoveryOrderLasts = kMementosExpireWithin;  // a voter may have to wait that out
-constexpr Duration kNodesRegisterWithin = 5s;                    // of there being a leader
-constexpr Duration kLearnerKeptFor = 10s;                        // after the last request to add it
-constexpr Duration kSparingFor = 5min;  // finding out whether it is still needed costs half a second of stalls
+constexpr Duration kRecoveryOrderLasts = 5s;
+constexpr Duration kNodesRegisterWithin = 5s;  // of there being a leader
+constexpr Duration kLearnerKeptFor = 10s;      // after the last request to add it
+constexpr Duration kSparingFor = 5min;         // finding out whether it is still needed costs half a second of stalls
 constexpr Duration kDiskHangsAfter = 3s;
 constexpr Duration kPauseMin = 1s;
 constexpr int kRestsPerCheck = 9;  // so that checking old entries takes a tenth of the disk's time

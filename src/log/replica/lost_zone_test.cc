@@ -196,7 +196,6 @@ TEST_P(LostZone, StatusNamesTheCommandThatEndsAWait) {
   world().run_for(with_node ? 10s : 1s);
   if (with_node) cluster().node_machine(other).power_off();
   replica(other).power_off();
-  cluster().lose_memento(other);
   replica(other).start();
   cluster().node_machine(other).start();
   ASSERT_FALSE(others_serve_within(world().between(2s, 12s)));
@@ -207,20 +206,7 @@ TEST_P(LostZone, StatusNamesTheCommandThatEndsAWait) {
   expect_all_to_serve_again();
 }
 
-TEST_P(LostZone, AReplicaMayRestartBeforeItsNodesAreDropped) {
-  spread(GetParam() % 4 == 0 ? 5 : 3, true);
-  lose(lost);
-  world().run_for(world().between(0s, 3s));
-  const size_t other = (lost + 1) % kZones;
-  replica(other).kill();
-  if (world().rng().chance(0.5)) cluster().node_machine(other).restart();
-  if (world().rng().chance(0.5)) world().run_for(world().between(0s, 3s));
-  replica(other).start();
-  EXPECT_TRUE(others_serve_within(15s)) << report();
-  expect_all_to_serve_again();
-}
-
-TEST_P(LostZone, ButNotOnAnOldDisk) {
+TEST_P(LostZone, NoReplicaGoesOnFromAnOldDiskBeforeItsNodesAreDropped) {
   spread(3, true);
   lose(lost);
   replica(lost + 1).kill();
@@ -266,10 +252,9 @@ TEST_P(LostZone, NorAfterAnotherMachineHasStoodInForIt) {
   EXPECT_FALSE(cluster().leader().has_value()) << report();
 }
 
-TEST_P(LostZone, KnownLimitARebootBeforeItsNodesAreDroppedNeedsAnOrder) {
+TEST_P(LostZone, KnownFaultARestartBeforeItsNodesAreDroppedNeedsAnOrder) {
   spread();
   lose(lost);
-  cluster().lose_memento((lost + 1) % kZones);
   replica(lost + 1).restart();
   EXPECT_KNOWN_FAULT(!others_serve_within(15s), "the replica cannot show that its disk has not gone back");
 }
@@ -287,7 +272,6 @@ TEST_P(LostZone, OneThatReturnsAfterAnOrderGivesUpWhatASnapshotLacked) {
   cut_off(sleeper);
   const bool by_order = world().rng().chance(0.5);
   world().run_for(by_order ? 1s : 8s);
-  if (by_order) cluster().lose_memento(restored);
   replica(restored).restart();
   world().run_for(5s);
   if (by_order) ASSERT_EQ(recover(), Status());
