@@ -360,10 +360,10 @@ Bytes Overview::json() const {
 Bytes Overview::text(size_t nodes_max) const {
   Bytes text;
   if (best_ != nullptr) {
-    text = fmt::format("cluster {:016x}, {}, term {}.{}\nlog     positions {} to {}, {} of {}\n", best_->cluster,
-                       leader_ != nullptr ? "led by " + leader_->address : "no leader", best_->term.epoch,
-                       best_->term.round, first_, commit_, rough_size(best_->log_bytes),
-                       rough_size(best_->retain_bytes));
+    text =
+        fmt::format("cluster {:016x}, {}, term {}.{}\nlog     positions {} to {}, {} of {}\n", best_->cluster,
+                    leader_ != nullptr ? "led by " + leader_->address : "no leader", best_->term.epoch,
+                    best_->term.round, first_, commit_, rough_size(best_->log_bytes), rough_size(best_->retain_bytes));
     if (room_)
       text += fmt::format("data    {} of {}\n", rough_size(room_->stored_bytes), rough_size(room_->limit_bytes));
     if (rates_) {
