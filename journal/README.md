@@ -248,6 +248,7 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [Errors repeated a secret that was given as a host, a number or a file](tools-repeat-values-that-they-refuse.md)
 - [An export that resumed one of 0.5.0 said that a sound library differed](export-condemns-a-rewritten-library.md)
 - [An export's last comparison took a large stream whole](export-dumps-a-large-stream.md)
+- [An export said "has every write" of a standby that had lost a library](export-overlooks-a-removal-in-a-standby.md)
 
 ### Client libraries and cluster mode
 
@@ -476,6 +477,7 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [A replica's directory passed its bound](log-passes-its-bound.md)
 - [`recover` asked for no evidence after a forced removal, and believed any refusal](recover-after-a-forced-removal.md)
 - [Many slow zones got a replica killed for memory](slow-zones-pass-a-replicas-memory.md)
+- [A replica that began late hid entries that the others had](short-replica-hides-the-log.md)
 
 ### Users and settings
 
@@ -601,6 +603,7 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [A node that stopped closed a slow pipeline between two packets](stop-closes-a-slow-pipeline.md)
 - [Waking a crowd of stream readers took uncharged memory](stream-readers-keep-too-many-states.md)
 - [A waiter under a watch got an error in an outage, and a second outage closed a transaction at once](watching-waiter-gets-an-error-in-an-outage.md)
+- [A large read starved beside writers that never read](large-read-starves-behind-the-spool.md)
 
 ### Copies, disks and catching up
 
@@ -748,3 +751,7 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [`TIME` ran ahead after 50,000 scripts in a millisecond of the log](time-outruns-a-standing-log.md)
 - [A half copy could keep writes that the second of two quick orders gave up](two-quick-orders-fool-a-half-copy.md)
 - [A write of about a second put two healthy nodes out of service](write-of-a-second-costs-leases.md)
+- [A crowd of cold `GET`s read one piece at a time](evicted-read-ahead.md)
+- [A long read waits behind a hundred that nobody reads: still open](long-read-behind-unread-ones.md)
+- [A rebuild during an upgrade ended running nodes of the older release](stand-in-ends-its-member.md)
+- [After a restore, `status` gave the advice for lost nodes](status-after-a-restore.md)

@@ -12,10 +12,12 @@ A lead comes from reading the code unless it says *seen*. Those marked *0.5.0* w
 - The state's time can be 50 ms past its entry's, and exports and `restore` by time compare the two.
 - The simulator moves only serving nodes, to fresh addresses, and its orders give up no writes.
 - A NAT may drop the idle link between two followers in silence. `rebuild` from an older program no longer raises the log's time. A proxy's refusal may pass for an ended node.
+- A paused replica may renew an expired memento from buffered beats. An address may change hands between pre-vote and vote. `recover` takes any new seat at the last removed address as evidence.
+- *Seen:* a sudden rise to a round trip of 0.3 s deposed the leader twice. With look-ups of 5 s, `status` and `backup` fail, and a full restart takes 39 s. Under a new leader with followers of 0.5.0, an outdated node of 0.4.0 kept joining and being dropped.
 
-**Not tried:** distant elections, `is_outvoted` with wrong clocks, damaged `crew` files since their fix, and all nodes away past the drop time and returning one by one.
+**Not tried:** distant elections, `is_outvoted` with wrong clocks, real partitions during a recovery, and a node's farewell across a real reboot.
 
-**Held:** nine runs of 3 minutes of restarts, wipes, moves, removals, replica swaps, `recover` and `rebuild` under load, five of them beside older releases. 70 orders that gave up writes, with the absent members returning in any order. Parallel removals, also with a full log. 112 faults of one machine's clocks, and 3.1 million scripts with `TIME`.
+**Held:** nine runs of 3 minutes of restarts, wipes, moves, removals, replica swaps, `recover` and `rebuild` under load, five of them beside older releases. 70 orders that gave up writes, with the absent members returning in any order. Parallel removals, also with a full log. 112 faults of one machine's clocks, and 3.1 million scripts with `TIME`. 516 bursts of faults with 134 recoveries and 517,000 writes. 182 damaged, missing or old files. 24 runs with all nodes away past the drop time, and returning one by one.
 
 ## Copies, disks and large jobs
 
@@ -28,10 +30,11 @@ A lead comes from reading the code unless it says *seen*. Those marked *0.5.0* w
 - Very slow replica disks, which may pass for hung.
 - *Seen:* clients that do not read cut a bystander's writes to a third, probably by holding spared snapshots. A cold node that sent chains of scripts beside a hot one gave many `LOADING`s, on overloaded cores.
 - *Seen:* four gaps in service of 2.0 to 2.4 s, where disk faults overlapped cuts.
+- A node that is killed for memory names no operation to `--skip`. `XADD` holds about five times its entry. The test of uncharged memory leaves out scans of keys, the server's own commands and Lua's libraries.
 
-**Not tried** on the fixes: failed syncs on a real disk, memory cgroups, network cuts, choosing after a real tie, kills in the size check, copies across `recover`, scans on snapshots, and faults of the overflow file.
+**Not tried** on the fixes: failed syncs on a real disk, torn sectors, kills in the size check, copies across `recover`, scans on snapshots, and `ONCE` with its share full.
 
-**Held:** 17 jobs with their work limits bisected beside 0.5.0 and 0.4.0. 142 trials of damage, old directories and kills in mid-copy. Following backups through lost replicas and upgrades. 9,483 writes with heavy jobs under 25 faults. On 0.5.0, 31,800 reads beside scripts that overflow to disk, and 41 odd Lua scripts.
+**Held:** 17 jobs with their work limits bisected beside 0.5.0 and 0.4.0. 142 trials of damage, old directories and kills in mid-copy. Following backups through lost replicas and upgrades. 9,483 writes with heavy jobs under 25 faults. On 0.5.0, 31,800 reads beside scripts that overflow to disk, and 41 odd Lua scripts. 1,640 operations with their work limits bisected, and 790,000 random commands with 62 fetches, beside 0.5.0 and 0.4.0. 11 faults of overflow files.
 
 ## Clients
 
@@ -47,10 +50,11 @@ A lead comes from reading the code unless it says *seen*. Those marked *0.5.0* w
 - *Seen:* a subscriber that sends no `PING` stays with a node that is cut off, and hears nothing until that ends. A close would move it, but in an outage of the log would lose it messages.
 - *Seen on 0.5.0:* `BITFIELD ... OVERFLOW FAIL` that only lengthens a string sends no invalidation, as in Valkey.
 - *Seen once each:* BullMQ ran 8 of 7,100 jobs twice under faults. For 2 s after a pause, a lightly loaded node said "overloaded", perhaps since `closable_at_` counts sweeps.
+- *Seen:* after a node's pause of 3 s, the rest of a slow pipeline got `CLUSTERDOWN` and not `NOTRUN`. Two busy RQ workers died in short outages. A subscriber that sends no `PING` stays, deaf, at a node that is cut off.
 
-**Not tried:** real partitions, distant nodes, growth of memory over a long run, and keys that ioredis misses in a scan around a failover. On the fixes: hiredis, redis-py after 4.3, reads among writes on busy client threads, and moves on the cluster port.
+**Not tried:** growth of memory over a long run, keys that ioredis misses in a scan around a failover, hiredis, asyncio in cluster mode, and probes in a cluster of mixed releases between regions.
 
-**Held:** 258,000 check-and-sets, scripts, resends and pops through both upgrades. Random connection commands on all ports, and a checker of caches, messages, groups and scans, under kills and pauses. On 0.5.0, 1.9 million pipelined commands against Valkey.
+**Held:** 258,000 check-and-sets, scripts, resends and pops through both upgrades. Random connection commands on all ports, and a checker of caches, messages, groups and scans, under kills and pauses. On 0.5.0, 1.9 million pipelined commands against Valkey. 44,000 check-and-sets under 56 partitions. 52,000 pipelines under 35 faults. Celery and RQ through 50 rolling restarts.
 
 These earlier sightings, which were never explained, **did not reproduce** on 0.5.0:
 
@@ -70,7 +74,8 @@ These earlier sightings, which were never explained, **did not reproduce** on 0.
 - *Seen once on 0.5.0:* `import --follow` left a stream with other delivery counts than the source's. 13,300 stream commands, compared one by one, did not show it again.
 - *Seen on 0.5.0:* with short deadlines on fields, an import differed from a Valkey 9.1.0 primary in 5 keys, as did the replica that it read from. `replica lead` beside replicas of 0.4.0 tries for 15 s, and says only "closed the connection".
 - *Seen:* `test_differential.py` with Valkey 9.1 as its reference fails the same 27 tests on both releases.
+- `CONFIG RESETSTAT` and then a killed rerun may hide an export's failed write.
 
-**Not tried:** power loss or failed syncs under a tool, a skewed clock on a target or source, old RDB encodings, a real Redis Cluster's shards, TLS, and faults during `init` and `up`. On the fixes: the Python wrapper, and a node's `--skip`.
+**Not tried:** power loss under a tool, old RDB encodings, the chart's probes and its hook for leaving, and a node's `--skip` since its fixes.
 
-**Held:** random commands and large effects exported to Valkey and to a standby under kills. Four failovers and failbacks. Resuming 0.5.0's export. An unrelated `--skip` before 30,000 random commands. On 0.5.0, interrupted backups, ten rotations of the secret on one machine, and 200,000 random commands beside 0.4.0.
+**Held:** random commands and large effects exported to Valkey and to a standby under kills. Four failovers and failbacks. Resuming 0.5.0's export. An unrelated `--skip` before 30,000 random commands. On 0.5.0, interrupted backups, ten rotations of the secret on one machine, and 200,000 random commands beside 0.4.0. 313 kills, I/O errors and full disks under the tools. A real Valkey Cluster's shards, TLS, and 101 faults during `init` and `up`. 12 rolling upgrades with faults.
