@@ -14,6 +14,6 @@ Found by: the review of release 0.3.0 (by models). It was [left open](once-ids-o
 | Letting ids use all free capacity | The writer could then fill the whole cluster for good |
 | A quota for each user from the start | It would cut what the one program of most clusters may use |
 
-**What stays.** Clients without a password, or with one user, are all one. Over twenty users that each take their whole reserve leave known ids no room to grow.
+**What stays.** Clients without a password, or with one user, are all one. There is room for [about ten whole reserves](once-reserves-stop-known-ids.md).
 
 **Tests.** `OnceShares.AUserThatUsesUpTheRoomForIdsLeavesSomeToEachOther`. `test_a_new_once_id_has_room_in_an_emptied_cluster` is still expected to fail.

@@ -24,7 +24,8 @@ void keep_to(Share share, Context& context) {
 }
 
 // Once the share for new ids is used up, each user may still make a few, so that no one of them shuts out the others.
-// They come out of the room that is kept for known ids to grow, of which one user can take about a twentieth.
+// They come out of the room that is kept for known ids to grow, of which one user can take about a twentieth, and
+// all together half.
 class Reserve {
  public:
   static bool is_needed(const std::optional<Once::User>& user, Context& context) {
@@ -33,7 +34,7 @@ class Reserve {
   }
 
   Reserve(const Once::User& user, Context& context)
-      : ids_max_(context.txn.size(context.catalog.since2.once.ids).records / kIdsPerReservedId),
+      : ids_max_(ids_max_in(context)),
         count_(context.txn.find(context.catalog.since2.once.ids, fmt::format("reserve:{:016x}", user.name))) {}
 
   bool has_room() const { return taken() < ids_max_; }
@@ -41,6 +42,13 @@ class Reserve {
 
  private:
   static constexpr uint64_t kIdsPerReservedId = 64;
+
+  static uint64_t ids_max_in(Context& context) {
+    const cache::SpaceSize size = context.txn.size(context.catalog.since2.once.ids);
+    const keyspace::Capacity share = context.catalog.capacity.share(Share::kOnceIds);
+    const keyspace::Capacity room{share.stored_bytes / 8 * 7, share.index_bytes / 8 * 7};
+    return room.holds(size) ? size.records / kIdsPerReservedId : 0;
+  }
 
   uint64_t taken() const { return deserialize<uint64_t>(count_.value()).value_or(0); }
 

@@ -53,6 +53,18 @@ TEST_P(OnceShares, AUserThatUsesUpTheRoomForIdsLeavesSomeToEachOther) {
   EXPECT_EQ(once("1:0", 2, "INCR key"), "2");
 }
 
+TEST_P(OnceShares, TheReservesOfManyUsersLeaveKnownIdsRoomToGrow) {
+  redis.catalog.behaviour = 5;
+  redis.catalog.capacity.stored_bytes = 4 * kCapacityBytes;
+  for (uint64_t name = 1; name <= 30; ++name) {
+    user = {name, true};
+    for (int id = 0; once(fmt::format("{}:{}", name, id), 1, "SET key 1") == "OK";) ++id;
+  }
+  user = {1, true};
+  for (int id = 0; id < 50; ++id)
+    ASSERT_EQ(once(fmt::format("1:{}", id), 2, "INCRBY key 1000000"), std::to_string(((id + 1) * 1'000'000) + 1));
+}
+
 TEST_P(OnceTest, ARepeatHasNoEffectAndGetsTheFirstReply) {
   EXPECT_EQ(once("a", 1, "INCR n"), "1");
   EXPECT_EQ(once("b", 1, "INCR n"), "2");
