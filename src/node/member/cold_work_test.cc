@@ -94,6 +94,26 @@ TEST_F(ColdWork, AScriptOnManyColdKeysHoldsUpNobodyAndRunsOnce) {
   EXPECT_LT(longest_write, 200ms);
 }
 
+TEST_F(ColdWork, SoDoesOneUnderTheWatchOfAnAbsentKeyAfterManyOthersWereDeleted) {
+  fill_and_go_cold();
+  sim::Connection watcher(cluster, verdict, 0, server::Port::kStrict);
+  watcher.send({"WATCH", "absent"});
+  world.run_for(100ms);
+  for (int round = 0; round < 20; ++round) {
+    ask({"EVAL", "for i = 1, 3000 do redis.call('SET', ARGV[1] .. i, 1) redis.call('DEL', ARGV[1] .. i) end", "0",
+         fmt::format("gone{}:", round)});
+  }
+  for (sim::Member& member : cluster.nodes()) member.machine.disk().timing().read = {5ms, 5ms};
+  longest_write = 0us;
+  watcher.send({"MULTI"});
+  watcher.send({kAddUp[0], kAddUp[1], "0", "600"});
+  watcher.send({"EXEC"},
+               [](const sim::Answer& answer) { EXPECT_TRUE(answer.is(resp::Type::kArray)) << answer.value.text; });
+  ASSERT_TRUE(world.run_until([&] { return watcher.idle(); }, 10s));
+  EXPECT_EQ(ask({"GET", "k599"}), "2");
+  EXPECT_LT(longest_write, 200ms);
+}
+
 TEST_F(ColdWork, AChainOfColdKeysDelaysOnlyItsOwnClient) {
   constexpr int kLinks = 3000;
   ask({"EVAL", "for i = 1, ARGV[1] - 1 do redis.call('SET', 'link' .. i, 'link' .. i + 1) end", "0",

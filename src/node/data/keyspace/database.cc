@@ -369,6 +369,8 @@ bool Database::changed_since(View key, Version version, UnixMs time) {
   if (header.deadline != kNoDeadline && !header.expired(time)) return true;
   context_->met_removals = true;
   if (catalog.upheavals[index_].unlisted_removal > version) return true;
+  // A dry run does not see the watch table, which may overrule the guess. So it must find what the operation needs.
+  if (context_->dry && catalog.behaviour >= 5) return false;
   const WatchedRemovals* watched = context_->watched_removals;
   const std::optional<bool> known = watched != nullptr ? watched->any_since(index_, key, version, time) : std::nullopt;
   return known ? *known : catalog.removals.any_since(index_, key, version, time);
