@@ -1,11 +1,13 @@
-# A copy that was both disputed and damaged never took the chosen one
+# A copy that is both disputed and damaged does not take the chosen one
 
-Found by: a review of the fix for [disputed directories](disputed-directory-revives-a-tie.md) (a model).
+Found by: a review of the fix for [disputed directories](disputed-directory-revives-a-tie.md) (a model). Still open.
 
 **How it showed.** In a simulated cluster, a disputed node with a damaged manifest stayed out of service after another copy had been chosen.
 
-**Cause.** It learnt of a choice only by applying the log, which takes a copy.
+**Cause.** It learns of a choice only by applying the log, which takes a copy.
 
-**Fix.** It asks its peers, like any node without a copy, and the halted phase is gone. A disputed node gives nothing, so an offer that reaches the log's end shows that the tie is over. Until most nodes serve, it keeps its own files until the new copy is whole, and it never goes by the log.
+**Tried, and undone.** It asked its peers like any node without a copy, on the belief that an offer shows that the tie is over. A tester (a model) showed on real processes that it does not: a peer that starts on a directory from before the tie [goes on with its own copy](early-copy-serves-beside-an-unread-one.md) and offers it. The disputed node, whose files were intact after 2 s of read errors, gave up the only right copy for that. An outage that an operator can end is the smaller fault.
 
-**Test.** `TwoNodes.SoDoesOneWhoseDisputedCopyIsDamaged`, seen to fail. `RecoveryTest.ADisputedCopyIsNeverReplaced` held the old rule, and became `ADisputedCopyGivesWayOnlyToOneThatAPeerOffers`.
+**Not tried.** Reopening files that prove to be intact, or reading the log for a choice without a copy.
+
+**Tests.** `TwoNodes.KnownFaultOneWhoseDisputedCopyIsDamagedDoesNotTakeTheChosenOne` is expected to fail. `RecoveryTest.ADisputedCopyIsNeverReplaced` and `TwoNodes.ADisputedCopyThatCannotBeReadIsNotReplacedByOneThatNobodyChose` hold the rule.

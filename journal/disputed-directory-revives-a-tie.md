@@ -10,6 +10,6 @@ Found by: a tester of disk faults (a model), on real processes.
 
 **Rejected.** Staying disputed on disk until the fetch ends: a crash in the middle would leave an unfinished copy that may not be replaced.
 
-**Left.** A disputed copy that is also damaged reads no log, so it did not learn of the choice. That was [mended later](damaged-disputed-copy-stays-halted.md).
+**Left.** A disputed copy that is also damaged reads no log, so it does not learn of the choice. A [fix was undone](damaged-disputed-copy-stays-halted.md).
 
 **Test.** `TwoNodes.SoDoesOneWithItsDisputedCopyWhetherOrNotTheLogStillHasTheChoice`.

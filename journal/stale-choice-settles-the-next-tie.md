@@ -6,12 +6,12 @@ Found by: a tester of disks (a model), once, on real processes.
 
 **Cause.** A chosen node trusted the log up to its joining, whatever that showed, and the file does not say which tie it is for.
 
-**Fix.** A chosen node that meets another's choice in the log takes that for its own, and logs none. A tie after that place is news to it as to any node: it removes the file and waits for a peer.
+**Fix.** A chosen node that meets another's choice in the log notes where, and [still logs its own](second-choice-is-not-logged.md) once it has caught up. A tie after that place is news to it as to any node: it removes the file and waits for a peer.
 
 **Not taken.** Yielding to the first logged choice: every copy of the directory but one would then fetch all its data again. Naming the tie in the file: the operator would have to find and type a position.
 
 **Left.** A node that is killed between its checkpoint past the first choice and the removal of the file is armed again. Two different copies that are both marked as chosen tie again, as before.
 
-**Cost.** To choose on purpose a directory from before an earlier choice, the file has to be made a second time.
+**Cost.** To choose on purpose a directory from before an earlier choice and a further tie, the file has to be made a second time.
 
 **Tests.** `TwoNodes.ASpareCopyOfAChosenDirectoryDoesNotSettleTheNextTie`, seen to fail. `ThreeNodes.CopiesOfAChosenDirectoryServeWithoutAFetchInWhateverOrderTheyStart` holds what must stay.

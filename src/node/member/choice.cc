@@ -3,8 +3,8 @@
 // A chosen node logs that before it serves. One that meets such a choice, or a tie, in what was logged before it joined
 // copies a peer. It makes no checkpoint past that place, so it meets it again after any restart.
 //
-// A choice settles one tie. Copies of the chosen directory take the first one's word for their own, so one that starts
-// only after a further tie meets that like any other node.
+// A choice settles one tie: a chosen node that meets another's choice, and then a further tie, meets that like any
+// other node. Otherwise it still logs its own, since the other may have been of a different copy.
 #include "common/base/logging.h"
 #include "node/member/node.h"
 #include "node/storage/store/inspect.h"
@@ -37,7 +37,6 @@ void Node::on_choice(bool own) {
     recovery_.on_tie_lost();
   } else if (recovery_.is_chosen()) {
     recovery_.on_choice_logged(position);
-    choice_logged_at_ = choice_logged_at_.value_or(position);
   } else if (recovery_.is_news_of_divergence(position)) {
     await_chosen_copy();
   }

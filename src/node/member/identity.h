@@ -24,7 +24,7 @@ struct Identity {
     kDoubted,     // by the node's own check. Releases up to 0.3.0 also write this for kOutvoted
     kUnreadable,  // a checksum failed, or the disk gave an error
     kOutvoted,    // in an audit
-    kDisputed,    // an audit ended in a tie, so this may be the only right copy. It stays, unserved, until a choice
+    kDisputed,    // an audit ended in a tie, so this may be the only right copy. It is neither served nor replaced
   };
 
   uint32_t format = kFormat;

@@ -16,9 +16,7 @@ Recovery::Recovery(io::Loop& loop, Driver& driver)
       })) {}
 
 // Whether the cluster might still need the copy that is being replaced. A vote or a trim has shown that it does not.
-bool Recovery::may_be_needed() const {
-  return is_disputed() || ((doubts_own_copy() || attempt_.outgrown) && health_ != Health::kOutvoted);
-}
+bool Recovery::may_be_needed() const { return (doubts_own_copy() || attempt_.outgrown) && health_ < Health::kOutvoted; }
 
 bool Recovery::must_keep_own_copy() const {
   return attempt_.keeps_own_copy || (may_be_needed() && !attempt_.others_are_enough);
@@ -137,7 +135,6 @@ void Recovery::on_fetch_result(Seeker::Result result) {
   if (result == kStoreDamaged) return distrust(Health::kUnreadable);
   if (result == kNoRoomForBoth) return schedule(attempt_.is_optional ? Step::kResumeReplay : Step::kAwaitOthers);
   if (result == kNoRoom) return schedule(attempt_.keeps_own_copy ? Step::kResumeReplay : Step::kEmptyStore);
-  if (result == kNoDonor && is_disputed()) return;  // none offers until an operator has chosen
   if (result == kNoDonor && attempt_.outgrown && attempt_.another_serves) return;  // it is busy, and will offer later
   if (result == kTooLarge || attempt_.outgrown) return driver_.on_too_large();
   if (attempt_.is_optional) return schedule(Step::kResumeReplay);
@@ -159,9 +156,12 @@ void Recovery::on_no_other_copy(bool own_is_intact) {
   if (!doubts_own_copy() || phase_ != Phase::kFetching || has_step_due()) return;
   trusts_log_through_ = joined_at_;
   chosen_at_.reset();
-  // The whole log is better than a doubted copy, and gives the same as one that has only met a tie.
-  if (!log_is_trimmed_ && (!own_is_intact || !attempt_.awaits_chosen_copy)) return schedule(Step::kTryLog);
+  // The whole log is better than a doubted copy, and gives the same as one that has only met a tie. One that has only
+  // failed a read may have been chosen over the log's. If it fails again, though, what its files hold may be at fault.
+  const bool is_preferred = attempt_.awaits_chosen_copy || (health_ == Health::kUnreadable && !has_taken_copy_back_);
+  if (!log_is_trimmed_ && !(own_is_intact && is_preferred)) return schedule(Step::kTryLog);
   if (!own_is_intact) return;
+  has_taken_copy_back_ = true;
   log_warning("no member has a sound copy, and this node's files are intact, so it goes on with its own");
   driver_.stop_fetch();
   driver_.discard_tail();
@@ -226,9 +226,9 @@ void Recovery::replace_copy() {
   driver_.stop_fetch();
   driver_.discard_tail();
   if (phase_ == Phase::kJoining) return;  // `follow` leads here again once the node has joined
-  phase_ = Phase::kAwaitingBarrier;
+  phase_ = is_disputed() ? Phase::kHalted : Phase::kAwaitingBarrier;
   driver_.pause_log();
-  driver_.ask_where_log_ends();
+  if (phase_ == Phase::kAwaitingBarrier) driver_.ask_where_log_ends();
 }
 
 // Keeps the files that are intact, so that the fetch has little to move.
@@ -277,7 +277,7 @@ void Recovery::install() {
   phase_ = Phase::kInstalling;
   trimmed_while_installing_.reset();
   attempt_ = {};
-  const bool repaired = std::exchange(damaged_, false) || is_disputed();
+  const bool repaired = std::exchange(damaged_, false);
   if (repaired || chosen_) set_health(Health::kSound);
   driver_.open_copy([this, repaired] { finish_install(repaired); });
 }

@@ -7,7 +7,7 @@
 //
 //   from              when                                                    to
 //   kJoining          the log has admitted the node                           kFollowing
-//   any but kJoining  the copy must be replaced                               kAwaitingBarrier
+//   any but kJoining  the copy must be replaced                               kAwaitingBarrier, or kHalted after a tie
 //   kAwaitingBarrier  the log has said where it ends                          kFetching
 //   kFetching         the peer's checkpoint is whole                          kInstalling
 //   kFetching         a peer offers, but damaged or old files are in the way  kClearing, and then kAwaitingBarrier
@@ -42,6 +42,7 @@ class Recovery {
     kTryingLog,        // it asks for the log's first entry
     kClearing,         // it deletes files of its store
     kInstalling,       // it opens the new copy
+    kHalted,           // its copy can be neither used nor replaced, until an operator chooses one
   };
 
   class Driver {
@@ -118,7 +119,7 @@ class Recovery {
   bool is_news_of_divergence(Position position) const;
   bool is_news_of_tie(Position position) const;
   void on_divergence();
-  void on_choice_logged(Position position);  // by another node, which has a copy of the same directory
+  void on_choice_logged(Position position);  // by another node
   bool gives_up_replay();                    // call often. True if the copy is to be replaced for that reason
 
   // What becomes of the fetch and the tail.
@@ -187,8 +188,9 @@ class Recovery {
   bool damaged_ = false;
   std::optional<uint64_t> suspect_table_;
   std::optional<Instant> salvaged_at_;
+  bool has_taken_copy_back_ = false;
   bool chosen_ = false;
-  std::optional<Position> chosen_at_;  // where the log has that choice. It does not settle a later tie
+  std::optional<Position> chosen_at_;  // of another node. This one's does not settle a later tie
 
   Position joined_at_ = 0;
   Position trusts_log_through_ = 0;  // whatever it shows of the members' copies

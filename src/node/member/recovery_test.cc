@@ -180,6 +180,19 @@ TEST_F(RecoveryTest, ADoubtedOneIsErasedForTheLogOnlyIfNoMemberCanHaveACopy) {
   EXPECT_EQ(actions(), "read from start");
 }
 
+TEST_F(RecoveryTest, AnUnreadableOneThatProvesIntactIsTakenBackOnceBeforeTheLogIsTried) {
+  start(kUnreadable);
+  begin_fetch();
+  EXPECT_EQ(after(kNoDonor), "check own copy");
+  recovery.on_no_other_copy(true);
+  EXPECT_EQ(actions(), "save, open");
+  after_disk();
+  recovery.on_wrong_copy(kUnreadable, std::nullopt);
+  begin_fetch();
+  recovery.on_no_other_copy(true);
+  EXPECT_EQ(actions(), "read from start");
+}
+
 TEST_F(RecoveryTest, WithNothingElseADoubtedCopyIsTakenBackIfItIsIntact) {
   start(kDoubted);
   recovery.on_trimmed(50);
@@ -199,16 +212,14 @@ TEST_F(RecoveryTest, AnOutvotedCopyIsNeverTakenBack) {
   EXPECT_EQ(after(kNoDonor), "");
 }
 
-TEST_F(RecoveryTest, ADisputedCopyGivesWayOnlyToOneThatAPeerOffers) {
+TEST_F(RecoveryTest, ADisputedCopyIsNeverReplaced) {
   EXPECT_EQ(start(kDisputed), "follow");
   recovery.on_wrong_copy(kUnreadable, 7);
-  EXPECT_EQ(actions(), "save, close, pause, barrier");
-  begin_fetch();
-  EXPECT_EQ(after(kNoDonor), "");
-  EXPECT_TRUE(recovery.must_keep_own_copy());
+  EXPECT_EQ(actions(), "save, close, pause");
+  recovery.on_barrier(200);
+  EXPECT_EQ(actions(), "");
+  EXPECT_EQ(recovery.phase(), kHalted);
   EXPECT_EQ(recovery.health(), kDisputed);
-  EXPECT_EQ(after(kInstalled), "save, open");
-  EXPECT_EQ(recovery.health(), kSound);
 }
 
 TEST_F(RecoveryTest, TheStoreIsEmptiedForRoomOnlyOnce) {
