@@ -81,9 +81,8 @@ void Backfill::on_reply(ServiceCall& call, FromService reply, Slice bulk) {
     return;
   }
   if (from_ < history->first) {
-    // Another replica may retain more, so all are asked in turn. The turns begin only after the first failure.
-    const bool has_come_round = failures_ > 0 && !trimmed_.emplace(call.replica()).second;
-    if (!has_come_round && trimmed_.size() < self_.replicas.size()) return try_another();
+    // Another replica may retain more, so all are asked in turn. A member has no need of that: it can copy a node.
+    if (!self_.joined() && trimmed_.emplace(call.replica()).second) return try_another();
     from_ = 0;
     return listener_.on_gone(*history);
   }

@@ -222,9 +222,7 @@ void Core::receive(const Address& from, Message message, Records records) {
                    ack.trusted &= !replaced;
                    if (leader_) state_.log.recall_rebuilds(rebuilds, ack.stored);
                    if (leader_) leader_->on_ack(from, incarnation, ack);
-                   if (leader_ && message.extra)
-                     leader_->on_disk(from, message.extra->room.value_or(UINT64_MAX),
-                                      message.extra->base.value_or(UINT64_MAX));
+                   if (leader_ && message.extra) leader_->on_room(from, message.extra->room.value_or(UINT64_MAX));
                  },
                  [&](const Handover&) {
                    if (leader_) leader_->on_complaint(from);

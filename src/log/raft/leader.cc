@@ -117,11 +117,9 @@ uint64_t Leader::room_of_majority() const {
   return reached_by_majority(state_.room, [&](const Peer& peer) { return peer.streaming ? peer.room : least_room(); });
 }
 
-void Leader::on_disk(const Address& from, uint64_t room, Position base) {
-  if (Peer* peer = find(from)) std::tie(peer->room, peer->base) = std::pair(room, base);
+void Leader::on_room(const Address& from, uint64_t bytes) {
+  if (Peer* peer = find(from)) peer->room = bytes;
 }
-
-void Leader::let_begin_after(const Address& peer, Position trimmable) { find(peer)->begins_after = trimmable; }
 
 void Leader::time_majority() {
   const uint64_t answered = reached_by_majority(round_, [](const Peer& peer) { return peer.last_ack.round; });
@@ -230,7 +228,7 @@ void Leader::on_ack(const Address& from, Incarnation incarnation, const Ack& ack
   const Position last = state_.log.last().position;
   if (peer == nullptr || ack.stored > last) return;
   const bool reborn = std::exchange(peer->incarnation, incarnation) != incarnation;
-  if (reborn) peer->stored = peer->counted = peer->begins_after = 0;
+  if (reborn) peer->stored = peer->counted = 0;
   if (reborn || ack.round > peer->last_ack.round) time_answer(*peer, ack.round);
   // A follower repeats itself when it hears nothing, so that is no sign of a quorum.
   if (reborn || ack != peer->last_ack) {
@@ -307,10 +305,9 @@ void Leader::stream(Peer& peer) {
   const Position order = peer.last_ack.forgets_orders ? log.recovery_ordered_at() : 0;
   while (peer.streaming && !peer.loading && peer.next <= last && peer.in_flight_bytes < kInFlightBytesMax &&
          peer.in_flight.size() < kInFlightAppendsMax) {
-    if (const Position base = std::max({log.base().stamp.position, order, peer.begins_after}); peer.next <= base) {
-      // A successor may have more to give.
-      if (order > std::max(state_.trimmable, checkpointed_) || handing_over()) return;
-      state_.send(peer.address, Rebase{base == log.base().stamp.position ? log.base() : log.base_at(base)});
+    if (const Position base = std::max(log.base().stamp.position, order); peer.next <= base) {
+      if (order > std::max(state_.trimmable, checkpointed_)) return;
+      state_.send(peer.address, Rebase{order == 0 ? log.base() : log.base_at(order)});
       probe(peer, base + 1);
     } else if (log.tail().has(peer.next)) {
       send_records(peer, log.tail().range(peer.next, last, kAppendBytes));

@@ -28,8 +28,6 @@ class Leader {
     Instant heard;
     Ack last_ack;
     uint64_t room = UINT64_MAX;
-    Position base = UINT64_MAX;  // of its log, if it says
-    Position begins_after = 0;   // it is spared the entries up to here
     Stalls stalls;
     Instant complains_until;
     Position next = 0;
@@ -55,7 +53,6 @@ class Leader {
   Position stored_everywhere() const;
   // By enough data nodes that one replica can do without the entries, even if they are not known to be trimmable.
   void set_checkpointed(Position position) { checkpointed_ = position; }
-  void let_begin_after(const Address& peer, Position trimmable);
   // For entries on the replicas' disks, as far as any has been full.
   uint64_t least_room() const;
   uint64_t room_of_majority() const;
@@ -80,7 +77,7 @@ class Leader {
   bool followers_are_far() const;
 
   void on_ack(const Address& from, Incarnation incarnation, const Ack& ack);
-  void on_disk(const Address& from, uint64_t room, Position base);
+  void on_room(const Address& from, uint64_t bytes);
   void on_complaint(const Address& from);
   void on_heard(const Address& from);
   void on_disconnected(const Address& from);

@@ -89,8 +89,7 @@ struct Extra {
   Added<std::vector<Stamp>> rebuilds;  // of the sender's log, if it has any. Not for a replica before dialect 3
   Added<std::map<Address, Seat, std::less<>>> last_seats;  // of the base's membership. Likewise
   Added<Silences> silences;                                // with a leader's handover. Likewise
-  Added<Position> base;                                    // of the sender's log. Likewise
-  FIELDS(admitted, roll, removed, no_later_than, room, vouched, crew, rebuilds, last_seats, silences, base)
+  FIELDS(admitted, roll, removed, no_later_than, room, vouched, crew, rebuilds, last_seats, silences)
 };
 
 struct Message {

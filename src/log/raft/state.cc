@@ -111,11 +111,10 @@ void State::send(const Address& to, Message::Body body, Incarnation asker, Recor
     extra.rebuilds = log.latest().rebuilds;  // even none, since more follows
     extra.last_seats = rebase->base.membership.last_seats;
   }
-  if (std::holds_alternative<Handover>(body) || std::holds_alternative<Ack>(body)) {
+  if (std::holds_alternative<Handover>(body)) {
     extra.rebuilds = log.latest().rebuilds;
     extra.last_seats.emplace();
-    extra.silences = std::holds_alternative<Handover>(body) ? silences : Silences{};
-    extra.base = log.base().stamp.position;
+    extra.silences = silences;
   }
   effects.sends.push_back(
       {to, {term(), incarnation, asker, now.wall, std::move(body), std::move(extra)}, std::move(records)});

@@ -162,16 +162,6 @@ const Standing* leader_in(const Survey& survey) {
   return past >= raft::majority_of(leader->replicas.size()) ? nullptr : leader;
 }
 
-const Standing& longest_log(const Standing& leader, const Survey& survey) {
-  const Standing* longest = &leader;
-  for (const auto& [address, standing] : survey) {
-    if (!standing.ok()) continue;
-    const bool follows = standing->cluster == leader.cluster && standing->term == leader.term && standing->trusted;
-    if (follows && standing->first < longest->first && standing->last.position >= leader.first) longest = &*standing;
-  }
-  return *longest;
-}
-
 bool is_followed(const Standing& leader, const Survey& survey) {
   const size_t in_its_term = std::ranges::count_if(leader.replicas, [&](const raft::Address& replica) {
     return std::ranges::any_of(survey, [&](const auto& answer) {

@@ -16,8 +16,6 @@ using Survey = std::vector<std::pair<raft::Address, Result<Standing>>>;
 const Standing* leader_in(const Survey& survey);
 // By a majority that is still in its term. Otherwise it may have been deposed without knowing.
 bool is_followed(const Standing& leader, const Survey& survey);
-// Of the leader and those that follow it, the one whose log begins first.
-const Standing& longest_log(const Standing& leader, const Survey& survey);
 Status lack_of_leader(const Survey& survey);          // what to say if there is none
 bool is_of_stranger(const Result<Standing>& answer);  // see `Admin::beware_of_strangers`
 

@@ -1,5 +1,4 @@
 // Stories of replicas whose disks hang, fill up, or have blocks that cannot be read.
-#include "log/replica/overview.h"
 #include "log/replica/scan.h"
 #include "testing/known_fault.h"
 #include "testing/log_story.h"
@@ -229,7 +228,7 @@ TEST_P(Disks, SoDoesOneWhoseTrimmingHangs) {
 }
 
 // The retained log stands for the default's 2 GB, and the disk is as much slower than one of 400 MB a second.
-TEST_P(Disks, KnownFaultAnEmptyOneOnAVerySlowDiskVotesLate) {
+TEST_P(Disks, KnownFaultAnEmptyOneVotesOnlyOnceItHasAllThatIsRetained) {
   begin({.retain_bytes = 64 * kMiB});
   write_megabytes(60);
   const size_t emptied = leader() + 1;
@@ -239,64 +238,20 @@ TEST_P(Disks, KnownFaultAnEmptyOneOnAVerySlowDiskVotesLate) {
   replica(emptied).start();
   const bool in_time = trusted_within(emptied, 2s);
   ASSERT_TRUE(trusted_within(emptied, 1min));
-  EXPECT_KNOWN_FAULT(!in_time, "it stores a first window, and then a new base, which takes many syncs");
+  EXPECT_KNOWN_FAULT(!in_time, "the time grows with the retained log, however small the data");
 }
 
-TEST_P(Disks, AnEmptyOneVotesSoonAndAMajorityKeepsTheOlderEntries) {
+TEST_P(Disks, ReplicasThatAreEmptiedInTurnKeepTheWholeLog) {
   begin({.retain_bytes = 256 * kMiB});
   write_megabytes(100);
-  for (size_t i = 0; i < 3; ++i) {
-    const size_t emptied = (i + GetParam()) % 3;
+  for (size_t emptied = 0; emptied < 3; ++emptied) {
     replica(emptied).kill();
     replica(emptied).disk().wipe();
     replica(emptied).disk().timing().sync = {70ms, 70ms};
     replica(emptied).start();
-    ASSERT_TRUE(trusted_within(emptied, i == 0 ? 2s : 15s));
-    ASSERT_EQ(cluster().command(MoveLeader{cluster().addresses()[GetParam() % 3]}), Status());
-    size_t whole = 0;
-    for (size_t each = 0; each < 3; ++each) whole += cluster().standing(each)->first == 1 ? 1 : 0;
-    EXPECT_EQ(whole, 2);
+    ASSERT_TRUE(trusted_within(emptied, 15s));
+    EXPECT_EQ(cluster().standing(emptied)->first, 1);
   }
-  EXPECT_TRUE(cluster().settles_within(2s));
-}
-
-TEST_P(Disks, TheOlderEntriesAreFoundBesideOneThatBeganLate) {
-  begin({.retain_bytes = 256 * kMiB});
-  write_megabytes(100);
-  const size_t late = (leader() + 1) % 3;
-  replica(late).kill();
-  replica(late).disk().wipe();
-  replica(late).disk().timing().sync = {70ms, 70ms};
-  replica(late).start();
-  ASSERT_TRUE(trusted_within(late, 2s));
-  ASSERT_GT(cluster().standing(late)->first, 1);
-  const uint64_t copies = cluster().ledger().snapshots;
-  for (int start = 0; start < 12; ++start) {
-    sim::Machine& machine = cluster().node_machine(0);
-    machine.kill();
-    machine.disk().wipe();
-    machine.start();
-    ASSERT_TRUE(cluster().poll_until([&] { return cluster().node(0)->applied() > 0; }, 5s));
-  }
-  EXPECT_EQ(cluster().ledger().snapshots, copies);
-  replica(late).disk().timing().sync = {1ms, 1ms};
-  ASSERT_EQ(cluster().command(MoveLeader{cluster().addresses()[late]}), Status());
-  EXPECT_THAT(Overview(cluster().survey()).json(), HasSubstr(R"("first":1,)"));
-}
-
-TEST_P(Disks, KnownFaultASecondEmptyOneCopiesAllThatIsRetained) {
-  begin({.retain_bytes = 256 * kMiB});
-  write_megabytes(100);
-  bool in_time = true;
-  for (const size_t emptied : {leader() + 1, leader() + 2}) {
-    ASSERT_TRUE(in_time);
-    replica(emptied).kill();
-    replica(emptied).disk().wipe();
-    replica(emptied).disk().timing().sync = {70ms, 70ms};
-    replica(emptied).start();
-    in_time = trusted_within(emptied, 2s);
-  }
-  EXPECT_KNOWN_FAULT(!in_time, "only one replica would be left with the older entries");
 }
 
 TEST_P(Disks, DamageThatAStartDoesNotReadIsRepairedSoonAfter) {

@@ -128,11 +128,6 @@ raft::Confirmation MemberManager::vouch_for(raft::Confirmation confirmed) {
   return confirmed;
 }
 
-void MemberManager::want_checkpoint(Position position) {
-  position = std::min(position, core_.log().commit());
-  if (position > core_.state().trimmable) outlook_.checkpoint_wanted = std::max(outlook_.checkpoint_wanted, position);
-}
-
 void MemberManager::work() {
   // The first commit may need a replica that waits for this (raft::Leader::stream).
   if (std::ranges::any_of(leader().peers(),

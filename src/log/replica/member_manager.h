@@ -30,7 +30,6 @@ class MemberManager {
   // What every replica has, and so any recovery keeps. One that was removed counts until a data node has seen that.
   Position stored_everywhere() const;
   void work();
-  void want_checkpoint(Position position);
   const feed::Outlook& outlook() const { return outlook_; }
   size_t leader_fanout() const;
   bool hears_most_nodes() const;

@@ -38,12 +38,11 @@ Bytes table(const std::vector<std::vector<Bytes>>& rows) {
 
 }  // namespace
 
-bool lacks_donor(const Standing& leader, const Survey& survey) {
-  const Position first = longest_log(leader, survey).first;
+bool lacks_donor(const Standing& leader) {
   bool any = false;
   for (const NodeStanding& node : leader.nodes) {
     if (!node.vitals || std::chrono::milliseconds(node.silent_ms) >= Census::kUnreachableAfter) continue;
-    if (std::max(node.vitals->report.applied, node.vitals->report.checkpointed) + 1 >= first) return false;
+    if (std::max(node.vitals->report.applied, node.vitals->report.checkpointed) + 1 >= leader.first) return false;
     any = true;
   }
   return any;
@@ -58,7 +57,6 @@ Overview::Overview(Survey survey) : survey_(std::move(survey)), leader_(leader_i
   }
   if (best_ == nullptr) return;
   nodes_ = best_->nodes;
-  first_ = longest_log(*best_, survey_).first;
   for (const auto& [address, standing] : survey_) {
     if (!standing.ok() || standing->cluster != best_->cluster) continue;
     commit_ = std::max(commit_, standing->commit);
@@ -222,7 +220,7 @@ void Overview::explain_replicas(std::vector<Bytes>& problems) const {
 
 // If the cluster has gone on to their behaviour, it cannot read their data. Release 0.4.0 does not find that out.
 bool Overview::needs_copy_from_newer_release(const NodeStanding& node) const {
-  if (state_of(node) != "catching_up" || node.vitals->report.applied + 1 >= first_) return false;
+  if (state_of(node) != "catching_up" || node.vitals->report.applied + 1 >= best_->first) return false;
   const auto serves = [&](const NodeStanding& other) { return state_of(other) == "serving"; };
   return std::ranges::any_of(nodes_, serves) && std::ranges::none_of(nodes_, [&](const NodeStanding& other) {
            return serves(other) && other.member.behaviour_version <= node.member.behaviour_version;
@@ -258,7 +256,7 @@ void Overview::explain_nodes(std::vector<Bytes>& problems) const {
     problems.emplace_back(
         "The log refuses writes until enough data nodes hold the data. After a restore or a rebuild, start the node "
         "that has it, and the others.");
-  } else if (leader_ != nullptr && lacks_donor(*leader_, survey_)) {
+  } else if (leader_ != nullptr && lacks_donor(*leader_)) {
     std::vector<Bytes> absent = by_state["unreachable"];
     if (best_->dropped) absent.insert(absent.end(), best_->dropped->begin(), best_->dropped->end());
     problems.push_back(fmt::format(
@@ -341,7 +339,7 @@ Bytes Overview::json() const {
   const auto leader =
       std::ranges::find_if(survey_, [&](const auto& asked) { return state_of(asked.second) == "leader"; });
   Json all{{"leader", leader == survey_.end() ? Json() : Json(leader->first)},
-           {"first", first_},
+           {"first", best_ == nullptr ? 0 : best_->first},
            {"commit", commit_},
            {"logs", std::move(logs)},
            {"nodes", std::move(nodes)},
@@ -360,10 +358,10 @@ Bytes Overview::json() const {
 Bytes Overview::text(size_t nodes_max) const {
   Bytes text;
   if (best_ != nullptr) {
-    text =
-        fmt::format("cluster {:016x}, {}, term {}.{}\nlog     positions {} to {}, {} of {}\n", best_->cluster,
-                    leader_ != nullptr ? "led by " + leader_->address : "no leader", best_->term.epoch,
-                    best_->term.round, first_, commit_, rough_size(best_->log_bytes), rough_size(best_->retain_bytes));
+    text = fmt::format("cluster {:016x}, {}, term {}.{}\nlog     positions {} to {}, {} of {}\n", best_->cluster,
+                       leader_ != nullptr ? "led by " + leader_->address : "no leader", best_->term.epoch,
+                       best_->term.round, best_->first, commit_, rough_size(best_->log_bytes),
+                       rough_size(best_->retain_bytes));
     if (room_)
       text += fmt::format("data    {} of {}\n", rough_size(room_->stored_bytes), rough_size(room_->limit_bytes));
     if (rates_) {

@@ -7,7 +7,7 @@
 namespace lockstep::log {
 
 // Nodes are in touch with that leader, but all are from before the log's start, so none can catch up.
-bool lacks_donor(const Standing& leader, const Survey& survey);
+bool lacks_donor(const Standing& leader);
 
 class Overview {
  public:
@@ -44,7 +44,6 @@ class Overview {
   Survey survey_;
   const Standing* leader_;
   const Standing* best_;  // the leader, or else the replica with the best log; null if all are empty or silent
-  Position first_ = 0;
   Position commit_ = 0;
   std::vector<NodeStanding> nodes_;
   std::optional<Rates> rates_;

@@ -71,7 +71,6 @@ void Peers::send(raft::Envelope envelope) {
     envelope.message.extra->rebuilds.reset();
     envelope.message.extra->last_seats.reset();
     envelope.message.extra->silences.reset();
-    envelope.message.extra->base.reset();
   }
   line->channel.send(Packet(std::move(envelope.message)), raft::slices_of(envelope.records));
 }

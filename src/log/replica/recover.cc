@@ -140,9 +140,9 @@ bool has_serving_node(const Standing& leader) {
   });
 }
 
-Result<Bytes> state_of_service(const Standing& leader, const Survey& survey) {
+Result<Bytes> state_of_service(const Standing& leader) {
   if (has_serving_node(leader)) return "The cluster goes on.";
-  if (lacks_donor(leader, survey))
+  if (lacks_donor(leader))
     return failure(
         "the log goes on, but no running data node has the writes that it has trimmed; see `lockstep status`");
   if (std::ranges::any_of(leader.nodes, [](const NodeStanding& node) { return node.admitted && is_heard(node); }))
@@ -177,7 +177,7 @@ void await_service(io::Loop& loop, Admin& admin, Callback<void(Result<Bytes>)> d
   admin.survey_until(loop.now() + kNodesServeWithin, [done = std::move(done)](const Survey& survey, bool last) mutable {
     const Standing* leader = leader_in(survey);
     if (!last && (leader == nullptr || !has_serving_node(*leader))) return false;
-    done(leader != nullptr ? state_of_service(*leader, survey) : lack_of_leader(survey));
+    done(leader != nullptr ? state_of_service(*leader) : lack_of_leader(survey));
     return true;
   });
 }

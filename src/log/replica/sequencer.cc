@@ -24,8 +24,7 @@ Sequencer::Sequencer(raft::Core& core, const Storage& storage, Census& census, c
       census_(census),
       wake_(std::move(wake)),
       term_(core.state().term()),
-      member_manager_(core, storage, census, options),
-      head_start_(core, storage, options) {}
+      member_manager_(core, storage, census, options) {}
 
 void Sequencer::submit(raft::Slice runs) {
   dropped_ |= closed();
@@ -126,7 +125,6 @@ Instant Sequencer::seal_at() const {
 
 void Sequencer::work() {
   member_manager_.work();
-  member_manager_.want_checkpoint(head_start_.work());
   heed_dispute();
   if (dropped_ && !closed()) {
     dropped_ = false;

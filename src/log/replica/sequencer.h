@@ -4,7 +4,6 @@
 #pragma once
 
 #include "log/feed/uplink.h"
-#include "log/replica/head_start.h"
 #include "log/replica/member_manager.h"
 
 namespace lockstep::log {
@@ -57,7 +56,6 @@ class Sequencer final : public feed::Upward {
   Task wake_;
   raft::Term term_;
   MemberManager member_manager_;
-  HeadStart head_start_;
   std::vector<raft::Slice> open_;
   std::deque<Held> held_;
   std::deque<raft::Slice> ready_;  // to be stamped

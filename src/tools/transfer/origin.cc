@@ -61,16 +61,18 @@ const log::Standing* Origin::learn_from(const log::Survey& survey) {
 // The next leader starts above the log time that a majority knows, or above their clocks if they have restarted.
 Origin::Head Origin::Head::of(const log::Standing& leader, const log::Survey& survey) {
   UnixMs known = 0;
-  const log::Standing& longest = log::longest_log(leader, survey);
+  const log::Standing* longest = &leader;
   for (const auto& [address, standing] : survey) {
     if (!standing.ok()) continue;
+    const bool follows = standing->cluster == leader.cluster && standing->term == leader.term && standing->trusted;
+    if (follows && standing->first < longest->first && standing->last.position >= leader.first) longest = &*standing;
     const UnixMs time = std::min(standing->log_time, leader.log_time);
     log::Survey knowing = survey;
     std::erase_if(knowing, [&](const auto& answer) { return !answer.second.ok() || answer.second->log_time < time; });
     if (log::is_followed(leader, knowing)) known = std::max(known, time);
   }
   return {leader.cluster,  leader.last.position, leader.wall_time,
-          longest.first,   longest.log_bytes,    leader.retain_bytes,
+          longest->first,  longest->log_bytes,   leader.retain_bytes,
           leader.rebuilds, leader.last.term,     known - (raft::kTimeLeadMax / 1ms) - 1};
 }
 
