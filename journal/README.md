@@ -11,7 +11,7 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [Where a node's microseconds go](main-job.md)
 - [The baseline](baseline.md)
 - [The bench: checking every answer at a million a second](bench.md)
-- [What the fixes since 0.3.0 cost in speed](cost-of-the-fixes.md)
+- [What the fixes cost in speed, from 0.3.0 to 0.6.0](cost-of-the-fixes.md)
 - [Every command family beside Valkey](families.md)
 - [Stalls: the tail belonged to the background](stalls.md)
 - [The loop's long turns](long-turns.md)

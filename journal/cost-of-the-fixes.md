@@ -1,6 +1,6 @@
-# What the fixes since 0.3.0 cost in speed
+# What the fixes cost in speed, from 0.3.0 to 0.6.0
 
-Both programs are from `make build`, and ran by turns, three times each, on one virtual machine with 32 AMD EPYC cores that ran nothing else.
+All sections but [the last](#060-against-050) compare with 0.3.0. Both programs are from `make build`, and ran by turns, three times each, on one virtual machine with 32 AMD EPYC cores that ran nothing else.
 The new one is 3f4b242, which has the changes to the way of a request. Nothing was tuned to win the cost back.
 
 ```sh
@@ -128,3 +128,45 @@ The same method, with d20a719. The host took up to 1.2 s from a run.
 | multiplexed at 75: read p99 | 10, 8.3, 10 | **68, 81, 76** |
 
 No further cost shows.
+
+## 0.6.0 against 0.5.0
+
+0.5.0 is d6aa59b1, and the new program is 7ab64c6a. Some fixes came after it, and were not timed. Both are from `make build`, and ran by turns, 0.5.0 first, three times each, on one virtual machine with 32 AMD EPYC cores that ran nothing else.
+**Peak throughput was not measured:** both rows are one node of twelve, offered 50,000 operations a second.
+
+```sh
+tools/headline.py --dir DIR --cores 0-31 twelve --rows p50,m50 --warm-up 18 --seconds 6
+```
+
+| pooled | 0.5.0 | new |
+| --- | --- | --- |
+| thousands served a second | 49.8, 49.8, 51.5 | 56.1, 49.9, 50.0 |
+| read median, ms | 1.34, 0.98, 1.55 | 35.3, 1.07, 1.57 |
+| write median | 8.45, 7.74, 9.47 | 393, 8.00, 10.1 |
+| read p99 | **287, 117, 795** | **3,539, 50.2, 114** |
+| write p99 | **344, 135, 852** | **3,572, 77.8, 127** |
+| the node's cores | 1.90, 1.89, 1.94 | 1.95, 1.89, 1.88 |
+| µs of CPU an operation | 38.2, 37.9, 37.7 | 34.7, 37.8, 37.6 |
+| disk reads an operation | 0.45, 0.42, 0.42 | 0.42, 0.46, 0.44 |
+| peak memory, MB | 235, 234, 234 | 234, 233, 235 |
+
+| multiplexed | 0.5.0 | new |
+| --- | --- | --- |
+| thousands served a second | 49.9, 50.2, 50.0 | 49.8, 50.0, 50.1 |
+| read median, ms | 3.62, 3.94, 3.52 | 3.62, 4.16, 3.65 |
+| write median | 5.25, 5.57, 5.18 | 5.31, 5.76, 5.25 |
+| read p99 | 7.10, 8.96, 6.72 | 7.10, 8.00, 7.42 |
+| write p99 | 8.00, 10.2, 7.42 | 8.13, 9.09, 8.70 |
+| the node's cores | 1.34, 1.42, 1.39 | 1.42, 1.48, 1.39 |
+| µs of CPU an operation | 26.9, 28.4, 27.9 | 28.5, 29.6, 27.8 |
+| disk reads an operation | 0.41, 0.41, 0.40 | 0.39, 0.41, 0.40 |
+| peak memory, MB | 235, 234, 234 | 234, 233, 235 |
+
+No answer was wrong, and no operation failed. The median processor time of an operation went from 37.9 to 37.6 µs pooled, and from 27.9 to 28.5 multiplexed. The ranges overlap in both rows, so three runs do not establish a cost.
+The whole command, with its loading of the data, took 2% more processor time, and there the ranges do not overlap: 842, 812 and 832 s against 850, 855 and 850.
+
+The multiplexed row kept its limits in all six runs, and **the pooled row missed them in all six.** There both programs nearly fill the node's two cores, so that row can show little difference in processor time.
+The first new run was by far the worst. It served more than was offered, so it was working off a backlog from the warm-up. The host took 6.1 s from that run, and 1.3 to 1.7 s from the others; we do not know whether that was the cause.
+[On another day](redesign-timings.md), 0.5.0's pooled read p99 was 3.1, 3.6 and 2.1 ms.
+
+An earlier run of the same command, with c2c07291, gave both programs the same median processor time (37.5 µs an operation pooled, 28.5 multiplexed), and the pooled row missed its latency limits in all six runs.

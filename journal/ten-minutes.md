@@ -39,3 +39,9 @@ We also tried to time the pace by itself, with such a merge forced at 36 and 9 M
 ## Short runs differ by host
 
 On a third host, 02c12d9c and 97d9cb17 ran by turns for 10 s each, with `make quick-build`. Both took 35 to 38 µs an operation, and neither kept the limits. Read p99 was 795, 36 and 3,736 ms against 68, 5,177 and 1,769.
+
+## With the fixes of 0.6.0, at 20,000 a second
+
+A development build of 4accea99 ran row `p20` once, for 600 s after 30 s of warm-up, in memory cgroups, on a machine that was overloaded by other work. It served 20,000 a second on 0.97 cores (48.3 µs an operation), in at most 234 MB.
+**It missed the latency limits:** reads took 0.4 ms at the median and 93 at p99, and writes 6.0 and 122. On such a machine those times say little about the program.
+By the run's summary line, no answer was wrong, no operation failed, and no member was killed: `tools/headline.py` marks the first two in that line, and prints none if a member has ended. The full reports were not found afterwards, so that line is the only evidence.
