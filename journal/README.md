@@ -326,6 +326,7 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [A stall of the log could discard a transaction though no connection broke](log-stall-silences-a-watchs-holder.md)
 - [A client stayed with a node that was cut off, whether or not it sent UNWATCH](unwatch-ties-a-client-to-its-node.md)
 - [A retried second `WATCH` lost an update beside a node of 0.4.0](further-watch-during-an-upgrade.md)
+- [A transaction that watched an absent key ran into cold data unprepared](absent-watch-stalls-a-cold-transaction.md)
 
 ### Upgrades
 
@@ -478,6 +479,7 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [`recover` asked for no evidence after a forced removal, and believed any refusal](recover-after-a-forced-removal.md)
 - [Many slow zones got a replica killed for memory](slow-zones-pass-a-replicas-memory.md)
 - [A replica that began late hid entries that the others had](short-replica-hides-the-log.md)
+- [The users' reserves of `ONCE` ids took all the room of known ids](once-reserves-stop-known-ids.md)
 
 ### Users and settings
 
@@ -755,3 +757,7 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [A long read waits behind a hundred that nobody reads: still open](long-read-behind-unread-ones.md)
 - [A rebuild during an upgrade ended running nodes of the older release](stand-in-ends-its-member.md)
 - [After a restore, `status` gave the advice for lost nodes](status-after-a-restore.md)
+- [An intact chosen copy was erased for the log after read errors](chosen-copy-is-erased-for-the-log.md)
+- [After a tie, a copy that nobody chose can serve](early-copy-serves-beside-an-unread-one.md)
+- [An operator's second choice of a copy was not logged](second-choice-is-not-logged.md)
+- [A node on a disk smaller than its flag ends in a fetch](small-disk-ends-in-a-fetch.md)

@@ -44,4 +44,4 @@ On a third host, 02c12d9c and 97d9cb17 ran by turns for 10 s each, with `make qu
 
 A development build of 4accea99 ran row `p20` once, for 600 s after 30 s of warm-up, in memory cgroups, on a machine that was overloaded by other work. It served 20,000 a second on 0.97 cores (48.3 µs an operation), in at most 234 MB.
 **It missed the latency limits:** reads took 0.4 ms at the median and 93 at p99, and writes 6.0 and 122. On such a machine those times say little about the program.
-By the run's summary line, no answer was wrong, no operation failed, and no member was killed: `tools/headline.py` marks the first two in that line, and prints none if a member has ended. The full reports were not found afterwards, so that line is the only evidence.
+By the run's summary line, no answer was wrong, no operation failed, and no member was killed: `tools/headline.py` marks the first two in that line, and prints none if a member has ended. We did not keep the full reports, so that line is the only evidence.
