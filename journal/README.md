@@ -761,3 +761,4 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [After a tie, a copy that nobody chose can serve](early-copy-serves-beside-an-unread-one.md)
 - [An operator's second choice of a copy was not logged](second-choice-is-not-logged.md)
 - [A node on a disk smaller than its flag ends in a fetch](small-disk-ends-in-a-fetch.md)
+- [A script's error with a very long name killed every node](long-name-in-a-lua-error.md)

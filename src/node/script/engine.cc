@@ -151,8 +151,12 @@ Program Engine::State::build(Kind kind, View source, cache::WorkLimit limit, boo
   // that push each other's programs out would hold up the node.
   const bool pauses = paid || txn.kind() == cache::Txn::Kind::kRetained || (!context.writable && misses_to_pause_ > 0);
   if (misses_to_pause_ > 0) --misses_to_pause_;
-  const Meter meter(
-      {.limit = limit, .since3 = since3, .since4 = context.catalog.behaviour >= 4, .txn = &txn, .txn_pauses = pauses});
+  const Meter meter({.limit = limit,
+                     .since3 = since3,
+                     .since4 = context.catalog.behaviour >= 4,
+                     .since5 = context.catalog.behaviour >= 5,
+                     .txn = &txn,
+                     .txn_pauses = pauses});
   try {
     Program program = sandbox.compile(kind, source);
     if (!pauses) misses_to_pause_ += program.compile_units / kUnitsPerPausedMiss;

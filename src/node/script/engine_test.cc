@@ -144,5 +144,19 @@ TEST(Compiling, OfANewLibraryIsBoundedByTheSmallestNodeAndOfAStoredOneIsNot) {
   EXPECT_THAT(redis({"FUNCTION", "LOAD", "REPLACE", large}), StartsWith("-ERR FUNCTION LOAD timeout"));
 }
 
+TEST(Engine, AnErrorRepeatsAMegabyteOfAScriptsTextAtMostFromBehaviour5) {
+  for (const uint32_t behaviour : {4, 5}) {
+    Node redis(behaviour);
+    const auto eval = [&](View source) {
+      return redis({"EVAL", fmt::format("local s = ('1'):rep(3e6) {}", source), "0"});
+    };
+    for (const View fault : {"return _G[s]", "coroutine.wrap(function() error(s, 0) end)()"}) {
+      EXPECT_EQ(eval(fmt::format("return math.floor(#select(2, pcall(function() {} end)) / 1e6)", fault)),
+                behaviour == 5 ? "1" : "3");
+    }
+    EXPECT_EQ(eval("loadstring('error(1)', s)()").size() / 1'000'000, behaviour == 5 ? 1 : 3);
+  }
+}
+
 }  // namespace
 }  // namespace lockstep::script

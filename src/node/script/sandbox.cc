@@ -40,7 +40,7 @@ int handle_error(lua_State* lua) {
     return lua_getstack(lua, level, &place) != 0 && lua_getinfo(lua, "Sl", &place) != 0;
   };
   if (find(1) && (View(place.what) != "C" || find(2))) {
-    push(lua, fmt::format("{}:{}", place.source, place.currentline));
+    push(lua, error_format("{}:{}", place.source, place.currentline));
     heap_of(lua).set_guard(false);  // the script is over
     lua_rawseti(lua, LUA_REGISTRYINDEX, kPlaceSlot);
   }
@@ -235,6 +235,7 @@ void Sandbox::run(const Program& program, const Invocation& invocation, commands
   Meter meter({.limit = call.txn().limit(),
                .since3 = catalog.behaviour >= 3,
                .since4 = catalog.behaviour >= 4,
+               .since5 = catalog.behaviour >= 5,
                .txn = &call.txn(),
                .txn_pays = true,
                .txn_pauses = true,

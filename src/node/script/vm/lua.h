@@ -39,11 +39,21 @@ inline int64_t truncated(double value) {
   __builtin_unreachable();
 }
 
+// A script chooses the names that an error repeats, and this copy lies outside its heap, where nothing charges it.
+template <typename... Args>
+Bytes error_format(fmt::format_string<Args...> format, Args&&... args) {
+  constexpr size_t kBytesMax = kMiB;
+  Bytes text;
+  fmt::format_to_n(std::back_inserter(text), Meter::current()->since5() ? kBytesMax : SIZE_MAX, format,
+                   std::forward<Args>(args)...);
+  return text;
+}
+
 // Raises an error that starts with the place of the call in the script.
 template <typename... Args>
 [[noreturn]] void raise(lua_State* lua, fmt::format_string<Args...> format, Args&&... args) {
   luaL_where(lua, 1);
-  push(lua, fmt::format(format, std::forward<Args>(args)...));
+  push(lua, error_format(format, std::forward<Args>(args)...));
   lua_concat(lua, 2);
   raise_top(lua);
 }

@@ -21,6 +21,7 @@ class Meter {
     cache::WorkLimit limit;
     bool since3 = false;        // behaviour 3, which has the surcharges
     bool since4 = false;        // see long_strings.h
+    bool since5 = false;        // see `error_format` in lua.h
     cache::Txn* txn = nullptr;  // is told of memory
     bool txn_pays = false;      // else the work may be done on some nodes only
     bool txn_pauses = false;
@@ -42,6 +43,7 @@ class Meter {
   void surcharge(uint64_t ticks) { owed_ticks_ += terms_.since3 ? ticks : 0; }
   bool since3() const { return terms_.since3; }
   bool since4() const { return terms_.since4; }
+  bool since5() const { return terms_.since5; }
   // Once the heap has outgrown a processor's cache, there is a surcharge for reaching places in it.
   void note_heap(View heap);
   bool heap_is_large() const { return cache_ != nullptr; }
