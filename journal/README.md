@@ -743,7 +743,7 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [Idle Celery workers ended when their node was cut off](polling-worker-dies-in-an-outage.md)
 - [A `DUMP` that could only be refused passed the node's memory](refused-dump-passes-the-memory.md)
 - [A replica's restart just after a zone was lost needs an operator](restart-before-the-drop.md)
-- [A job that held much from its start never ran if each try had a new argument](retry-with-a-new-argument-ends-its-forerunner.md)
+- [A job that held much from its start never runs if each try has a new argument](retry-with-a-new-argument-ends-its-forerunner.md)
 - [A mistaken export from a standby ended the export to it](reverse-export-ends-the-right-one.md)
 - [A script's arguments were copied with no charge, and killed every node](script-arguments-are-copied-uncharged.md)
 - [A slow node left writes in doubt, and kept its clients](slow-node-keeps-its-clients.md)

@@ -103,7 +103,7 @@ uint8_t Admission::first_scale(uint8_t wanted) {
 
 bool Admission::needs_preflight(const Request& request) {
   const bool foreseen = names_many_keys(request) || (hides_keys(request) && strays_.spend(Depths::kind_of(request)));
-  return foreseen || preflighter_.has_unclaimed_bulky(request) || chaos_.sometimes("a write is preflighted");
+  return foreseen || chaos_.sometimes("a write is preflighted");
 }
 
 // Else links cost nothing.

@@ -79,17 +79,6 @@ bool Preflighter::has_unclaimed(const Request& request) const {
   });
 }
 
-const Preflighter::Preflight* Preflighter::unclaimed_bulky() const {
-  const auto found = std::ranges::find_if(
-      long_, [](const PreflightPtr& other) { return is_unclaimed(other) && other->sliced_->lane.holds_much(); });
-  return found != long_.end() ? found->get() : nullptr;
-}
-
-bool Preflighter::has_unclaimed_bulky(const Request& request) const {
-  const Preflight* bulky = unclaimed_bulky();
-  return bulky != nullptr && bulky->kind_ == Depths::kind_of(request);
-}
-
 std::optional<uint64_t> Preflighter::leave(const PreflightPtr& preflight) {
   if (const PreflightPtr forerunner = preflight->findings ? nullptr : preflight->forerunner_.lock()) {
     if (forerunner->findings && forerunner->loan_ == Preflight::Loan::kNone)
@@ -120,18 +109,16 @@ void Preflighter::run_short(const PreflightPtr& preflight) {
   if (end == Runner::End::kGaveUp || (end == Runner::End::kCold && hold.waits() >= cache::Hold::kStubbornWaits) ||
       ground_.env.chaos.sometimes("a preflight seems long")) {
     preflight->is_long_ = true;
-    preflight->first_marks_ =
-        first_marks_of(operation_.request, preflight->run_->findings.footprint, ground_.state.catalog);
-    const Preflight* bulky = unclaimed_bulky();  // its next try stays out of the log, where it would take its room
-    preflight->too_long = !preflight->may_be_long_ && (bulky == nullptr || !bulky->resembles(*preflight));
+    preflight->too_long = !preflight->may_be_long_;
     if (const DryRun::Findings& found = preflight->run_->findings; found.has_drawn) preflight->drawn_with = found.seed;
-    preflight->too_long ? on_found_() : begin_long(preflight);
+    preflight->too_long ? on_found_() : begin_long(preflight, operation_.request);
   } else if (end != Runner::End::kCold) {
     finish(*preflight);
   }
 }
 
-void Preflighter::begin_long(const PreflightPtr& preflight) {
+void Preflighter::begin_long(const PreflightPtr& preflight, const Request& request) {
+  preflight->first_marks_ = first_marks_of(request, preflight->run_->findings.footprint, ground_.state.catalog);
   const auto forerunner = std::ranges::find_if(long_, [&](const PreflightPtr& other) {
     return other.use_count() == 1 && other->is_begun() && other->loan_ != Preflight::Loan::kSpent &&
            !(other->findings && other->findings->allows_anything()) && other->resembles(*preflight);

@@ -76,8 +76,6 @@ class Preflighter {
   // Whether one that nobody waits for is still under way: for any write, or for an equal one.
   bool has_unclaimed() const { return std::ranges::any_of(long_, is_unclaimed); }
   bool has_unclaimed(const Request& request) const;
-  // The same for a write of its kind, if that preflight has the node's room for a large operation.
-  bool has_unclaimed_bulky(const Request& request) const;
   // The next such write needs a new one. Those that share this one keep its findings, but draw other numbers.
   void use_up(const PreflightPtr& preflight) {
     if (preflight->lender_) preflight->lender_->loan_ = Preflight::Loan::kSpent;
@@ -97,10 +95,9 @@ class Preflighter {
 
  private:
   static bool is_unclaimed(const PreflightPtr& preflight) { return preflight.use_count() == 1 && preflight->sliced_; }
-  const Preflight* unclaimed_bulky() const;
   void advance();
   void run_short(const PreflightPtr& preflight);
-  void begin_long(const PreflightPtr& preflight);
+  void begin_long(const PreflightPtr& preflight, const Request& request);
   void read_ahead_by_earlier_try(Preflight& preflight) const;
   void borrow(Preflight& preflight);
   Preflight* choose_long(Instant now);
