@@ -44,6 +44,8 @@ Result<Directory> Directory::examine(io::Disk& disk, View path) {
   }
   const Result<machine::Checkpoint> state = machine::Checkpoint::decode(manifest->checkpoint);
   const ClusterId stored = state.ok() ? state->cluster : manifest->history.mark.cluster;
+  // A node that stops before it has joined saves the state before the first entry, which is that of every cluster.
+  if (state.ok() && state->position == 0 && stored == 0) return found;
   if (saved->cluster == 0) {
     found.identity.cluster = stored;
     if (saved->health < Identity::Health::kOutvoted) found.identity.health = Identity::Health::kDoubted;

@@ -807,6 +807,20 @@ TEST_F(ThreeNodes, AStoreTellsItsClusterEvenIfItIsUnfinished) {
   }
 }
 
+TEST_F(ThreeNodes, OneThatStoppedBeforeItHadJoinedDoesNotDoubtItsCopy) {
+  sim::Member& member = cluster.node(0);
+  for (sim::Member& replica : cluster.replicas()) replica.crash(false);
+  member.lose_disk(false);
+  member.start();
+  world.run_for(100ms);
+  member.stop();
+  ASSERT_TRUE(world.run_until([&] { return !member.machine.running(); }, 15s));
+  member.start();
+  for (sim::Member& replica : cluster.replicas()) replica.start();
+  EXPECT_FALSE(world.run_until([&] { return member.node() != nullptr && member.found_wrong(); }, 5s));
+  EXPECT_TRUE(heals());
+}
+
 TEST_F(ThreeNodes, WhenAllDoubtTheirIntactCopiesTheyGoOnWithThem) {
   ask(1, {"SET", "gold", "value"});
   write_past_the_logs_start();
