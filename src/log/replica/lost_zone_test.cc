@@ -321,6 +321,24 @@ TEST_P(LostZone, ANodeThatWasStoppedCleanlyNeedsNoOrderAfterAReboot) {
   EXPECT_TRUE(only_node_serves_after_reboot(true));
 }
 
+TEST_P(LostZone, NorDoesOneThatMovesToAnotherAddressOfItsMachine) {
+  begin({.nodes = 1});
+  replica(leader() + 1).kill();
+  cluster().move_node(0);
+  EXPECT_TRUE(cluster().settles_within(2s)) << report();
+}
+
+TEST_P(LostZone, ButACloneAtAnotherAddressWaits) {
+  begin({.nodes = 1});
+  replica(leader() + 1).kill();
+  cluster().node_machine(0).pause();
+  sim::Machine& clone = cluster().add_node();
+  clone.kill();
+  clone.disk().restore(cluster().node_machine(0).disk().copy());
+  clone.start();
+  EXPECT_FALSE(cluster().poll_until([&] { return cluster().node(1)->serving(); }, 5s));
+}
+
 TEST_P(LostZone, ButItsCloneWaitsOnceItHasRunAgain) {
   begin({.nodes = 1});
   replica(leader() + 1).kill();

@@ -189,15 +189,23 @@ void MemberManager::vouch_for_restarts(std::span<const feed::Incarnation> ended)
   }
 }
 
-// A log that lacks such a start needs its predecessor as a witness, or a start to which that one's directory has moved.
+// Whether a member has ended on the directory of a start that waits to be admitted: it has said farewell there, or has
+// held the lock that this start holds. Nobody can then testify for that member in a log that lacks this start.
+bool MemberManager::succeeds_a_member(View address, const raft::Seat& seat, uint64_t farewell) const {
+  if (farewell == 0 && !is_pending_move(address, core_.log().committed())) return false;
+  const raft::Membership before = core_.log().membership_at(seat.incarnation - 1);
+  return std::ranges::any_of(before.seats, [&](const auto& member) {
+    const auto& [there, former] = member;
+    const bool has_ended = there == address ? farewell != 0 && former.nonce == farewell : held_one_lock(former, seat);
+    return has_ended && former.may_serve() && trail_of(there, before).back() == there;
+  });
+}
+
 void MemberManager::vouch_for_successors() {
   for (const auto& [node, copy] : core_.state().copies) {
     const raft::Seat* seat = core_.log().committed().find_seat(node.address);
-    if (copy.ended == 0 || seat == nullptr || seat->nonce != node.nonce || !seat->usurper) continue;
-    const raft::Membership before = core_.log().membership_at(seat->incarnation - 1);
-    const raft::Seat* former = before.find_seat(node.address);
-    if (former != nullptr && former->nonce == copy.ended && former->may_serve() &&
-        trail_of(node.address, before).back() == node.address)
+    if (seat == nullptr || seat->nonce != node.nonce || seat->may_serve()) continue;
+    if (seat->incarnation > core_.log().base().stamp.position && succeeds_a_member(node.address, *seat, copy.ended))
       last_vouched_start_ = std::max(last_vouched_start_, seat->incarnation);
   }
 }

@@ -51,6 +51,7 @@ class MemberManager {
   bool has_held_copy(const raft::Seat& seat) const;
   std::map<View, Position> checkpoints_on_distinct_disks(const raft::Crew& crew) const;
   bool a_replica_left_unseen() const;
+  bool succeeds_a_member(View address, const raft::Seat& seat, uint64_t farewell) const;
   void vouch_for_successors();
   void admit();
   void record_shown();
