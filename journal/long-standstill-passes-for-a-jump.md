@@ -20,7 +20,7 @@ Nodes [still have no vote](one-wrong-clock-expires-keys.md): they can prevent a 
 
 **Cost.** With a replica down, a long jump now stops writes if most nodes are away, are of an older release, or jumped too. There is one more service on the replicas' port.
 
-**What is left.** If half of the running nodes stood still with the replica, every process sees just what it sees when one of two machines jumps.
+**What is left.** If half of the running nodes stood still with the replica, and [no node ran meanwhile](running-node-is-outvoted-on-the-time.md), every process sees just what it sees when one of two machines jumps.
 `Time.KnownLimitALongStandstillOfHalfTheNodesTooLooksLikeAJump` shows it.
 
 **Tests.** `Time.ALongStandstillDuringTheOnlyOthersPauseIsNotTakenForAJump`, and `Time.WithOneMachineOfThreeDownAnothersJumpIsKnownByTheSoundNode` for the other side.

@@ -11,12 +11,19 @@ constexpr size_t kGuestsMax = 1024;
 
 }  // namespace
 
+void ClockReporter::tick() {
+  const Instant now = self_.loop.now();
+  if (now - std::exchange(ticked_at_, now) > raft::kJumpMin / 2) running_since_ = now;
+}
+
 void ClockReporter::on_answer(const Answer& answer) {
   if (answer.present - answer.time < raft::kJumpMin / 2ms) return calls_.clear();
-  const Instant now = self_.loop.now();
+  tick();
+  const Instant now = ticked_at_;
   if (now - reported_at_ < kReportSpacing) return;
   reported_at_ = now;
-  const Bytes report = serialize(ClockReport{self_.caller.address, self_.loop.wall_ms()});
+  const auto ran_ms = static_cast<uint64_t>((now - running_since_) / 1ms);
+  const Bytes report = serialize(ClockReport{self_.caller.address, self_.loop.wall_ms(), ran_ms});
   for (const Address& replica : self_.replicas) {
     Call& call = calls_[replica];
     if (!call.link || now - call.dialled_at > kRedialAfter) {

@@ -13,13 +13,15 @@ namespace lockstep::feed {
 struct ClockReport {
   Address node;
   UnixMs wall = 0;
-  FIELDS(node, wall)
+  uint64_t ran_ms = 0;  // for so long it has run with no gap that could be a jump of its clocks
+  FIELDS(node, wall, ran_ms)
 };
 
 // A data node's end.
 class ClockReporter {
  public:
   explicit ClockReporter(const Identity& self) : self_(self) {}
+  void tick();  // call often
   void on_answer(const Answer& answer);
 
  private:
@@ -34,6 +36,8 @@ class ClockReporter {
   const Identity& self_;
   std::map<Address, Call> calls_;
   Instant reported_at_;
+  Instant ticked_at_ = self_.loop.now();
+  Instant running_since_ = ticked_at_;
 };
 
 // A replica's end. It serves Service::kClock while it lives.

@@ -338,6 +338,7 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
                    now - *waiting_since_ > kUnreachableAfter + std::min(3 * barrier_time_, kAllowedForDistanceMax);
     if (waiting_since_ && now - *waiting_since_ > kSaveAfter) want_checkpoint(self_.caller.bookmark.stamp.position);
     const bool lagging = watch_stream(now);
+    clock_reporter_.tick();
     release_ring();
     petitions_.hang_up_if_idle();
     bypass_.forget_through(inbox_.logged());

@@ -41,8 +41,8 @@ class LogClock {
   void follow(UnixMs leader_time);
   // The answer to a barrier that this replica asked for then.
   void hear_barrier(Instant asked, UnixMs present) { reckoning_.bound(asked, present, floor_, now_.steady); }
-  void hear_node(const Address& node, UnixMs wall, size_t nodes) {
-    reckoning_.hear_node(node, wall, nodes, now_.steady);
+  void hear_node(const Address& node, NodeClock clock, size_t nodes) {
+    reckoning_.hear_node(node, clock, nodes, now_.steady);
   }
   UnixMs reckoned() const { return reckoning_.least(now_.steady); }
   bool wall_is_slow() const { return reckoned() - now_.wall > kClocksAgreeWithin / 1ms; }

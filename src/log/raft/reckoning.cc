@@ -37,10 +37,14 @@ void Reckoning::on_gap(Duration length, Instant now) {
   node_walls_.clear();
 }
 
-void Reckoning::hear_node(const Address& node, UnixMs wall, size_t nodes, Instant now) {
+void Reckoning::hear_node(const Address& node, NodeClock clock, size_t nodes, Instant now) {
   if (gap_ == 0us || now - gap_ended_ < kOldWordsFor) return;
-  if (node_walls_.insert_or_assign(node, offset_of(wall, now)).second) another_node_heard_ = now;
+  const Duration wall = offset_of(clock.wall, now);
+  if (node_walls_.insert_or_assign(node, wall).second) another_node_heard_ = now;
   nodes_ = nodes;
+  // A node that has come to the same time by running through the gap shows that the time has passed.
+  const Duration margin = gap_ / kJumpDivisor;
+  if (most_ && std::chrono::abs(wall - *most_) <= margin && clock.ran > now - gap_ended_ + margin) gap_ = 0us;
 }
 
 // If log time has not seen the gap, this machine's clocks have jumped, or those of the only other replica that answers
@@ -59,8 +63,9 @@ void Reckoning::judge_gap(Duration word, Instant now) {
 bool Reckoning::nodes_saw_no_gap(Duration word, Instant now) const {
   const auto agreeing = static_cast<size_t>(std::ranges::count_if(
       node_walls_, [&](const auto& node) { return std::chrono::abs(node.second - word) <= gap_ / kJumpDivisor; }));
-  const size_t counted = now - another_node_heard_ < kNodePatience ? nodes_ : node_walls_.size();
-  return node_walls_.size() >= majority_of(nodes_) && 2 * agreeing >= counted;
+  const size_t heard = node_walls_.size();
+  if (heard < nodes_ && now - another_node_heard_ < kNodePatience) return false;
+  return heard >= majority_of(nodes_) && 2 * agreeing >= heard;
 }
 
 }  // namespace lockstep::raft

@@ -15,6 +15,11 @@ constexpr Duration kClocksAgreeWithin = 20ms;
 // A shorter gap in a replica's running is never taken for a jump of its clocks, but left for a third replica to decide.
 constexpr Duration kJumpMin = 10min;
 
+struct NodeClock {
+  UnixMs wall = 0;
+  Duration ran{};  // since the node started, or its own last gap
+};
+
 class Reckoning {
  public:
   // Each is 0 until it is known.
@@ -29,8 +34,8 @@ class Reckoning {
   void bound(Instant asked, UnixMs latest, UnixMs log_time, Instant now);
   // The process has not run for that long, or else the monotonic clock has jumped.
   void on_gap(Duration length, Instant now);
-  // The wall clock of a data node, one of so many. It serves only to tell a jump from a pause.
-  void hear_node(const Address& node, UnixMs wall, size_t nodes, Instant now);
+  // The clocks of a data node, one of so many. It serves only to tell a jump from a pause.
+  void hear_node(const Address& node, NodeClock clock, size_t nodes, Instant now);
 
  private:
   using Offset = std::optional<Duration>;  // from the monotonic clock

@@ -79,8 +79,9 @@ void Driver::on_synced(size_t writes) {
 void Driver::hear_clock(const feed::ClockReport& report) {
   wake();
   const raft::Membership& members = core_.log().latest();
-  if (members.find_seat(report.node) != nullptr)
-    core_.clock().hear_node(report.node, report.wall, members.seats.size());
+  if (members.find_seat(report.node) == nullptr) return;
+  const Duration ran = std::chrono::milliseconds(std::min<uint64_t>(report.ran_ms, Duration::max() / 1ms));
+  core_.clock().hear_node(report.node, {report.wall, ran}, members.seats.size());
 }
 
 feed::Upward* Driver::upward() {

@@ -175,6 +175,29 @@ TEST_P(Time, ALongStandstillDuringTheOnlyOthersPauseIsNotTakenForAJump) {
   }
 }
 
+TEST_P(Time, NorIfOnlyOneNodeRanThroughIt) {
+  begin();
+  world().run_for(1s);
+  const size_t first = leader();
+  const size_t frozen = first + GetParam() % 2;
+  replica(first + 2).kill();
+  world().run_for(1s);
+  const std::array standing{&replica(frozen), &cluster().node_machine(1), &cluster().node_machine(2)};
+  for (sim::Machine* machine : standing) machine->pause();
+  for (const size_t i : {first, first + 1}) replica(i).pause();
+  world().run_for(11min);
+  for (sim::Machine* machine : standing) {
+    machine->loop().step_clocks(-11min);
+    machine->resume();
+  }
+  for (const size_t i : {first, first + 1}) replica(i).resume();
+  world().run_for(8s);
+  EXPECT_FALSE(cluster().settles_within(2s)) << truth() - cluster().ledger().history.back().time << " ms behind";
+  replica(first + 2).start();
+  world().run_for(1s);
+  expect_service_on_time();
+}
+
 TEST_P(Time, NorIsAShortOneOfAMachineThatHasEveryNodeToo) {
   begin();
   world().run_for(1s);
