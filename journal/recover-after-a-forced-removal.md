@@ -18,6 +18,6 @@ It also calls the nodes that are known to run, and believes no refusal if one of
 | Witnesses expire when they have had no log for a while, and the order waits that out | Safe. But a zone's loss and a long restart of a second replica look the same to them, and must need no operator |
 | Tell a firewall's ICMP from a reset | Firewalls and proxies send resets too |
 
-So the command lists the nodes that it takes to have ended, and the guarantees keep that exception.
+The first rule was [taken later](refusal-passes-for-an-ended-node.md), for all but loopback addresses.
 
 **Tests.** In `LostZone`: `NorDoesTheRemovalOfTheNodesThatHang` and `NorAFirewallThatRefusesCallsToAllNodes`.

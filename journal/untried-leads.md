@@ -11,7 +11,7 @@ A lead comes from reading the code unless it says *seen*. Those marked *0.5.0* w
 - *Seen once:* a step of the round trip from 150 to 250 ms gave seconds of `CLUSTERDOWN`. At 380 ms a bounce would probably put a watched transaction in doubt.
 - The state's time can be 50 ms past its entry's, and exports and `restore` by time compare the two.
 - The simulator moves only serving nodes, to fresh addresses, and its orders give up no writes.
-- A NAT may drop the idle link between two followers in silence. `rebuild` from an older program no longer raises the log's time. A proxy's refusal may pass for an ended node.
+- A NAT may drop the idle link between two followers in silence. `rebuild` from an older program no longer raises the log's time. A tunnel on loopback that is down may pass for an ended node.
 - A paused replica may renew an expired memento from buffered beats. An address may change hands between pre-vote and vote. `recover` takes any new seat at the last removed address as evidence.
 - *Seen:* a sudden rise to a round trip of 0.3 s deposed the leader twice. With look-ups of 5 s, `status` and `backup` fail, and a full restart takes 39 s. Under a new leader with followers of 0.5.0, an outdated node of 0.4.0 kept joining and being dropped.
 

@@ -167,6 +167,26 @@ def test_a_node_with_writes_that_recover_gave_up_is_refused_even_once_the_log_is
     assert lost.wait() == 3
 
 
+def test_on_one_machine_recover_sees_for_itself_that_a_node_has_ended(make_cluster):
+    cluster = make_cluster()
+    assert cluster.client()("SET", "before", 1) == "OK"
+    leader = cluster.leader()
+    first, second = (log for log in cluster.logs if log is not leader)
+    dropped, *others = cluster.nodes
+    for member in (first, dropped):
+        member.kill()
+    wait_until(lambda: f"dropping the data node {dropped.peer_address}" in leader.output())
+    wait_until(lambda: cluster.client(1).ask("SET", "after", 1) == "OK")
+    for member in (second, *others):
+        member.kill()
+    wait_until(lambda: cluster.status()["leader"] is None)
+    for member in (first, dropped):
+        member.start()
+    wait_until(lambda: "`lockstep recover`" in lockstep("status", *cluster.admin_flags).stdout)
+    lockstep("recover", "--yes", *cluster.admin_flags, check=True)
+    wait_until(lambda: cluster.client().ask("EXISTS", "before", "after") == 2)
+
+
 def test_recover_refuses_beside_a_replica_that_would_forget_the_order(make_cluster):
     cluster = make_cluster(nodes=1)
     for member in (cluster.logs[1], cluster.logs[2], cluster.nodes[0]):

@@ -368,7 +368,7 @@ TEST_P(LostZone, OneAlsoAdmitsNodesThatWereDroppedAndReturnAsTheOthersDie) {
   replica(stays + 1).start();
   for (const size_t i : {0, 1}) GetParam() % 2 == 0 ? cluster().node_machine(i).start() : cluster().move_node(i);
   ASSERT_FALSE(cluster().settles_within(5s));
-  EXPECT_EQ(recover(), Status());
+  EXPECT_EQ(cluster().recover(true), Status());
   EXPECT_TRUE(cluster().settles_within(5s)) << report();
 }
 
@@ -423,9 +423,8 @@ TEST_P(LostZone, NorDoesTheRemovalOfTheNodesThatHang) {
   ASSERT_EQ(cluster().standing(stays, true)->nodes.size(), 2);
   EXPECT_THAT(recover().message(), HasSubstr("may only hang"));
   EXPECT_FALSE(cluster().settles_within(3s));
-  const bool are_killed = GetParam() % 2 == 0;
-  if (are_killed) std::ranges::for_each(hanging, &sim::Machine::kill);
-  EXPECT_EQ(cluster().recover(!are_killed), Status());
+  if (GetParam() % 2 == 0) std::ranges::for_each(hanging, &sim::Machine::kill);
+  EXPECT_EQ(cluster().recover(true), Status());
   EXPECT_TRUE(cluster().settles_within(5s)) << report();
 }
 
@@ -433,6 +432,15 @@ TEST_P(LostZone, NorAFirewallThatRefusesCallsToAllNodes) {
   return_as_others_hang(3);
   world().add_machine("firewall");
   for (size_t i = 0; i < 4; ++i) world().network().divert(cluster().node_machine(i).name(), "firewall");
+  recover().IgnoreError();
+  EXPECT_THAT(recover().message(), HasSubstr("may only hang"));
+  EXPECT_FALSE(cluster().settles_within(3s));
+}
+
+TEST_P(LostZone, NorOneAroundTheZoneThatHangs) {
+  return_as_others_hang(3);
+  world().add_machine("firewall");
+  for (const sim::Machine* machine : hanging) world().network().divert(machine->name(), "firewall");
   recover().IgnoreError();
   EXPECT_THAT(recover().message(), HasSubstr("may only hang"));
   EXPECT_FALSE(cluster().settles_within(3s));

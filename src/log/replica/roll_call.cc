@@ -3,12 +3,15 @@
 #include <algorithm>
 #include <system_error>
 
+#include "common/io/address.h"
+
 namespace lockstep::log {
 namespace {
 
-// The machine at that address runs, and says that no process listens there.
-bool is_refusal(const Status& cause) {
-  return message_of(cause).ends_with(std::make_error_code(std::errc::connection_refused).message());
+// This machine says that no process listens there. From any other address, a firewall or a proxy may have said it.
+bool is_refusal(View callee, const Status& cause) {
+  return io::Address::parse(callee).value_or(io::Address{}).is_loopback() &&
+         message_of(cause).ends_with(std::make_error_code(std::errc::connection_refused).message());
 }
 
 }  // namespace
@@ -47,7 +50,7 @@ void RollCall::on_reply(feed::ServiceCall& call, feed::FromService reply, raft::
 
 void RollCall::on_hung_up(feed::ServiceCall& call, const Status& cause) {
   Callee& callee = callees_.at(call.replica());
-  if (is_refusal(cause)) callee.response = Response::kRefusal;
+  if (is_refusal(call.replica(), cause)) callee.response = Response::kRefusal;
   callee.call.reset();
 }
 

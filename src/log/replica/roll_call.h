@@ -1,5 +1,6 @@
 // An admin command's own calls to the data nodes that no replica hears. Silence shows nothing: such a node may run, and
-// have writes that no other member has. An answer tells how far it has come, and a refused call that it has ended.
+// have writes that no other member has. An answer tells how far it has come. A refused call shows that it has ended,
+// but only if no network lies between.
 #pragma once
 
 #include <map>
