@@ -74,6 +74,17 @@ def test_a_large_file_does_not_flush_a_shard_that_no_import_has_recorded(cluster
     assert imported([f"guild:{number}" for number in range(2000)], "--flush").returncode == 0
 
 
+@pytest.mark.parametrize("count, in_file, also_held", [(60, 30, 0), (2000, 8, 0), (300, 100, 120), (3000, 700, 1500)])
+def test_nor_a_small_one_or_one_beside_its_own_keys(cluster, imported, count, in_file, also_held):
+    keys = [f"session:{random.Random(number).getrandbits(64):x}" for number in range(count)]
+    low, high = ([key for key in keys if crc_hqx(key.encode(), 0) % 16384 // 8192 == half] for half in range(2))
+    cluster.client()("MSET", *(word for key in low + high[:also_held] for word in (key, 1)))
+    refused = imported(high[:in_file], "--flush")
+    assert refused.returncode == 1 and "other shards'" in refused.stderr
+    assert cluster.client()("EXISTS", *low) == len(low)
+    assert imported(keys[: 2 * in_file], "--flush").returncode == 0
+
+
 def test_nor_does_a_small_one_flush_the_keys_that_came_while_a_shard_was_followed(cluster, imported, tmp_path):
     flags = ["--cluster-enabled", "yes", "--cluster-port", free_port(), "--cluster-require-full-coverage", "no"]
     with RedisServer(tmp_path / "shard", flags) as shard:

@@ -173,10 +173,10 @@ uint64_t count_keys_in(Uploader& uploader, const Source::Slots& slots) {
   return count_keys_if(uploader, [&](View key) { return slots.test(server::slot_of(key)); });
 }
 
-// The list does not know of shards that came by other means. But many keys speak for themselves.
-bool has_keys_apart_from(Uploader& uploader, ImportList& list, const Source::Slots& slots) {
-  constexpr size_t kCommonSlotsMin = 20;  // where chance would give so many, it gives none about once in 10^9 times
-  const Source::Slots others = list.slots_of_other_shards(slots);
+// The list does not know of shards that came by other means. But their keys' slots can show them.
+bool has_keys_apart_from(Uploader& uploader, ImportList& list, const ShardFile& file) {
+  const Source::Slots& slots = file.used_slots();
+  const Source::Slots others = list.slots_of_other_shards(slots) | file.long_gaps();
   if (others.none() && (slots.all() || !uploader.may_scan())) return false;
   if (!uploader.may_scan()) return uploader.count_keys() > 0;
   Source::Slots held;
@@ -184,7 +184,7 @@ bool has_keys_apart_from(Uploader& uploader, ImportList& list, const Source::Slo
     held.set(server::slot_of(key));
     return others.test(server::slot_of(key));
   });
-  return foreign > 0 || ((held & slots).none() && held.count() * slots.count() >= kCommonSlotsMin * slots.size());
+  return foreign > 0 || file.lies_apart_from(held);
 }
 
 // A file does not say which of the slots that it leaves empty are its shard's, and an older one not even whether it is
@@ -192,7 +192,7 @@ bool has_keys_apart_from(Uploader& uploader, ImportList& list, const Source::Slo
 void expect_no_other_shards(Uploader& uploader, ImportList& list, const ShardFile& file, View name) {
   if (file.is_of_whole_server()) return;
   const Source::Slots& slots = file.used_slots();
-  if (file.is_of_shard() ? count_keys_in(uploader, ~slots) == 0 : !has_keys_apart_from(uploader, list, slots)) return;
+  if (file.is_of_shard() ? count_keys_in(uploader, ~slots) == 0 : !has_keys_apart_from(uploader, list, file)) return;
   fail(
       "nothing was imported: {} {} from one shard of a Redis Cluster, and --flush would delete keys that may be other "
       "shards'. Give --replace instead; to start afresh, send FLUSHALL to the cluster first",

@@ -17,6 +17,10 @@ class ShardFile {
 
   const Source::Slots& used_slots() const { return used_; }
 
+  // A whole server's keys are spread over all slots. These two find what chance cannot explain.
+  Source::Slots long_gaps() const;                        // between the used slots
+  bool lies_apart_from(const Source::Slots& held) const;  // the slots in which the cluster has keys
+
  private:
   Source::Slots used_;
   bool lists_slots_ = false;
