@@ -9,8 +9,10 @@ using machine::Refusal;
 // there. JavaScript's numbers hold these exactly.
 constexpr uint64_t kFirstIdMax = uint64_t{1} << 52;
 constexpr Duration kIdleSweepPeriod = 1s;
-// While draining, connections that never fall idle are refused from the first time on, and closed at the second,
-// unless a pipeline is still arriving.
+// A node that stops serves on for up to this long while a pipeline is still arriving. Refusing that instead would fail
+// a client whose separate jobs only look like one.
+constexpr Duration kPipelineWaitMax = 8s;
+// These run from then. Connections that never fall idle are refused from the first time on, and closed at the second.
 constexpr Duration kDrainServing = 1s;
 constexpr Duration kDrainMax = kDrainServing + kWriteReplyMax + 500ms;
 // And the node ends at this one, unless a client is reading the replies to its writes, with no longer pause than that.
@@ -423,7 +425,7 @@ void Clients::sweep() {
   if (!drained_ || !connections_.empty() || liveness.is_leaving()) return;
   farewells_.drop_all();
   const bool is_overdue =
-      now - *draining_since_ >= kDeliveryMax && !farewells_.has_writer_that_read_within(kReadingPauseMax);
+      now - winding_down_since_ >= kDeliveryMax && !farewells_.has_writer_that_read_within(kReadingPauseMax);
   if (farewells_.size() == 0 || is_overdue) std::exchange(drained_, nullptr)();
 }
 
@@ -431,17 +433,21 @@ void Clients::drain(Task done) {
   threads.fetch_all();
   liveness.leave();
   listeners_.clear();
-  draining_since_ = loop.now();
+  draining_since_ = winding_down_since_ = loop.now();
   drained_ = std::move(done);
   for (auto& [id, connection] : connections_) wake(connection);
   sweep_alarm_->after(1ms);
 }
 
+bool Clients::awaits_pipelines() const { return draining() && coarse_now() - *draining_since_ < kPipelineWaitMax; }
+
 void Clients::continue_draining() {
-  const Duration elapsed = coarse_now() - *draining_since_;
+  const auto is_awaited = [](const auto& entry) { return entry.second.is_amid_pipeline(); };
+  if (!refusing_all_ && std::ranges::any_of(connections_, is_awaited)) winding_down_since_ = coarse_now();
+  const Duration elapsed = coarse_now() - winding_down_since_;
   refusing_all_ = elapsed >= kDrainServing;
   for (auto& [id, connection] : connections_) {
-    elapsed < (connection.is_amid_pipeline() ? kDeliveryMax : kDrainMax) ? wake(connection) : connection.close();
+    elapsed < kDrainMax || connection.is_amid_pipeline() ? wake(connection) : connection.close();
   }
   for (auto next = connections_.begin(); elapsed >= kDeliveryMax && next != connections_.end();) {
     Connection& connection = next++->second;

@@ -107,6 +107,7 @@ class Clients final : public Home, private machine::Submitter, private machine::
   size_t requests_in_flight() const override { return tickets_.size(); }
   bool keeps_all_on_loop() { return pause.holds_any() || diagnostics.monitored() || draining() || read_refusal(); }
   bool draining() const { return draining_since_.has_value(); }
+  bool awaits_pipelines() const;                      // that are still arriving as it drains
   Instant served_at() const { return served_at_; }    // the last sweep that found no outage
   bool refuses_all() const { return refusing_all_; }  // since it has been draining for a while
   Instant coarse_now() const { return coarse_now_; }  // as of the last sweep: at most a second old
@@ -167,6 +168,7 @@ class Clients final : public Home, private machine::Submitter, private machine::
   uint64_t rate_commands_ = 0;
   uint64_t commands_per_second_ = 0;
   std::optional<Instant> draining_since_;
+  Instant winding_down_since_;  // the same, or when it last waited for a pipeline
   bool refusing_all_ = false;
   Task drained_;
 

@@ -275,6 +275,17 @@ TEST_F(Memory, AStoppingNodeWaitsForASlowReadersWindowToOpen) {
   EXPECT_TRUE(front_.world.run_until([&] { return worker.replies.size() == kJobs; }, 1s));
 }
 
+TEST_F(Memory, KnownFaultAWriterThatNeverReadsDelaysAStop) {
+  for (size_t job = 0; job < 10; ++job) front_.data({"RPUSH", "jobs", Bytes(200 * kKiB, 'j')});
+  crowd(1, repeated("LPOP jobs", 10))[0]->stop_reading();
+  front_.world.run_for(100ms);
+  bool has_stopped = false;
+  front_.node().drain([&] { has_stopped = true; });
+  const bool is_late = !front_.world.run_until([&] { return has_stopped; }, 9s);
+  ASSERT_TRUE(front_.world.run_until([&] { return has_stopped; }, 12s));
+  EXPECT_KNOWN_FAULT(is_late, "it looks like a slow reader whose window has yet to open");
+}
+
 TEST(ClosedConnection, ThatIsStuckGivesUpItsPlace) {
   for (const bool writes : {false, true}) {
     testing::Front front(1, {.connections_max = 1});

@@ -76,7 +76,7 @@ bool Pipeline::can_be_held() {
 }
 
 bool Pipeline::is_amid_pipeline() const {
-  return refusals_.is_amid_pipeline(!inbox_.rest().empty(), home_->loop.now());
+  return clients_.awaits_pipelines() && refusals_.is_amid_pipeline(!inbox_.rest().empty(), home_->loop.now());
 }
 
 // One barrier serves all that had arrived when it was asked for.

@@ -1,4 +1,6 @@
 // How refusals end: which connections are closed, and which are served again.
+#include "node/server/connection/refusals.h"
+
 #include <gmock/gmock.h>
 
 #include "node/server/limits.h"
@@ -270,7 +272,7 @@ TEST_F(Stop, DoesNotCloseASlowPipelineBetweenItsPackets) {
   EXPECT_FALSE(client_.closed);
   EXPECT_TRUE(front_.world.run_until([&] { return has_stopped_; }, 500ms));
   EXPECT_EQ(client_.replies.size(), 25'000);
-  EXPECT_THAT(client_.replies, ::testing::Each(::testing::AnyOf(StartsWith("-NOTRUN"), Not(StartsWith("-")))));
+  EXPECT_EQ(std::ranges::count_if(client_.replies, [](View reply) { return reply.starts_with('-'); }), 0);
 }
 
 TEST_F(Stop, NorAtAHiccupInTheMiddleOfACommand) {
@@ -294,8 +296,23 @@ TEST_F(Stop, RefusesNothingOfAClientThatSharesItsConnection) {
 
 TEST_F(Stop, NorIfItsLinkCutsEachOfItsPipelinesInTwo) { EXPECT_TRUE(stops_soon_beside_cut_pipelines(18ms)); }
 
-TEST_F(Stop, KnownFaultItDoesIfThoseKeepTheLinkAlmostFull) {
+TEST_F(Stop, KnownFaultItTakesLongIfThoseKeepTheLinkAlmostFull) {
   EXPECT_KNOWN_FAULT(!stops_soon_beside_cut_pipelines(2ms), "they look like one slow pipeline");
+}
+
+TEST_F(Stop, RefusesNothingOfAClientThatKeepsItsLinkAlmostFull) {
+  const Bytes pipeline = increments(40);
+  for (int count = -10; count < 2200 && !client_.closed; ++count) {
+    if (count == 0) stop();
+    for (const Bytes& packet : {pipeline.substr(0, 500), pipeline.substr(500)}) {
+      if (!client_.closed) client_.send_raw(packet);
+      front_.world.run_for(2ms);
+    }
+  }
+  EXPECT_TRUE(client_.closed);
+  EXPECT_EQ(std::ranges::count_if(client_.replies, is_refusal), 0);
+  EXPECT_EQ(client_.replies.size() % 40, 0);
+  EXPECT_EQ(front_.data({"GET", "n"}), fmt::format("\"{}\"", client_.replies.size()));
 }
 
 TEST_F(Stop, RefusesNothingOfAClientThatSendsOnePipelineAfterAnother) {
@@ -312,6 +329,17 @@ TEST_F(Stop, EndsBesideAPipelineThatDoesNot) {
   stop();
   send_for(9s, slow_link());
   EXPECT_TRUE(client_.closed && has_stopped_);
+}
+
+TEST_F(Stop, AlsoIfNoneOfItsPacketsEndsWithACommand) {
+  const std::vector<Bytes> packets{kIncrement.substr(10) + increments(40) + kIncrement.substr(0, 10)};
+  client_.send_raw(kIncrement.substr(0, 10));
+  send_for(100ms, packets);
+  stop();
+  send_for(12s, packets);
+  EXPECT_TRUE(client_.closed && has_stopped_);
+  const auto answered = std::ranges::count_if(client_.replies, [](View reply) { return reply.starts_with(':'); });
+  EXPECT_EQ(front_.data({"GET", "n"}), fmt::format("\"{}\"", answered));
 }
 
 TEST_F(Stop, DoesNotCloseAPipelineWhosePacketsAllEndWithACommand) {
