@@ -100,8 +100,8 @@ class Pipeline {
   bool awaits_reader() const { return wait_ == Wait::kDrain; }
   bool is_stranger() const { return !was_let_in_ && !session_.logged_in; }  // so it can be owed no write's reply
   bool write_may_follow() { return preview_.write_may_follow(); }
-  bool can_be_held();  // by CLIENT PAUSE. If not, it is to go on, and is refused
-  bool is_amid_pipeline() const;  // for which a node that stops still waits
+  bool can_be_held();                        // by CLIENT PAUSE. If not, it is to go on, and is refused
+  bool is_amid_pipeline() const;             // for which a node that stops still waits
   bool doubted() const { return doubted_; }  // a write has ended as INDOUBT
   void end_doubt() { doubted_ = false; }
   template <typename T, typename... A>

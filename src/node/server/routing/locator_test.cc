@@ -246,6 +246,27 @@ TEST(Locator, TheOldNodeHoldsTheWritesOfAnAddressWhileItsSubscribersHearOfAnothe
   EXPECT_EQ(neighbour("GET resent"), "nil");
 }
 
+TEST(Locator, SoDoesOneThatStops) {
+  for (const size_t sentinel : {0, 1}) {
+    Front front(2);
+    const Bytes from = resident_of(front, 1);
+    Client& listener = subscriber(front, sentinel, from);
+    Client& follower = front.connect(1, Port::kStrict, from);
+    Client& stayer = front.connect(1, Port::kStrict, from);
+    for (Client* client : {&follower, &stayer}) client->send_raw("INCR ");  // so neither is idle
+    front.world.run_for(10ms);
+    front.node(1).drain([] {});
+    front.world.run_for(30ms);
+    follower.send_raw("resent\r\n");
+    stayer.send_raw("awaited\r\n");
+    front.world.run_for(30ms);
+    EXPECT_TRUE(front.world.run_until([&] { return listener.closed || !listener.replies.empty(); }, 300ms));
+    follower.close();
+    EXPECT_EQ(stayer.receive(1, 600ms), "1");
+    EXPECT_EQ(front.data({"GET", "resent"}), "nil") << sentinel;
+  }
+}
+
 TEST(Locator, SubscribersDoNotHearOfAnAbsenceThatIsAlreadyOver) {
   Front front(2);
   const Bytes from = resident_of(front, 1);
