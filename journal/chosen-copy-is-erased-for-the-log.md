@@ -8,6 +8,6 @@ Found by: a tester of copies (a model), on real processes.
 
 **Fix, in part.** A copy that has only failed a read, and whose files prove to be intact, is taken back first. That is done once in a process: a collection that lacks a page is reported as the same kind of damage and passes the check of the files, and only the log can repair it.
 
-**Left.** The choice is still undone if all copies are doubted, fail their reads a second time, or still fail them during the check. A node would have to know that its copy descends from a choice.
+**Left.** The choice was still undone if all copies were doubted, failed their reads a second time, or still failed them during the check. That was [fixed later](choice-is-undone-by-the-log.md).
 
-**Tests.** `TwoNodes.AChosenCopyThatProvesIntactAfterReadErrorsIsNotErasedForTheLog` and `RecoveryTest.AnUnreadableOneThatProvesIntactIsTakenBackOnceBeforeTheLogIsTried`, seen to fail. `TwoNodes.KnownFaultAChoiceIsUndoneIfEveryCopyIsInDoubt` is expected to fail.
+**Tests.** `TwoNodes.AChosenCopyThatProvesIntactAfterReadErrorsIsNotErasedForTheLog` and `RecoveryTest.AnUnreadableOneThatProvesIntactIsTakenBackOnceBeforeTheLogIsTried`, seen to fail.

@@ -11,6 +11,16 @@
 
 namespace lockstep::node {
 
+bool Node::has_choice(const feed::Entry& entry) {
+  for (const feed::Proposal& proposal : entry.proposals) {
+    for (Decoder in(proposal.payload); !in.empty();) {
+      const View operation = in.string();
+      if (machine::kind_of(operation) == machine::Kind::kStrain && operation.substr(1) == Copy::kChosen) return true;
+    }
+  }
+  return false;
+}
+
 // Others will give up their copies for this one.
 Status Node::accept_choice() {
   if (const Status whole = store::check_whole(env_.disk, store_options().directory); !whole.ok()) {
@@ -66,7 +76,8 @@ void Node::await_chosen_copy() {
   recovery_.on_divergence();
   log_warning(
       "the log shows that the nodes' copies have differed, so this node waits to copy a peer. It goes by the log only "
-      "once no other member can have a copy: start them, or remove those that are lost");
+      "once no other member can have a copy: start them, remove those that are lost, and if some stay `diverged`, "
+      "choose a copy or empty their directories");
 }
 
 }  // namespace lockstep::node

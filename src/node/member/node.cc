@@ -242,8 +242,8 @@ void Node::on_entry(feed::Entry entry) {
   const Duration age = std::chrono::milliseconds(lease_.log_time(now) - entry.time);
   if (age > 1s && !entry.proposals.empty()) late_write_at_ = now - age;
   share_copy();
-  if (recovery_.phase() == Recovery::Phase::kTryingLog && entry.position == 1) {
-    recovery_.on_first_entry();
+  if (recovery_.phase() == Recovery::Phase::kTryingLog) {
+    recovery_.on_entry_read(entry.position, has_choice(entry));
     return pace_entries();
   }
   // On a small disk, far less than a tick's writes can fill what room there is.
@@ -381,7 +381,9 @@ void Node::announce() {
   const feed::NodeState current = state();
   if (log_) {
     const bool too_slow = probation_.is_on() && current == feed::NodeState::kCatchingUp;
-    log_->report({.state = too_slow ? feed::NodeState::kTooSlow : current,
+    // Until it has a checkpoint to report, nothing else tells a peer that it may have a copy.
+    const feed::NodeState shown = recovery_.is_opening_repair() ? feed::NodeState::kDiverged : current;
+    log_->report({.state = too_slow ? feed::NodeState::kTooSlow : shown,
                   .applied = applied(),
                   .checkpointed = checkpointed,
                   .memory_used = memory_.used_bytes(),

@@ -183,6 +183,7 @@ class Node final : public machine::Backend,
   Result<store::Options> prepare_to_fill();
 
   // In choice.cc.
+  static bool has_choice(const feed::Entry& entry);
   Status accept_choice();
   void prepare_choice();
   void settle_choice();

@@ -930,10 +930,15 @@ TEST_F(TwoNodes, ADisputedCopyThatCannotBeReadIsNotReplacedByOneThatNobodyChose)
   EXPECT_EQ(cluster.node(0).figure("snapshots_installed"), 0);
 }
 
-TEST_F(TwoNodes, KnownFaultACopyFromBeforeATieIsServedBesideADisputedOneThatCannotBeRead) {
+TEST_F(TwoNodes, ACopyFromBeforeATieIsNotServedBesideADisputedOneThatCannotBeRead) {
   tie_and_return_with_a_damaged_and_an_early_copy();
-  EXPECT_KNOWN_FAULT(cluster.node(1).node()->state() == feed::NodeState::kServing,
-                     "a node that has closed its copy reports none");
+  sim::Member& early = cluster.node(1);
+  const auto serves = [&] { return early.node()->state() == feed::NodeState::kServing; };
+  EXPECT_FALSE(serves());
+  restart_as(early, Identity::Health::kDoubted);
+  EXPECT_FALSE(world.run_until(serves, 20s));
+  choose(1);
+  EXPECT_TRUE(heals());
 }
 
 TEST_F(TwoNodes, ASecondChoiceOverridesTheFirst) {
@@ -965,11 +970,37 @@ TEST_F(TwoNodes, AChosenCopyThatProvesIntactAfterReadErrorsIsNotErasedForTheLog)
   EXPECT_EQ(get(0, "gold"), "old");
 }
 
-TEST_F(TwoNodes, KnownFaultAChoiceIsUndoneIfEveryCopyIsInDoubt) {
+TEST_F(TwoNodes, AChoiceStandsThoughEveryCopyIsInDoubt) {
   expect_that_an_operator_settles_the_tie(1, 1);
   for (sim::Member& member : cluster.nodes()) restart_as(member, Identity::Health::kDoubted);
   ASSERT_TRUE(heals());
-  EXPECT_KNOWN_FAULT(get(0, "gold") == "new", "they go by the log, which passes the choice");
+  EXPECT_EQ(get(0, "gold"), "old");
+}
+
+TEST_F(TwoNodes, AChosenCopyInDoubtIsPreferredToAnEarlierOneAndToNone) {
+  const sim::DiskImage early = disk_after_a_stop(0);
+  expect_that_an_operator_settles_the_tie(1, 1);
+  for (const int way : {0, 1, 2}) {
+    cluster.node(0).lose_disk(false, way == 0 ? sim::DiskImage() : early);
+    way == 2 ? restart_as(cluster.node(0), Identity::Health::kDoubted) : cluster.node(0).start();
+    cluster.node(1).crash(false);
+    world.run_for(2s);
+    restart_as(cluster.node(1), Identity::Health::kDoubted);
+    ASSERT_TRUE(world.run_until([&] { return cluster.healthy(); }, 30s)) << way;
+    ASSERT_EQ(get(0, "gold"), "old") << way;
+  }
+}
+
+TEST_F(TwoNodes, AChosenCopyIsKeptForAsLongAsItCannotBeRead) {
+  expect_that_an_operator_settles_the_tie(1, 1);
+  const auto flip = [](sim::Member& member) { member.machine.disk().flip_bit("data/store/manifest", 8); };
+  for (sim::Member& member : cluster.nodes()) member.crash(false);
+  for (sim::Member& member : cluster.nodes()) flip(member);
+  for (sim::Member& member : cluster.nodes()) member.start();
+  ASSERT_FALSE(world.run_until([&] { return cluster.healthy(); }, 30s));
+  flip(cluster.node(0));
+  ASSERT_TRUE(heals());
+  EXPECT_EQ(get(1, "gold"), "old");
 }
 
 TEST_F(TwoNodes, ASpareCopyOfAChosenDirectoryDoesNotSettleTheNextTie) {

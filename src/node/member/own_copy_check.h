@@ -12,7 +12,9 @@ class OwnCopyCheck {
   OwnCopyCheck(io::Env& env, wire::Endpoint& endpoint, const Options& options, Bytes store_directory,
                Callback<void(bool)> on_yes);
 
-  void consider();  // does nothing while it is still at it
+  // A node that has closed a disputed, doubted or unreadable copy reports no checkpoint, only that it has diverged.
+  // A sound node must wait for such a one. Those that have diverged themselves cannot, or all would wait for good.
+  void consider(bool waits_for_diverged);  // does nothing while it is still at it
 
  private:
   void check_files();

@@ -52,6 +52,7 @@ void Recovery::on_left() {
 void Recovery::on_barrier(Position log_end) {
   if (phase_ != Phase::kAwaitingBarrier) return;
   phase_ = Phase::kFetching;
+  log_end_ = log_end;
   driver_.start_fetch(log_end);
 }
 
@@ -69,7 +70,20 @@ void Recovery::on_trimmed(Position first) {
   schedule(Step::kReplaceCopy);
 }
 
-void Recovery::on_first_entry() {
+// A copy that may be the last is erased for the log only once all of that has been searched for a choice.
+void Recovery::on_entry_read(Position position, bool has_choice) {
+  if (position != read_through_ + 1) return;
+  const bool searches = must_keep_own_copy() && !attempt_.awaits_chosen_copy;
+  if (searches && has_choice) {
+    log_warning(
+        "a copy was once chosen, so the log cannot replace this node's. It waits for a peer's, or for its own files "
+        "to prove intact. If no node's ever do, empty their directories to get what the log gives");
+    attempt_.log_has_choice = true;
+    consider_own_copy();
+    return schedule(Step::kReplaceCopy);
+  }
+  read_through_ = position;
+  if (searches && position < log_end_) return;
   log_info("no peer offers the data; applying the log from its start");
   driver_.release_checkpoints();
   phase_ = Phase::kClearing;
@@ -154,12 +168,16 @@ void Recovery::consider_own_copy() {
 
 void Recovery::on_no_other_copy(bool own_is_intact) {
   if (!doubts_own_copy() || phase_ != Phase::kFetching || has_step_due()) return;
-  trusts_log_through_ = joined_at_;
-  chosen_at_.reset();
+  // A damaged node has not waited for other damaged ones, which may have the chosen copy. It does if it meets a tie.
+  if (!damaged_) {
+    trusts_log_through_ = joined_at_;
+    chosen_at_.reset();
+  }
   // The whole log is better than a doubted copy, and gives the same as one that has only met a tie. One that has only
   // failed a read may have been chosen over the log's. If it fails again, though, what its files hold may be at fault.
   const bool is_preferred = attempt_.awaits_chosen_copy || (health_ == Health::kUnreadable && !has_taken_copy_back_);
-  if (!log_is_trimmed_ && !(own_is_intact && is_preferred)) return schedule(Step::kTryLog);
+  const bool log_may_do = !log_is_trimmed_ && !attempt_.log_has_choice;
+  if (log_may_do && !(own_is_intact && is_preferred)) return schedule(Step::kTryLog);
   if (!own_is_intact) return;
   has_taken_copy_back_ = true;
   log_warning("no member has a sound copy, and this node's files are intact, so it goes on with its own");
@@ -269,6 +287,7 @@ void Recovery::try_log() {
   driver_.stop_fetch();
   driver_.discard_tail();
   phase_ = Phase::kTryingLog;
+  read_through_ = 0;
   driver_.read_log_from_start();
 }
 
@@ -276,8 +295,8 @@ void Recovery::install() {
   driver_.stop_fetch();
   phase_ = Phase::kInstalling;
   trimmed_while_installing_.reset();
-  attempt_ = {};
   const bool repaired = std::exchange(damaged_, false);
+  attempt_ = {.is_repair = repaired};
   if (repaired || chosen_) set_health(Health::kSound);
   driver_.open_copy([this, repaired] { finish_install(repaired); });
 }

@@ -16,7 +16,8 @@
 //   kFetching         an optional fetch finds no peer, or no room             kJoining
 //   kFetching         the new copy does not fit beside one that must stay    kAwaitingOthers
 //   kAwaitingOthers   enough others have copies, or it is time to look again  kAwaitingBarrier
-//   kTryingLog        the log's first entry arrives                           kClearing, and then kInstalling
+//   kTryingLog        the log proves to give the data                         kClearing, and then kInstalling
+//   kTryingLog        it has a choice that a doubted copy may stem from       kAwaitingBarrier
 //   kInstalling       the store is open                                       kFollowing
 //   any               the log has dropped the node                            kJoining
 //
@@ -39,7 +40,7 @@ class Recovery {
     kAwaitingBarrier,  // its copy is closed, and it asks where the log ends
     kFetching,         // it keeps the tail, and copies a peer
     kAwaitingOthers,   // it may not give up its own copy to make room for theirs
-    kTryingLog,        // it asks for the log's first entry
+    kTryingLog,        // it asks whether the log can give the data
     kClearing,         // it deletes files of its store
     kInstalling,       // it opens the new copy
     kHalted,           // its copy can be neither used nor replaced, until an operator chooses one
@@ -55,7 +56,7 @@ class Recovery {
     virtual void follow_log() = 0;  // from the copy's position, without a tail
     virtual void pause_log() = 0;
     virtual void ask_where_log_ends() = 0;   // `on_barrier` follows
-    virtual void read_log_from_start() = 0;  // `on_first_entry` or `on_trimmed` follows
+    virtual void read_log_from_start() = 0;  // `on_entry_read` or `on_trimmed` follows
     virtual void rejoin() = 0;               // it calls `on_left`, and later `on_joined`
 
     virtual void start_fetch(Position log_end) = 0;  // and keep the tail from there
@@ -86,6 +87,7 @@ class Recovery {
   Health health() const { return health_; }
   bool is_damaged() const { return damaged_; }  // so the copy, if it is still open, is about to be closed
   bool is_disputed() const { return health_ == Health::kDisputed; }
+  bool is_opening_repair() const { return phase_ == Phase::kInstalling && attempt_.is_repair; }
   bool is_outgrown() const { return attempt_.outgrown; }
   bool is_chosen() const { return chosen_; }
   bool awaits_chosen_copy() const { return attempt_.awaits_chosen_copy; }
@@ -107,7 +109,7 @@ class Recovery {
   void on_left();
   void on_barrier(Position log_end);
   void on_trimmed(Position first);
-  void on_first_entry();  // in kTryingLog
+  void on_entry_read(Position position, bool has_choice);  // in kTryingLog
 
   // What the open copy finds.
   void on_wrong_copy(Health health, std::optional<uint64_t> suspect_table);
@@ -156,6 +158,8 @@ class Recovery {
     bool others_are_enough = false;
     bool another_serves = false;
     bool awaits_chosen_copy = false;  // its own, made from the log, does only if no member has another
+    bool log_has_choice = false;      // so what the log gives need not be the data
+    bool is_repair = false;           // in kInstalling
   };
 
   bool has_step_due() const { return stepper_->pending(); }
@@ -195,6 +199,8 @@ class Recovery {
   Position joined_at_ = 0;
   Position trusts_log_through_ = 0;  // whatever it shows of the members' copies
   bool log_is_trimmed_ = false;
+  Position log_end_ = 0;       // when the last fetch began
+  Position read_through_ = 0;  // in kTryingLog
   std::optional<Position> trimmed_while_installing_;
 
   std::unique_ptr<io::Alarm> stepper_;

@@ -166,7 +166,7 @@ TEST_F(RecoveryTest, WithoutAPeerTheStoreIsErasedOnlyOnceTheLogShowsItsStart) {
   begin_fetch();
   EXPECT_EQ(after(kNoDonor), "read from start");
   EXPECT_EQ(recovery.phase(), kTryingLog);
-  recovery.on_first_entry();
+  recovery.on_entry_read(1, false);
   EXPECT_EQ(actions(), "erase");
   EXPECT_EQ(after_disk(), "save, open");
   EXPECT_EQ(after_disk(), "repaired, apply tail");

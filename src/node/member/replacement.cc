@@ -127,7 +127,7 @@ void Node::check_own_copy() {
     own_copy_check_.emplace(env_, endpoint_, options_, store_options().directory,
                             [this](bool intact) { recovery_.on_no_other_copy(intact); });
   }
-  own_copy_check_->consider();
+  own_copy_check_->consider(is_sound());
 }
 
 void Node::on_installed(bool repaired) {
