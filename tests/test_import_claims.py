@@ -158,6 +158,32 @@ def test_a_sources_flush_spares_a_key_that_it_no_longer_has(cluster, redis_serve
     assert cluster.client()("KEYS", "*") == [b"jobs"]
 
 
+@pytest.mark.parametrize("name, command", [(["--name", "cache"], "FLUSHDB"), ([], "FLUSHALL"), ([], "SWAPDB 0 1")])
+def test_a_sources_flush_spares_the_keys_of_a_later_import(cluster, redis_server, imported, tmp_path, name, command):
+    redis_server.client()("SET", "page", 1)
+    with start_following(redis_server, cluster, tmp_path, *name) as follower:
+        wait_until(lambda: "following" in follower.output())
+        assert imported(["gold"], "--replace", "--name", "shop").returncode == 0
+        redis_server.client()(*command.split())
+        assert follower.stop() == (0 if name else 1)
+    assert set(cluster.client()("KEYS", "*")) == ({b"gold"} if name else {b"gold", b"page"})
+
+
+def test_nor_those_of_an_earlier_one_that_had_none_yet(cluster, redis_server, tmp_path):
+    with (
+        RedisServer(tmp_path / "shop") as shop,
+        start_following(shop, cluster, shop.directory, "--name", "shop") as first,
+    ):
+        wait_until(lambda: "following" in first.output())
+        with start_following(redis_server, cluster, tmp_path) as second:
+            wait_until(lambda: "following" in second.output())
+            shop.client()("SET", "gold", 1)
+            cut_over(first)
+            redis_server.client()("FLUSHALL")
+            cut_over(second)
+    assert cluster.client()("KEYS", "*") == [b"gold"]
+
+
 def test_numbered_keys_do_not_pass_for_a_shard(cluster, imported):
     cluster.client().pipeline([("SET", f"old:{number}", 1) for number in range(200)])
     assert "already" in imported(["gold"]).stderr

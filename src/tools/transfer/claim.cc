@@ -50,4 +50,17 @@ void Claim::expect_unharmed(Uploader& writer) {
     fail("another import's --flush has deleted keys of this one, which ends. To run side by side, give --replace");
 }
 
+void Claim::before_touching_all() {
+  if (!list_.has_load_since(loading_mark())) return;
+  fail(
+      "the source has flushed or swapped a database, which would hit the keys of another import too. Delete this "
+      "source's keys, and start again with --replace");
+}
+
+void Claim::after_touching_all() {
+  if (!list_.has_load_since(loading_mark())) return;
+  list_.add_flush(~Slots());
+  fail("the source has flushed or swapped a database as another import began. Start both again, each with a --name");
+}
+
 }  // namespace lockstep::transfer

@@ -24,9 +24,13 @@ class Claim {
   void begin_loading(const Slots& filled);
   // Fails if another import has taken over from that uploader, or has flushed what was loaded.
   void expect_unharmed(Uploader& writer);
+  // Around a command that deletes or moves all keys. Both fail if a later import may have keys among them, and the
+  // second then tells that one.
+  void before_touching_all();
+  void after_touching_all();
 
  private:
-  Bytes loading_mark() const { return fmt::format("loading:{:016x}", hash64(name_)); }
+  Bytes loading_mark() const { return loading_mark_of(name_); }
 
   Errand& errand_;
   const Destination& destination_;

@@ -309,7 +309,8 @@ std::optional<Handover> copy(Errand& errand, io::File& file, View name, View mar
     return bytes_that_stay(*uploader, [&](int database, View key) { return !replaced.holds(database, key); });
   });
   Pass load(errand, file, name);
-  Loader loader(errand, options, load, inspector, options.replace || share);
+  const bool may_have_company = !options.name.empty() || (!options.flush && !claim->list().given_names(filled).empty());
+  Loader loader(errand, options, load, inspector, options.replace || share || may_have_company);
   const auto take_ids = [&](View of, Uploader::Purpose purpose) {
     uploader->take_over(of, purpose);
     loader.take_over(of, purpose);

@@ -14,6 +14,7 @@ using Slots = Source::Slots;
 constexpr View kName = "slots ";
 constexpr View kFlushed = "flushed:";
 constexpr View kFilled = "filled:";
+constexpr View kLoading = "loading:";
 constexpr View kGivenName = "named:";
 constexpr View kShard = "shard:";
 constexpr View kEmptied = "emptied";
@@ -66,6 +67,8 @@ Slots decode_bitmap(Decoder in) {
 }  // namespace
 
 Bytes default_name(const Slots& slots) { return Bytes(kName) + ranges_of(slots); }
+
+Bytes loading_mark_of(View name) { return fmt::format("{}{:016x}", kLoading, hash64(name)); }
 
 std::vector<ImportList::Name> ImportList::default_names(const Slots& slots, View mark) {
   std::vector<Name> names;
@@ -142,6 +145,10 @@ bool ImportList::has_flush_since(View mark, const Slots& slots) {
     if (entry.starts_with(kFlushed) && overlaps(entry.substr(kFlushed.size()), slots)) return true;
   }
   return false;
+}
+
+bool ImportList::has_load_since(View mark) {
+  return std::ranges::any_of(read_since(mark), [](View entry) { return entry.starts_with(kLoading); });
 }
 
 void ImportList::add_filled(const Slots& slots) {

@@ -9,6 +9,7 @@
 namespace lockstep::transfer {
 
 Bytes default_name(const Source::Slots& slots);  // such as "slots 0-5460,6000-6000"
+Bytes loading_mark_of(View name);
 
 class ImportList {
  public:
@@ -28,6 +29,7 @@ class ImportList {
 
   void add_flush(const Slots& slots);
   bool has_flush_since(View mark, const Slots& slots);
+  bool has_load_since(View mark);
 
   void add_emptied();  // once the whole cluster has been flushed, so that no earlier import has keys in it
 

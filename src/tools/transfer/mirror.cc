@@ -117,6 +117,7 @@ class Mirror {
     if (errand_.now() > held_until_) held_.clear();
     if (in_transaction_ || !held_.empty()) return;
     uploader_.finish();
+    if (std::exchange(has_touched_all_, false)) claim_.after_touching_all();
     judged_ = offset_;
     if (errand_.now() - claim_checked_ <= kBetweenClaimChecks) return;
     claim_.expect_unharmed(uploader_);
@@ -365,7 +366,13 @@ class Mirror {
     if (args.size() > 1) uploader_.add(database_, args, args.size());
   }
 
+  void note_touching_all() {
+    if (!keys_.shared()) claim_.before_touching_all();
+    has_touched_all_ = !keys_.shared();
+  }
+
   void flush(int first, int end, resp::Args args) {
+    note_touching_all();
     if (!keys_.shared()) uploader_.add(first, args);
     for (int database = first; database < end; ++database) {
       if (keys_.shared()) uploader_.delete_keys(database, [&](View key) { return keys_.holds(database, key); });
@@ -382,6 +389,7 @@ class Mirror {
            uploader_.limits().lack_of_databases());
     }
     if (!exists(one) || one == other) return;
+    note_touching_all();
     for (const int database : {one, other}) {
       if (!keys_.shared()) break;
       uploader_.scan(database, [&](View key) {
@@ -502,6 +510,7 @@ class Mirror {
   int database_;
   decltype(Handover::left_out) left_out_;
   bool in_transaction_ = false;
+  bool has_touched_all_ = false;  // by a flush or a swap that may not have been applied yet
   Bytes probed_score_;
   uint64_t writes_ = 0;
   uint64_t warnings_ = 0;

@@ -1,0 +1,22 @@
+# One source's flush deleted the keys of another import, which claimed success
+
+Found by: a tester of the tools (a model), on the real system.
+
+## How it showed
+
+Two servers were followed side by side, each under a `--name`, and only the second with `--replace`. The first server got `FLUSHDB`, or `SWAPDB`. The cluster lost the second's 1,000 keys, and both imports said that it had every write.
+
+## The cause
+
+An import into an empty cluster took it for its own for good, and passed those commands on whole.
+
+## The fix
+
+An import now keeps track of its own keys if it has a `--name`, or if one with a name has followed into the cluster since that was last flushed. Any other looks at the list of imports before it passes on a flush or a swap, and exits with 1 if another has begun to load.
+It looks again once the command has been applied, and then tells the other, which exits with 1 too. If it is killed between the two, an import that began in that moment is not told.
+
+Keeping track in every import was weighed. That takes 10 to 20 bytes for each key, turns a flush into a scan that readers see half done, and refuses the scripts of Redis 4. An import with a `--name` now has those costs.
+
+## Test
+
+`test_a_sources_flush_spares_the_keys_of_a_later_import` and `test_nor_those_of_an_earlier_one_that_had_none_yet`.
