@@ -12,4 +12,4 @@ Found by: an engineer (a model), as what [the earlier fix](restarted-nodes-subsc
 
 **Tests.** `Subscribers.OfANodeThatHasRestartedEmptyAreNotCountedByTheLog`, `OfADeadNodeAreNotCountedAfterAPause` and `AreCountedAsOfTheMessagesPlaceInTheLog`.
 
-**What is left.** A node that was cut off cannot tell whether the others were too, so it keeps their counts for 3 s more. Its test is expected to fail. A channel of over 256 bytes, or one with costly patterns, keeps its first count.
+**What is left.** A node that was cut off cannot tell whether the others were too, so it kept their counts for 3 s more, until [a later fix](returning-node-counts-dead-subscribers.md). A channel of over 256 bytes, or one with costly patterns, keeps its first count.

@@ -44,7 +44,7 @@ A lead comes from reading the code unless it says *seen*. Those marked *0.5.0* w
 - A stream group's readers may overstay their timeout without limit while their line is served.
 - Waiters that try together can be served out of order, if the first takes several elements and a push lands between the others' tries.
 - *0.5.0:* `INFO keyspace`, `FLUSHALL` and scripts that are sent to all masters have no guard against two masters.
-- *0.5.0:* `Census::tick` forgets no dead node while its own refuses commands. Just after an outage of over 3 s, scripts may count no live subscribers.
+- *0.5.0:* just after an outage of over 3 s, scripts may count no live subscribers.
 - *0.5.0:* a blocking pop's first try does not check whether its client has hung up.
 - *0.5.0:* `SentinelEvents` keeps and polls every numbered name that an address has asked for. `Delivery::close_all_concerned` closes pattern subscribers that nothing queued could match.
 - *Seen:* a subscriber that sends no `PING` stays with a node that is cut off, and hears nothing until that ends. A close would move it, but in an outage of the log would lose it messages.

@@ -376,6 +376,7 @@ void Clients::on_note(uint64_t origin, View note, const machine::Outcome& outcom
               census.on_list_wanted(origin, wanted, outcome.time);
               if (wanted.nodes.empty()) waiters.on_wanted(origin);
             },
+            [&](const Silent& silent) { census.on_silent(silent); },
             [](const Survivors&) {},
             []<int Kind>(const Retired<Kind>&) {}},
       *parsed);

@@ -90,6 +90,13 @@ struct ListWanted {
   FIELDS(nodes)
 };
 
+// The sender has waited in vain for that node's next Subscriptions, and so no longer counts its subscribers.
+struct Silent {
+  feed::Incarnation node = 0;
+  uint64_t last_number = 0;
+  FIELDS(node, last_number)
+};
+
 // These nodes, or all if none is named, are to answer with an Up. See liveness.h.
 struct Probe {
   std::vector<feed::Incarnation> nodes;
@@ -159,7 +166,7 @@ struct Retired {};
 using Note =
     std::variant<Attempt, Departure, Retired<2>, Retired<3>, Author, Retired<5>, Ping, Pong, NamesWanted, Names,
                  Subscriptions, ListWanted, Retired<12>, Retired<13>, Retired<14>, Watching, Retired<16>, WatchesWanted,
-                 KnownWatches, Probe, Up, Down, Handover, KnownWaiters, RoundTrip, Survivors>;
+                 KnownWatches, Probe, Up, Down, Handover, KnownWaiters, RoundTrip, Survivors, Silent>;
 static_assert(std::is_same_v<std::variant_alternative_t<Subscriptions::kNoteKind, Note>, Subscriptions>);
 static_assert(std::is_same_v<std::variant_alternative_t<Survivors::kNoteKind, Note>, Survivors>);
 

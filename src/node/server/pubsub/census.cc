@@ -160,6 +160,13 @@ void Census::on_list_wanted(feed::Incarnation origin, const ListWanted& note, Un
   sender_->this_turn();
 }
 
+// A node that was cut off cannot tell by itself whether the silent one could have reached the log.
+void Census::on_silent(const Silent& note) {
+  remote_.forget_nodes_if([&](feed::Incarnation node, const RemoteSubscriptions::Liveness& liveness) {
+    return node == note.node && liveness.last_number <= note.last_number;
+  });
+}
+
 void Census::send() {
   // A node that starts from a checkpoint has skipped notes too. The log's first entry holds none.
   if (!std::exchange(started_, true) && backend_.applied() > 1) on_gap();
@@ -256,8 +263,10 @@ void Census::tick() {
     if (remote_.any_node()) on_gap();
   }
   if (!backend_.refusal()) {  // else the others may not get through either
-    remote_.forget_nodes_if([](feed::Incarnation, RemoteSubscriptions::Liveness& liveness) {
-      return ++liveness.silent_ticks > kSilentTicksMax;
+    remote_.forget_nodes_if([&](feed::Incarnation node, RemoteSubscriptions::Liveness& liveness) {
+      if (++liveness.silent_ticks <= kSilentTicksMax) return false;
+      announcer_.post(Silent{node, liveness.last_number});
+      return true;
     });
   }
   if (is_recovering() && backend_.state() == feed::NodeState::kServing) --recovering_ticks_;

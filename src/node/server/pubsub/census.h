@@ -63,6 +63,7 @@ class Census {
   void on_gap();
   void on_subscriptions(feed::Incarnation origin, const Subscriptions& note, const machine::Outcome& outcome);
   void on_list_wanted(feed::Incarnation origin, const ListWanted& note, UnixMs time);
+  void on_silent(const Silent& note);
 
  private:
   using Topic = std::pair<TopicKind, Bytes>;

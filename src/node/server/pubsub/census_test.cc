@@ -148,7 +148,23 @@ TEST_F(Subscribers, OfADeadNodeAreNotCountedByOneThatWasCutOff) {
   front_.node(2).condition = feed::NodeState::kCutOff;
   run_for(5s);
   front_.node(2).condition = feed::NodeState::kServing;
-  EXPECT_KNOWN_FAULT(asker_("PUBLISH room hi") == "1", "its 3 s begin only now");
+  EXPECT_EQ(asker_("PUBLISH room hi; PUBSUB NUMSUB room"), R"(0; ["room", 0])");
+}
+
+TEST_F(Subscribers, KnownFaultTheyAreIfAllWereCutOff) {
+  subscribe(1, "SUBSCRIBE room");
+  front_.node(1).kill();
+  for (const size_t node : {0, 2}) front_.node(node).condition = feed::NodeState::kCutOff;
+  run_for(5s);
+  front_.node(2).condition = feed::NodeState::kServing;
+  EXPECT_KNOWN_FAULT(asker_("PUBLISH room hi") == "1", "a live node would have been just as silent");
+}
+
+TEST_F(Subscribers, AreStillCountedIfTheirNodeSpeaksBeforeAnotherSaysThatItIsSilent) {
+  subscribe(1, "SUBSCRIBE room");
+  run_for(1100ms);
+  front_.node(2).observer().on_note(1, serialize(Note(Silent{.node = 2, .last_number = 1})), {});
+  EXPECT_EQ(asker_("PUBLISH room hi"), "1");
 }
 
 TEST_F(Subscribers, AreCountedAsOfTheMessagesPlaceInTheLog) {

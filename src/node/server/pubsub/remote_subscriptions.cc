@@ -18,14 +18,13 @@ bool RemoteSubscriptions::on_note(feed::Incarnation origin, const Subscriptions&
   const auto [place, is_new] = nodes_.try_emplace(origin);
   Node& node = place->second;
   const bool was_complete = node.complete;
-  node.complete = node.complete && note.number == node.last_number + 1;
+  node.complete = node.complete && note.number == node.liveness.last_number + 1;
   if (note.begins_list && !node.complete) {
     clear(node);
     node.complete = true;
   }
   const bool missed = !node.complete && (was_complete || is_new);
-  node.last_number = note.number;
-  node.liveness = {time};
+  node.liveness = {time, note.number};
   crowded_nodes_ += static_cast<size_t>(note.crowded) - static_cast<size_t>(std::exchange(node.crowded, note.crowded));
   for (const Subscriptions::Count& count : note.counts) {
     if (count.kind <= kTopicKinds.back()) set(node, count);

@@ -28,6 +28,7 @@ class RemoteSubscriptions {
 
   struct Liveness {
     UnixMs last_heard = 0;  // in log time
+    uint64_t last_number = 0;
     int silent_ticks = 0;   // the caller counts them
   };
   void forget_nodes_if(Visitor<bool(feed::Incarnation, Liveness&)> gone);
@@ -35,7 +36,6 @@ class RemoteSubscriptions {
  private:
   struct Node {
     ByKind<absl::flat_hash_map<Totals::value_type*, uint32_t>> counts;
-    uint64_t last_number = 0;
     bool complete = false;
     bool crowded = false;
     Liveness liveness;
