@@ -3,8 +3,7 @@
 // that push's reply.
 //
 // What a script or a transaction adds, and what a script takes, is only a *guess*. A producer's pipeline must not take
-// rounds of the log for each of those. So of all the commands that have arrived together only one waits for a guess,
-// and none waits if both the push and the taking are guesses.
+// rounds of the log for each of those. So of all the commands that have arrived together only one waits for a guess.
 #pragma once
 
 #include "node/server/routes.h"

@@ -29,7 +29,7 @@ class RemoteSubscriptions {
   struct Liveness {
     UnixMs last_heard = 0;  // in log time
     uint64_t last_number = 0;
-    int silent_ticks = 0;   // the caller counts them
+    int silent_ticks = 0;  // the caller counts them
   };
   void forget_nodes_if(Visitor<bool(feed::Incarnation, Liveness&)> gone);
 
