@@ -1,5 +1,7 @@
 # Four cases that fail beside other load
 
+Found by: a run of the cases of 0.5.0 beside other load (a model).
+
 They were run on four cores of a machine whose load was 50 to 80 on 32. None was mended.
 
 **`outages/paused-node-keeps-its-cache`** failed in three runs of five. A node that joins again serves at once, and [reloads its hot records](hot-keys.md) in the background, while the case counts all that the process reads. In the traced runs the list had some 33,000 names for 10,000 hot keys, and the reload took 0.5 to 2.2 s.

@@ -129,8 +129,11 @@ TEST_F(SmallNewcomer, StillOwesACheckThatOutlastsThatWhile) {
   late.send({"HSET", "save", "blob", testing::random_bytes(world.rng(), 6 * kMiB)}, [](const sim::Answer&) {});
   ASSERT_TRUE(serves(small));
   small.machine.disk().timing().read = {5s, 5s};
+  small.pause();  // so that all parts of the write come before the check, and no other is owed after it
   ASSERT_TRUE(world.run_until([&] { return late.idle(); }, 9s));
   delay_the_writer(1ms);
+  world.run_for(2s);
+  small.resume();
   world.run_for(15s);
   EXPECT_THAT(small.machine.disk().paths(), ::testing::Contains("data/unchecked"));
 }
