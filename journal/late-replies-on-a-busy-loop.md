@@ -29,7 +29,7 @@ Deadlines left 200 ms for being noticed. A node that runs for 3 ms in each 100 l
 
 Of three further seeds of `slow-node`, one had two `INDOUBT`s after 2.2 s, both sent in the first second of the slowness. A write in the log could be given up only 0.25 s sooner, since one that admission held had to be refused there first.
 [Admission now goes by the same haste](slow-node-keeps-its-clients.md), which may be 0.6 s and grows by 0.25 s a sweep. Such a node so gives `INDOUBT` from 1.2 s on.
-`Lateness.AlsoIfItReadsTheWriteLateAndItsDeadlineJustAfterATurn` shows it. Asking the kernel when a request arrived would be exact, and was not built.
+`Lateness.AlsoIfItReadsTheWriteLateAndItsDeadlineJustAfterATurn` shows it. Asking the kernel when a request arrived was [built later](request-ages-in-its-socket.md).
 It did not mend all: on four cores that were 99% busy, that seed then had 4 late writes, of which we saw three, after 2.2 to 2.3 s. The node then took 0.6 s just to close a connection (`Lateness.KnownFault...`).
 
 The pause at the end of a job now has a test that is expected to fail, `test_a_write_is_answered_in_time_as_one_of_millions_of_keys_ends`. With 8 million keys, under a raised work limit on busy cores, another write waited 9.8 s. In another run the node answered `CLUSTERDOWN`.

@@ -65,7 +65,8 @@ class Host::Socket final : public io::Socket {
   bool peer_has_finished() const override { return has_read_all_ || in_->finished || in_->broken; }
   void probe_peer(bool on) const override { probes_ = on; }
   Duration silence() const override {
-    return probes_ && host_.network_.passable(*in_) && host_.network_.passable(*out_) ? 0us : Duration::max();
+    if (!probes_) return host_.network_.timeline_.now() - in_->received_at;
+    return host_.network_.passable(*in_) && host_.network_.passable(*out_) ? 0us : Duration::max();
   }
   Bytes peer_address() const override { return peer_; }
   Bytes local_address() const override { return fmt::format("{}:{}", host_.name_, port_); }
@@ -132,8 +133,9 @@ class Host::Socket final : public io::Socket {
     host_.bytes_sent_ += bytes.size();
     out_->unread_bytes += bytes.size();
     const size_t size = bytes.size();
-    Task arrive = [&pipe = *out_, bytes = std::move(bytes)] {
+    Task arrive = [&pipe = *out_, &timeline = host_.network_.timeline_, bytes = std::move(bytes)] {
       if (pipe.abandoned) return send_reset(pipe);
+      pipe.received_at = timeline.now();
       if (!pipe.broken) pipe.received += bytes;
     };
     out_->send(std::move(arrive), size);

@@ -407,6 +407,7 @@ void Clients::sweep() {
   const Duration period = sweeping_often_ ? now - coarse_now() : 0us;
   coarse_now_ = now;
   if (sweeping_often_) lateness_.on_sweep(period);
+  runs_late_ = lateness_.haste() > 0us;
   haste = std::min({lateness_.haste() + backend.coming_pause(), haste + kHasteStepMax, kHasteOfWaitingMax});
   if (now - rate_since_ >= 1s) {
     const uint64_t commands = counters.commands - std::min(counters.commands, rate_commands_);

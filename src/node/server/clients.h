@@ -111,6 +111,7 @@ class Clients final : public Home, private machine::Submitter, private machine::
   Instant served_at() const { return served_at_; }    // the last sweep that found no outage
   bool refuses_all() const { return refusing_all_; }  // since it has been draining for a while
   Instant coarse_now() const { return coarse_now_; }  // as of the last sweep: at most a second old
+  bool runs_late() const { return runs_late_; }  // so input may have waited long in its socket. For any thread
   uint64_t sweeps() const { return sweeps_; }
   uint64_t commands_per_second() const { return commands_per_second_; }
 
@@ -159,6 +160,7 @@ class Clients final : public Home, private machine::Submitter, private machine::
 
   Tickets tickets_;
   Lateness lateness_;
+  Relaxed<bool> runs_late_;
   Relaxed<Instant> coarse_now_;
   bool sweeping_often_ = false;
   Relaxed<uint64_t> sweeps_;

@@ -48,12 +48,12 @@ bool is_answered_in_time(Duration pause, bool has_threads = false) {
 
 TEST(Lateness, AlsoIfItReadsTheWriteLateAndItsDeadlineJustAfterATurn) { EXPECT_TRUE(is_answered_in_time(400ms)); }
 
-TEST(Lateness, KnownFaultOneThatRunsTwiceASecondAnswersLate) {
-  EXPECT_KNOWN_FAULT(!is_answered_in_time(550ms), "it does not know how long a request has lain in its socket");
-}
+TEST(Lateness, AlsoIfItRunsOnlyTwiceASecond) { EXPECT_TRUE(is_answered_in_time(550ms)); }
 
-TEST(Lateness, KnownFaultOneWithClientThreadsDoesSoSooner) {
-  EXPECT_KNOWN_FAULT(!is_answered_in_time(400ms, true), "the write is not answered within its 2 s");
+TEST(Lateness, AlsoIfAClientThreadHasReadTheWrite) { EXPECT_TRUE(is_answered_in_time(400ms, true)); }
+
+TEST(Lateness, KnownFaultNotIfBothAreSo) {
+  EXPECT_KNOWN_FAULT(!is_answered_in_time(550ms, true), "its three turns end before the loop has the connection back");
 }
 
 TEST(Lateness, OneStallShortensNoDeadline) {

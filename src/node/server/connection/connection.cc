@@ -38,10 +38,16 @@ Connection::Connection(Clients& clients, std::unique_ptr<io::Socket> socket)
 
 void Connection::on_data(View bytes) {
   if (phase_ != Phase::kOpen) return;
-  receive(bytes, bytes.size() >= Budget::kLeastBytes / 4 && bytes.size() == appetite());
+  receive(bytes, bytes.size() >= Budget::kLeastBytes / 4 && bytes.size() == appetite(), age_of_input());
   if (waits_for() != Wait::kSlice && waits_for() != Wait::kQuickSlice) return advance();
   keep_input();
   account();
+}
+
+// At least. Only a node that is slow to come to its sockets pays for asking.
+Duration Connection::age_of_input() const {
+  const Duration silence = clients().runs_late() ? socket_->silence() : 0us;
+  return silence == Duration::max() ? 0us : silence;
 }
 
 void Connection::on_closed(const Status& cause) {
@@ -133,10 +139,10 @@ size_t Connection::take_replies() {
   return bytes;
 }
 
-void Connection::sample_progress() {
+void Connection::sample_progress(int64_t sweeps) {
   if (!home().is_loop()) socket_->flush();
   const bool has_sent = std::exchange(sent_at_sweep_, socket_->sent()) != socket_->sent();
-  still_sweeps_ = has_sent && replies_.unsent() == 0 ? 0 : std::min<uint8_t>(still_sweeps_ + 1, kStillSweepsMax);
+  still_sweeps_ = has_sent && replies_.unsent() == 0 ? 0 : std::min<int64_t>(still_sweeps_ + sweeps, kStillSweepsMax);
 }
 
 bool Connection::can_spool() const { return home().is_loop(); }

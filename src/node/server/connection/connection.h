@@ -68,7 +68,7 @@ class Connection final : public WaitHook,
   void leave_home();
   void enter(Home& home);
   size_t take_replies();   // from its exchange. Returns the bytes of those that are not short
-  void sample_progress();  // at each sweep
+  void sample_progress(int64_t sweeps = 1);  // at each sweep. One that comes late stands for several
 
  private:
   enum class Phase : uint8_t { kOpen, kClosing, kDead };
@@ -85,6 +85,7 @@ class Connection final : public WaitHook,
   bool is_jammed() const override;
   void account() override;
 
+  Duration age_of_input() const;
   void run_requests();
   bool may_produce();
   void abandon_overdue_upload();

@@ -157,7 +157,7 @@ class Pipeline {
   void forget_home();
   void set_home(Home& home) { home_ = &home; }
 
-  void receive(View bytes, bool filled_buffer);  // they are only borrowed, until `keep_input`
+  void receive(View bytes, bool filled_buffer, Duration age);  // they are only borrowed, until `keep_input`
   void keep_input() {
     inbox_.keep(parser_.awaited_bytes());
     preview_.shrink();

@@ -31,13 +31,14 @@ void ReplyClock::excuse(Duration length, Instant now) {
   for (Mark& mark : marks_) mark.at = std::min(mark.at + length, now);
 }
 
-void ReplyClock::on_input(uint64_t offset, bool is_awaited, bool filled_buffer, Instant now) {
+void ReplyClock::on_input(uint64_t offset, bool is_awaited, bool filled_buffer, Instant now, Duration age) {
   if (is_old_input(offset, filled_buffer, now) || follows_refusal(offset, now)) return;
-  if (is_awaited) return restart(now);
-  if (now - marks_.back().at < kGrain) return;
+  const Instant arrival = std::max(now - age, std::min(marks_.back().at, now));
+  if (is_awaited) return restart(arrival);
+  if (arrival - marks_.back().at < kGrain) return;
   // Past every deadline, one time is as good as another.
   if (marks_.size() > 1 && now - marks_[1].at > kReplyMax) marks_.erase(marks_.begin());
-  marks_.push_back({offset, now});
+  marks_.push_back({offset, arrival});
 }
 
 bool ReplyClock::is_old_input(uint64_t offset, bool filled_buffer, Instant now) {

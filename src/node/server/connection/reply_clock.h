@@ -27,7 +27,8 @@ class ReplyClock {
   void excuse(Duration length, Instant now);  // that much of the wait so far does not count
 
   // `is_awaited`: no whole request was waiting. `filled_buffer`: so the socket probably holds more.
-  void on_input(uint64_t offset, bool is_awaited, bool filled_buffer, Instant now);
+  // `age`: it has lain in the socket for at least so long.
+  void on_input(uint64_t offset, bool is_awaited, bool filled_buffer, Instant now, Duration age = {});
   // Input that was left in the socket, and what the client's kernel holds behind it, may be as old as any.
   void on_reading_resumed(uint64_t offset, bool input_was_left, Instant now);
   // The node has given up on a request for which it had stopped reading. All that follows without a break is as old.

@@ -19,7 +19,7 @@ Pipeline::Pipeline(Clients& clients, Connection& connection, ReplyBuffer& replie
   first_.waiter.owner = this;
 }
 
-void Pipeline::receive(View bytes, bool filled_buffer) {
+void Pipeline::receive(View bytes, bool filled_buffer, Duration age) {
   now_.reset();
   note_if_settled();
   home_->counters.input_bytes += bytes.size();
@@ -33,7 +33,7 @@ void Pipeline::receive(View bytes, bool filled_buffer) {
                       .filled_buffer = filled_buffer,
                       .may_move = is_routed(session_.port)},
                      now());
-  clock_.on_input(inbox_.received(), wait_ == Wait::kInput, filled_buffer, now());
+  clock_.on_input(inbox_.received(), wait_ == Wait::kInput, filled_buffer, now(), age);
   inbox_.add(bytes, parser_.awaited_bytes());
 }
 

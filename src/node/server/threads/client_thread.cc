@@ -112,13 +112,16 @@ void ClientThread::send_counts() {
 }
 
 void ClientThread::sweep_often() {
-  if (!sweep_alarm_->pending()) sweep_alarm_->after(kSweepPeriod);
+  if (sweep_alarm_->pending()) return;
+  sweep_alarm_->after(kSweepPeriod);
+  sweep_due_at_ = loop.now() + kSweepPeriod;
 }
 
 // Deadlines are the loop's business, so all that a thread does about a connection that stands still is to give it back.
 void ClientThread::sweep() {
+  const int64_t sweeps = 1 + ((loop.now() - sweep_due_at_) / kSweepPeriod);
   each_followed([&](Connection& connection) {
-    connection.sample_progress();
+    connection.sample_progress(sweeps);
     if (connection.needs_loop()) give_back(connection);
   });
   send_counts();

@@ -78,6 +78,7 @@ class ClientThread final : public Home {
   std::unique_ptr<Counts> counts_ = std::make_unique<Counts>();
   Bytes operation_;
   Instant checked_at_;  // the lease, as is done after each read has arrived
+  Instant sweep_due_at_;
   uint64_t barriers_asked_ = 0;
   std::unique_ptr<io::Alarm> barrier_alarm_;
   std::unique_ptr<io::Alarm> sweep_alarm_;
