@@ -22,3 +22,10 @@ A scan of 1,000 keys gave 2,000 with `read_from_replicas`, and also without it o
 After a restart, only the first of several programs at one address is told. `test_redis_py_has_one_master_after_its_node_returns` is expected to fail.
 
 **Tests.** `Redirection.EachClientOfAFormerMasterIsToldOnceOnAnyConnectionAndUnderReadonly` and `Redirection.ANodeThatHasRestartedTellsEachAddressOfAnotherNodeOnce`. The fix was not run with redis-py 7.
+
+## Later: a former master that restarts empty
+
+It takes itself for a new node, and so tells nobody (`Redirection.KnownFaultOneThatHasRestartedEmptyTellsNobody`). We tried having every node owe each address that refusal from its start. That mends it, but in a cluster that has never had a fault, the first `DBSIZE` at another node than the master then fails, as
+`Redirection.AnAddressThatWasSentAwayIsToldToFetchTheMapBeforeItCountsKeysHere` showed. It was not kept. The log would have to tell a node that it replaces a member.
+
+A second program at one address sends the same bytes as the first one's retry, which must be served (`Redirection.KnownFaultItTellsOnlyOneOfTheProgramsAtThatAddress`).

@@ -22,3 +22,6 @@ The first version changed little on a real node. A reply is weighed once it has 
 **Cost.** While the spool is behind, the buffers can pass their size by an eighth for such a reply. If its client does not read it after all, apply waits for that much more to be written.
 
 **Left.** A reply in parts, or a larger one, still waits for the disk. A writer that never reads keeps its share of the spool, since its replies [may not be thrown away](write-replies-thrown-away.md).
+
+**Later.** `Limits.KnownFaultAWriterThatNeverReadsKeepsItsShareOfTheSpool` shows that: beside three such writers, a client that reads late has a part of a pipeline refused that runs whole without them.
+Until it reads, a stuck worker looks just like a client that never will, and the spool has the only copy of what it has popped. So room can be freed only by losing replies, or kept only by refusing every late reader sooner, even when it is alone. We changed nothing.

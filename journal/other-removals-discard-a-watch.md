@@ -12,4 +12,6 @@
 
 **What stays.** Removals during the transaction's own round of the log, more than the list holds, a key that only the disk could rule out, and a flush of over 256 keys.
 
-**Tests.** `WatchOfAnAbsentKey.*`.
+A flush drops its keys without reading them, and on the plain port nothing notes whether a key was there at its `WATCH`. Sparing the transaction would take both, and a mistake in either loses an update, where the fault costs a retry. That was not built.
+
+**Tests.** `WatchOfAnAbsentKey.*`. Its `KnownFaultItFailsIfMoreAreRemovedThanItsNodeLists` and `test_flushing_other_keys_does_not_touch_a_watched_one` are expected to fail.

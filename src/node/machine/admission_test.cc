@@ -362,6 +362,11 @@ TEST_F(WatchOfAnAbsentKey, FailsHoweverItsKeyHasComeAndGone) {
   EXPECT_FALSE(holds_through({set}));
 }
 
+TEST_F(WatchOfAnAbsentKey, KnownFaultItFailsIfMoreAreRemovedThanItsNodeLists) {
+  rig.machine->ground().cache.set_budget(8 * kMiB);
+  EXPECT_KNOWN_FAULT(!holds_through({removals, removals}), "the table of removals cannot rule its key out");
+}
+
 // A job that outlasts its deadline, and that the cache cannot keep from one try to the next.
 class ResentJob : public Admitted {
  protected:

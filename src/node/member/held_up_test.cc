@@ -5,6 +5,7 @@
 #include "sim/cluster/connection.h"
 #include "sim/cluster/invariants.h"
 #include "sim/cluster/seeds.h"
+#include "testing/known_fault.h"
 
 namespace lockstep::node {
 namespace {
@@ -47,6 +48,15 @@ class HeldUp : public ::testing::Test {
     EXPECT_TRUE(world.run_until([&] { return !got.empty(); }, 10s));
     return got.at(0);
   }
+  Bytes named_by(size_t node) {
+    Bytes host;
+    sim::Connection& connection = connections.emplace_back(cluster, verdict, node, server::Port::kCluster);
+    connection.send({"CLUSTER", "SLOTS"}, [&](const sim::Answer& answer) {
+      if (!answer.value.items.empty()) host = answer.value.items[0].items[2].items[0].text;
+    });
+    EXPECT_TRUE(world.run_until([&] { return connection.idle(); }, 5s));
+    return host;
+  }
 
   sim::World world{sim::first_seed([](sim::Cluster& drawn) { return drawn.nodes().size() == 3; })};
   sim::Verdict verdict{world};
@@ -72,15 +82,6 @@ TEST_F(HeldUp, EverywhereItStopsNoReadAndLaterWritesAreRefused) {
 }
 
 TEST_F(HeldUp, TheMapGoesOnNamingALiveNodeButNoDeadOne) {
-  const auto named_by = [&](size_t node) {
-    Bytes host;
-    sim::Connection& connection = connections.emplace_back(cluster, verdict, node, server::Port::kCluster);
-    connection.send({"CLUSTER", "SLOTS"}, [&](const sim::Answer& answer) {
-      if (!answer.value.items.empty()) host = answer.value.items[0].items[2].items[0].text;
-    });
-    EXPECT_TRUE(world.run_until([&] { return connection.idle(); }, 5s));
-    return host;
-  };
   const Bytes master = named_by(0);
   ASSERT_NE(master, "");
   slow_down_all(25s);
@@ -94,6 +95,19 @@ TEST_F(HeldUp, TheMapGoesOnNamingALiveNodeButNoDeadOne) {
   cluster.node(dead).crash(false);
   world.run_for(300ms);
   EXPECT_NE(named_by((dead + 1) % 3), master);
+}
+
+TEST_F(HeldUp, KnownFaultItNamesNoOtherUntilTheWriteEnds) {
+  const Bytes master = named_by(0);
+  size_t dead = 0;
+  while (cluster.node(dead).machine.name() != master) ++dead;
+  slow_down_all(25s);
+  send((dead + 1) % 3, {{"APPEND", "cold0", "!"}});
+  world.run_for(1s);
+  cluster.node(dead).crash(false);
+  world.run_for(3s);
+  ASSERT_EQ(ask((dead + 1) % 3, {"GET", "hot"}).value.text, "old");
+  EXPECT_KNOWN_FAULT(named_by((dead + 1) % 3).empty(), "the probes that would declare it down stand behind the write");
 }
 
 TEST_F(HeldUp, NoKeyIsSeenLongAfterItsDeadline) {

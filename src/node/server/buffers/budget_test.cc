@@ -544,6 +544,27 @@ TEST(Limits, WritersThatNeverReadHoldUpNeitherOneThatReadsLateNorAnyOther) {
   EXPECT_THAT(late.replies[count - 2], StartsWith("-NOTRUN"));
 }
 
+TEST(Limits, KnownFaultAWriterThatNeverReadsKeepsItsShareOfTheSpool) {
+  const auto is_refused = [](int hogs) {
+    testing::Front front(1, {.buffer_bytes = kBudgetBytes, .spool_bytes = 4 * kMiB});
+    front.world.network().timing().window_bytes = 64 * kKiB;
+    front.data({"SET", "k", Bytes(10 * kKiB, 'v')});
+    const auto send_unread = [&](size_t writes) -> Client& {
+      Client& client = front.connect();
+      client.stop_reading();
+      client.send(repeated("GETEX k PERSIST", writes) + "; " + repeated("SET p " + Bytes(10 * kKiB, 'p'), 400));
+      front.world.run_for(20s);
+      return client;
+    };
+    for (; hogs > 0; --hogs) send_unread(1000);
+    Client& late = send_unread(200);
+    late.stop_reading(false);
+    return late.receive(600).find("-NOTRUN") != Bytes::npos;
+  };
+  ASSERT_FALSE(is_refused(0));
+  EXPECT_KNOWN_FAULT(is_refused(3), "the replies to its writes may not be thrown away");
+}
+
 TEST(Limits, ShortRepliesToWritersThatNeverReadDoNotAddUpPastTheBudget) {
   constexpr size_t kWriters = 30;
   testing::Front front(1, {.buffer_bytes = kBudgetBytes, .spool_bytes = 0});

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "testing/front.h"
+#include "testing/known_fault.h"
 
 namespace lockstep::server {
 namespace {
@@ -406,6 +407,19 @@ TEST_F(Pipelines, NoWritePassesAReadThatMayHaveToAwaitASweep) {
     front_.world.run_for(10ms);
     EXPECT_EQ(node_.submitted, before + 1) << read;
   }
+}
+
+TEST_F(Pipelines, KnownFaultAWriteWaitsBehindARangeReadThatFollowsARemoval) {
+  client_("RPUSH q a b c");
+  front_.stall_log();
+  const auto logged_of = [&](View first) {
+    const uint64_t before = node_.submitted;
+    front_.connect().send(fmt::format("{}; LRANGE q 0 0; INCR n", first));
+    front_.world.run_for(10ms);
+    return node_.submitted - before;
+  };
+  ASSERT_EQ(logged_of("RPUSH q d"), 2);
+  EXPECT_KNOWN_FAULT(logged_of("LPOP q") == 1, "the pop may bring a huge element into the range");
 }
 
 TEST_F(Pipelines, AStoppingNodeAnswersAllOfOneThatWouldGoOnForLong) {

@@ -3,6 +3,7 @@
 
 #include "common/base/numbers.h"
 #include "testing/front.h"
+#include "testing/known_fault.h"
 
 namespace lockstep::server {
 namespace {
@@ -524,6 +525,26 @@ TEST(Redirection, ANodeThatHasRestartedTellsEachAddressOfAnotherNodeOnce) {
   EXPECT_EQ(ask(front, 0, Port::kCluster, resident_of(front, 0), "DBSIZE"), "0");
   EXPECT_THAT(ask(front, 0, Port::kCluster, from, "DBSIZE"), StartsWith("-CLUSTERDOWN"));
   EXPECT_EQ(ask(front, 0, Port::kCluster, from, "DBSIZE"), "0");
+}
+
+TEST(Redirection, KnownFaultItTellsOnlyOneOfTheProgramsAtThatAddress) {
+  Front front(2);
+  const Bytes from = resident_of(front, 1);
+  front.node(0).restarted = true;
+  ASSERT_THAT(ask(front, 0, Port::kCluster, from, "SCAN 0"), StartsWith("-CLUSTERDOWN"));
+  EXPECT_KNOWN_FAULT(!ask(front, 0, Port::kCluster, from, "SCAN 0").starts_with('-'), "it looks like the first again");
+}
+
+TEST(Redirection, KnownFaultOneThatHasRestartedEmptyTellsNobody) {
+  Front front(2);
+  const Bytes from = resident_of(front, 1);
+  ASSERT_THAT(ask(front, 0, Port::kCluster, from, "GET foo"), StartsWith("-MOVED"));
+  front.node(0).kill();
+  front.node(0).is_member = false;
+  front.add_node();
+  front.world.run_for(2s);
+  ASSERT_EQ(mapped(front, 2, from).front(), 1);
+  EXPECT_KNOWN_FAULT(!ask(front, 2, Port::kCluster, from, "SCAN 0").starts_with('-'), "it takes itself for a new node");
 }
 
 TEST(Redirection, AConnectionIsToldToFetchTheMapEachTimeThatItsNodeReturns) {
