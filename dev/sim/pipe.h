@@ -19,7 +19,7 @@ struct Pipe : std::enable_shared_from_this<Pipe> {
   bool from_caller = false;
   size_t unread_bytes = 0;  // on the way, or in `received`
   Bytes received;
-  Duration received_at{};  // of its last bytes
+  Duration received_at{};    // of its last bytes
   bool established = false;  // the listener's answer has arrived
   bool finished = false;     // the end of the stream has arrived
   bool broken = false;       // a reset has arrived

@@ -111,7 +111,7 @@ class Clients final : public Home, private machine::Submitter, private machine::
   Instant served_at() const { return served_at_; }    // the last sweep that found no outage
   bool refuses_all() const { return refusing_all_; }  // since it has been draining for a while
   Instant coarse_now() const { return coarse_now_; }  // as of the last sweep: at most a second old
-  bool runs_late() const { return runs_late_; }  // so input may have waited long in its socket. For any thread
+  bool runs_late() const { return runs_late_; }       // so input may have waited long in its socket. For any thread
   uint64_t sweeps() const { return sweeps_; }
   uint64_t commands_per_second() const { return commands_per_second_; }
 

@@ -67,7 +67,7 @@ class Connection final : public WaitHook,
   bool can_leave_loop() const;
   void leave_home();
   void enter(Home& home);
-  size_t take_replies();   // from its exchange. Returns the bytes of those that are not short
+  size_t take_replies();                     // from its exchange. Returns the bytes of those that are not short
   void sample_progress(int64_t sweeps = 1);  // at each sweep. One that comes late stands for several
 
  private:
