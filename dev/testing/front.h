@@ -53,7 +53,8 @@ class Front {
     bool has_restarted() const override { return restarted; }
     feed::Incarnation incarnation() const override { return index_ + 1; }
     uint32_t behaviour() const override { return behaviour_in_force; }
-    ClusterId cluster() const override { return 1; }
+    ClusterId cluster() const override { return front_.cluster; }
+    uint32_t epoch() const override { return front_.epoch; }
     std::vector<feed::Member> members() const override;
     size_t member_count() const override { return std::ranges::count(front_.nodes_, true, &Node::is_member); }
     uint64_t proposals_of(feed::Incarnation member) const override { return front_.nodes_.at(member - 1).applied_; }
@@ -158,6 +159,8 @@ class Front {
   sim::World world{1};
   sim::Machine& host = world.add_machine("servers");
   Session data;
+  ClusterId cluster = 1;
+  uint32_t epoch = 0;
   Task after_each_request;                // in the log
   size_t requests_per_commit = SIZE_MAX;  // a commit takes 1 ms
   Duration log_delay{0};                  // what distance adds to each request and barrier

@@ -172,6 +172,7 @@ class Backend {
   virtual uint32_t behaviour() const = 0;                             // the version in force: see behaviour.h
   virtual uint64_t least_memory_bytes() const { return UINT64_MAX; }  // of any member, as far as it is known
   virtual ClusterId cluster() const = 0;
+  virtual uint32_t epoch() const { return 0; }  // of the last entry applied. Every rebuild begins a new one
   // When the log stamped the latest write that reached this node over a second late. So it was running then.
   virtual Instant late_write_at() const { return Instant::max(); }
   virtual std::vector<feed::Member> members() const = 0;

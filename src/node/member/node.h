@@ -75,6 +75,7 @@ class Node final : public machine::Backend,
   Result<std::shared_ptr<machine::Dump>> dump(Task wake) override;
   feed::Incarnation incarnation() const override { return incarnation_; }
   uint32_t behaviour() const override { return copy_ ? copy_->machine().state().catalog.behaviour : 0; }
+  uint32_t epoch() const override { return copy_ ? copy_->machine().state().roster.bookmark().stamp.term.epoch : 0; }
   uint64_t least_memory_bytes() const override {
     return copy_ ? copy_->machine().state().catalog.capacity.memory_bytes : UINT64_MAX;
   }

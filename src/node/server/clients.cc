@@ -1,5 +1,7 @@
 #include "node/server/clients.h"
 
+#include "common/base/hash.h"
+
 namespace lockstep::server {
 namespace {
 
@@ -138,6 +140,10 @@ void Clients::review_logins() {
 
 bool Clients::is_strict_by_default() const {
   return backend.settings().default_consistency == keyspace::Settings::Consistency::kStrict;
+}
+
+int64_t Clients::history() const {
+  return 1 + static_cast<int64_t>(hash64(bytes_of(backend.cluster()), backend.epoch()) >> 16);
 }
 
 const std::map<uint64_t, Connection>& Clients::connections() const {

@@ -93,6 +93,7 @@ class Clients final : public Home, private machine::Submitter, private machine::
   uint64_t request_barrier() override { return backend.request_barrier(); }
   bool is_strict_by_default() const override;
   uint32_t behaviour() const override { return backend.behaviour(); }
+  int64_t history() const override;
   int64_t databases() const override { return backend.settings().databases; }
   std::optional<machine::Refusal> write_refusal() override;
   bool gives_way(size_t write_bytes) override { return backend.gives_way(write_bytes); }

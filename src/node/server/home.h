@@ -32,6 +32,8 @@ class Home {
   // These two only rise. A client thread's may be a little behind.
   virtual uint32_t behaviour() const = 0;
   virtual int64_t databases() const = 0;
+  // Changes at a restore or a rebuild, after which versions may be used again, and when the log recovers. Never 0.
+  virtual int64_t history() const = 0;
   bool defaults_to_strict(const Session& session) const { return !session.chose_consistency && is_strict_by_default(); }
 
   virtual std::optional<machine::Refusal> write_refusal() = 0;

@@ -10,6 +10,7 @@ namespace {
 using machine::Step;
 
 constexpr size_t kLocalStepsMax = 4096;  // they are not counted as work
+constexpr View kNoPoint = "ERR that is not a point that LOCKSTEP WATCH gave";
 constexpr View kWatchedElsewhere =
     "the cluster is being upgraded, and one of its keys has a watch that this client may have left behind on another "
     "connection. Begin again at WATCH";
@@ -102,7 +103,9 @@ Flow watch(Call& call) {
   if (now->failed()) return call.forward(*now);
   add_watches(call, keys, now->version, now->time);
   if (TellsPoint) {
-    call.reply().bulk(fmt::format("{}-{}", now->version, now->time));
+    const Home& home = call.connection.home();
+    const Bytes point = fmt::format("{}-{}", now->version, now->time);
+    call.reply().bulk(home.behaviour() >= 5 ? fmt::format("{}-{}", point, home.history()) : point);
   } else {
     if (Transaction& transaction = *call.session.transaction; !std::exchange(transaction.bound, true)) {
       transaction.first_watch_at = call.connection.input_offset();
@@ -115,11 +118,19 @@ Flow watch(Call& call) {
 
 void rewatch(Call& call) {
   check_watch(call, call.args.subspan(3));
-  const View point = call.args[2];
-  const size_t dash = std::min(point.find('-'), point.size());
-  constexpr View kError = "ERR that is not a point that LOCKSTEP WATCH gave";
-  const int64_t version = commands::to_count(point.substr(0, dash), kError);
-  const int64_t time = commands::to_count(point.substr(std::min(dash + 1, point.size())), kError);
+  View rest = call.args[2];
+  const auto take_number = [&] {
+    const View word = rest.substr(0, rest.find('-'));
+    rest.remove_prefix(std::min(word.size() + 1, rest.size()));
+    return commands::to_count(word, kNoPoint);
+  };
+  const int64_t version = take_number();
+  const int64_t time = take_number();
+  if (!rest.empty()) {  // older releases name no history
+    const int64_t history = commands::to_count(rest, kNoPoint);
+    std::optional<int64_t>& noted = call.session.transaction->history;
+    noted = noted.value_or(history) == history ? history : 0;
+  }
   add_watches(call, call.args.subspan(3), version, time);
   call.reply().ok();
 }
@@ -147,6 +158,15 @@ Flow run_watched(Call& call, const machine::Request& request, const Intent& inte
   return answer ? call.forward(*answer) : Flow::kLater;
 }
 
+// A point of another history may lie past changes that came after it. So it counts as before everything.
+std::vector<keyspace::Watch> watches_of(const Transaction& transaction, const Home& home) {
+  std::vector<keyspace::Watch> watches = transaction.watches();
+  if (transaction.history && *transaction.history != home.history()) {
+    for (keyspace::Watch& watch : watches) watch = {watch.database, watch.key, 0, 0};
+  }
+  return watches;
+}
+
 Flow run_transaction(Call& call, const Transaction& transaction) {
   if (call.connection.has_written() && !call.connection.has_job()) return run_watched(call, {}, {});
   if (transaction.logged_watch && call.connection.in_flight() > 0) return call.connection.wait(Wait::kReplies);
@@ -157,7 +177,7 @@ Flow run_transaction(Call& call, const Transaction& transaction) {
     return Flow::kLater;
   if (const auto flow = call.connection.has_written() ? std::nullopt : turn_down(call, transaction, steps))
     return *flow;
-  const std::vector<keyspace::Watch> watches = transaction.watches();
+  const std::vector<keyspace::Watch> watches = watches_of(transaction, call.connection.home());
   machine::Request request = call.request(steps);
   request.transaction = true;
   request.watches = watches;

@@ -656,6 +656,22 @@ TEST_F(Pipelines, WatchesIgnoreEarlierWritesAndCanMove) {
   EXPECT_EQ(front_.connect()(retry), "OK; OK; QUEUED; nil");
 }
 
+TEST_F(Pipelines, APointFromBeforeARestoreOrARebuildCountsAsChanged) {
+  for (const bool is_restore : {false, true}) {
+    client_("SET k 1");
+    Bytes point = client_("LOCKSTEP WATCH k");
+    std::erase(point, '"');
+    const Bytes transaction = fmt::format("LOCKSTEP REWATCH {} k; MULTI; INCR n; ", point);
+    const Bytes numbered = transaction + fmt::format("ONCE me {} EXEC", is_restore ? 2 : 1);
+    const Bytes reply = client_("UNWATCH; " + numbered);
+    EXPECT_THAT(reply, ::testing::EndsWith("]"));
+    is_restore ? ++front_.cluster : ++front_.epoch;
+    client_("SET other 1");
+    EXPECT_THAT(client_(transaction + "EXEC"), ::testing::EndsWith("nil"));
+    EXPECT_EQ(client_("UNWATCH; " + numbered), reply);
+  }
+}
+
 TEST_F(Pipelines, ATransactionWhoseWatchWasRefusedDoesNotRunUnguarded) {
   node_.condition = NodeState::kCatchingUp;
   EXPECT_EQ(codes("WATCH k"), "LOADING");

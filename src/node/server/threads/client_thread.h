@@ -64,6 +64,7 @@ class ClientThread final : public Home {
   bool is_strict_by_default() const override;
   uint32_t behaviour() const override;
   int64_t databases() const override;
+  int64_t history() const override;
   void count_key(uint64_t key) override { counts_->sampled_keys.push_back(key); }
   void await(Connection& /*connection*/, Wait /*reason*/) override {}  // it is about to go to the loop
   void sweep_often() override;

@@ -40,6 +40,7 @@ ClientThreads::~ClientThreads() {
 void ClientThreads::publish_conditions() {
   if (runners_.empty()) return;
   const bool takes_writes = !clients_.write_refusal() && !clients_.gives_way(kRequestLimits.bytes);
+  conditions_.history = clients_.history();
   conditions_.takes_writes = takes_writes;
   conditions_.log_room = takes_writes ? clients_.backend.log_room() / runners_.size() : 0;
   conditions_.is_strict_by_default = clients_.is_strict_by_default();

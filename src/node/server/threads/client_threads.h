@@ -18,6 +18,7 @@ class ClientThreads {
     Relaxed<bool> is_strict_by_default;
     Relaxed<uint32_t> behaviour;
     Relaxed<int64_t> databases;
+    Relaxed<int64_t> history;
     Relaxed<size_t> log_room;  // for each thread, with what the loop has yet to take from it
     Relaxed<size_t> requests_in_flight;
     Relaxed<size_t> spool_room;
