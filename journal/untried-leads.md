@@ -66,7 +66,7 @@ These earlier sightings, which were never explained, **did not reproduce** on 0.
 
 ## Tools
 
-- 0.5.0's export ignores the bookmark's new words, so going back in the middle of a staged write would add the rest to the old value. Going forward in the middle of a write asks for 0.5.0, which may be unable to follow an upgraded cluster.
+- An export that is upgraded in the middle of a write asks for 0.5.0, which may be unable to follow an upgraded cluster.
 - A full standby may have no room for a key that is staged again after a kill.
 - *Seen once:* `changes --memory 64mb` peaked at 117 MB, and took 87 s in place of 21, on a larger node's scripts. It also makes a checkpoint for each entry that restores a trimmed stream with pending entries.
 - *0.5.0:* `import --follow` has 256 KB in flight, so between regions it takes under 2 MB/s.
@@ -74,7 +74,6 @@ These earlier sightings, which were never explained, **did not reproduce** on 0.
 - *Seen once on 0.5.0:* `import --follow` left a stream with other delivery counts than the source's. 13,300 stream commands, compared one by one, did not show it again.
 - *Seen on 0.5.0:* with short deadlines on fields, an import differed from a Valkey 9.1.0 primary in 5 keys, as did the replica that it read from. `replica lead` beside replicas of 0.4.0 tries for 15 s, and says only "closed the connection".
 - *Seen:* `test_differential.py` with Valkey 9.1 as its reference fails the same 27 tests on both releases.
-- `CONFIG RESETSTAT` and then a killed rerun may hide an export's failed write.
 
 **Not tried:** power loss under a tool, old RDB encodings, the chart's probes and its hook for leaving, and a node's `--skip` since its fixes.
 

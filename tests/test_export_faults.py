@@ -11,8 +11,9 @@ import pytest
 
 from datasets import contents, fill
 from exporting import await_output, exporter, feed, finish, without_bookmark
-from harness import Error, RedisServer, free_port, wait_until
+from harness import Error, Process, RedisServer, free_port, wait_until
 from harness.certificates import make_certificate
+from harness.releases import release
 from importing import addresses, held
 from test_skipping import incident_on, skip
 
@@ -106,6 +107,35 @@ def test_a_standby_keeps_a_key_until_its_new_value_is_whole(pair, tmp_path, caus
     assert len(sizes) > 2 and min(sizes) == len(members)
     target("CONFIG", "SET", "work-limit-units", 1_000_000)
     assert without_bookmark(target) == held(cluster)
+
+
+@pytest.mark.parametrize("reply", [PASS, LOSE_REPLY])
+def test_a_late_write_arrives_together_with_the_key_that_it_builds_on(pair, tmp_path, reply):
+    cluster, standby = pair()
+    client, gate, seen = cluster.client(), Gate(standby.nodes[0].port), set()
+
+    def look(transaction):
+        seen.add(tuple(standby.client(strict=True)("LRANGE", "cart", 0, -1)))
+        return reply if b"once" in transaction else PASS
+
+    with exporter(cluster, gate.address, tmp_path) as export:
+        await_output(export, "following")
+        client.pipeline([("RPUSH", "cart", "old"), ("PEXPIRE", "cart", 2000)])
+        await_target(client, standby.client())
+        export.pause()
+        late = [("MULTI",), ("RPUSH", "cart", "new"), ("PERSIST", "cart"), ("RPUSH", "once", 1), ("EXEC",)]
+        if client.pipeline(late)[-1][1] == 0:
+            pytest.skip("the machine is too slow: the key has expired here too")
+        wait_until(lambda: not standby.client()("EXISTS", "cart"))
+        gate.judge = look
+        export.resume()
+        await_target(client, standby.client())
+        export.kill()
+        export.start()
+        await_output(export, "following", 2)
+        finish(export)
+    assert seen <= {(), (b"old", b"new")}
+    assert without_bookmark(standby.client()) == held(cluster)
 
 
 @pytest.mark.parametrize("reply", ["seen", "lost", "killed"])
@@ -616,3 +646,45 @@ def test_a_failed_write_is_made_up_for_after_a_reset_and_a_readers_transactions(
         await_output(export, "following")
         finish(export)
     assert target("STRLEN", "save") == 2_000_001
+
+
+def test_and_after_a_reset_and_runs_that_were_killed(make_cluster, redis_server, tmp_path):
+    cluster, target, gate = make_cluster(logs=1, nodes=1), redis_server.client(), Gate(redis_server.port)
+    target("CONFIG", "SET", "proto-max-bulk-len", "1mb")
+    cluster.client()("SET", "save", "x")
+    with exporter(cluster, gate.address, tmp_path) as export:
+        await_output(export, "following")
+        cluster.client()("SETRANGE", "save", 2_000_000, "y")
+        assert export.wait() == 1
+        target.pipeline([("CONFIG", "SET", "proto-max-bulk-len", "512mb"), ("CONFIG", "RESETSTAT")])
+        gate.judge = lambda transaction: LOSE_REQUEST if b"save" in transaction else PASS
+        for runs in range(2, 7):  # each raises the target's count of SET
+            export.start()
+            await_output(export, "following", runs)
+            export.kill()
+    with exporter(cluster, redis_server.address, tmp_path, "again") as export:
+        await_output(export, "following")
+        finish(export)
+    assert target("STRLEN", "save") == 2_000_001
+
+
+def test_the_previous_release_does_not_go_on_in_the_middle_of_a_write(pair, tmp_path):
+    """It counts a write's commands another way, and would add the rest of a staged value to the old one."""
+    cluster, standby = pair()
+    client, target, gate = cluster.client(), standby.client(), Gate(standby.nodes[0].port)
+    write(client, "SADD", "crowd", *range(20_000))
+    with exporter(cluster, gate.address, tmp_path) as export:
+        await_output(export, "following")
+        target("CONFIG", "SET", "work-limit-units", 5000)
+        gate.judge = lambda _: LOSE_REQUEST if standby.client()("KEYS", "*:staged") else PASS
+        write(client, "SUNIONSTORE", "crowd", "crowd")
+        wait_until(lambda: target("KEYS", "*:staged"))
+        export.kill()
+    flags = ["--log", cluster.log_list, "--to", addresses(standby), "--follow", "--dir", tmp_path / "follower"]
+    with Process([release("0.5.0"), "export", *flags], tmp_path / "older.log") as older:
+        assert older.wait(30) == 1 and "has differed" in older.output()
+    with exporter(cluster, addresses(standby), tmp_path, "again") as export:
+        await_output(export, "following")
+        target("CONFIG", "SET", "work-limit-units", 1_000_000)
+        finish(export)
+    assert without_bookmark(target) == held(cluster)

@@ -19,13 +19,15 @@ constexpr size_t kQuickTransactionBytes = 64 * kKiB;
 constexpr Duration kBetweenBookmarks = 1s;  // while nothing is written
 constexpr Duration kBetweenVitals = 10s;
 constexpr int64_t kKeysScannedAtEndMax = 100'000;  // the application's writers are waiting then
-constexpr Duration kBetweenRepairsMin = 500ms;
-constexpr Duration kBetweenRepairsMax = 60s;  // while it is far behind, when most would have to be repeated
+constexpr Duration kBetweenRepairsMin = 100ms;     // and the longest that writes are held back for one
+constexpr Duration kBetweenRepairsMax = 60s;       // while it is far behind, when most would have to be repeated
 constexpr int kRestPerRepair = 4;
 // So many attempts in a row have not got through, each followed by an empty transaction that did.
 constexpr int kAbortsBeforeHalving = 2;
 constexpr int kAbortsBeforeCutting = 4;
 
+// Release 0.5.0 counts a write's commands another way. With this before their number, it refuses the bookmark.
+constexpr char kPartMark = '#';
 // The notes of a bookmark that are no Progress.
 constexpr View kCopying = "copying";
 constexpr View kDiffers = "differs";
@@ -42,16 +44,18 @@ struct Progress {
   OtherWriters others;
 
   Bytes note() const {
+    const Bytes part = commands_of_next > 0 ? fmt::format("{}{}", kPartMark, commands_of_next) : "0";
     return fmt::format("{} {} {} {} {} {} {} {} {} {} {} {} {} {} {} {}", exact, entry.position, entry.term.epoch,
-                       entry.term.round, version, commands_of_next, staged_in, vitals.evicted_keys, vitals.run,
+                       entry.term.round, version, part, staged_in, vitals.evicted_keys, vitals.run,
                        int{vitals.may_evict}, vitals.sets, vitals.failed_writes, skips, others.run, others.writes,
                        static_cast<int>(others.sign));
   }
   static std::optional<Progress> parse(const Bytes& note) {
     Progress read;
     std::istringstream in(note);
-    in >> read.exact >> read.entry.position >> read.entry.term.epoch >> read.entry.term.round >> read.version >>
-        read.commands_of_next;
+    in >> read.exact >> read.entry.position >> read.entry.term.epoch >> read.entry.term.round >> read.version;
+    if ((in >> std::ws).peek() == kPartMark) in.ignore();
+    in >> read.commands_of_next;
     const bool is_of_first_format = in.eof();
     if (!is_of_first_format) in >> read.staged_in >> read.vitals.evicted_keys;
     if (!in.eof()) in >> read.vitals.run >> read.vitals.may_evict >> read.vitals.sets >> read.vitals.failed_writes;
@@ -93,9 +97,11 @@ class LiveExport {
   Position position() const { return follower_.position(); }
 
   void step() {
-    forward(UINT64_MAX);
+    gather_writes(UINT64_MAX);
     const Instant due = follower_.is_near_end() ? repair_allowed_ : repair_allowed_ + kBetweenRepairsMax;
-    if (has_doubts() && errand_.now() >= due && position() >= sent_->entry.position) repair();
+    const bool awaits_repair = has_late_ && !is_full() && errand_.now() + kBetweenRepairsMin >= due;
+    if (!awaits_repair) pass_on();
+    if ((has_doubts() || has_late_) && errand_.now() >= due && position() >= sent_->entry.position) repair();
     if (errand_.now() >= vitals_due_) read_vitals();
     follower_.save_if_due();
   }
@@ -195,7 +201,10 @@ class LiveExport {
   // Fails if the target has evicted keys. Returns which writes may have failed since the last reading.
   Failures read_vitals() {
     vitals_due_ = errand_.now() + kBetweenVitals;
-    const Vitals before = std::exchange(vitals_, target_.vitals());
+    Vitals before = std::exchange(vitals_, target_.vitals());
+    const OtherWriters others = target_.other_writers();
+    if (others.has_fallen_since(others_)) before.note_reset();
+    if (sent_ && vitals_.counts_anew_since(before)) sent_->vitals.note_reset();  // for a later run
     if (vitals_.has_evicted_since(before)) {
       if (sent_) target_.condemn(kDiffers);  // or else a later run copies anew
       fail(
@@ -206,7 +215,7 @@ class LiveExport {
     if (vitals_.counts_anew_since(before))
       gap_ = std::max(gap_, before.may_evict || vitals_.may_evict ? Gap::kMayHaveEvicted : Gap::kUnwatched);
     const bool was_alone = others_.sign == OtherWriters::Sign::kNone;
-    others_.note(target_.other_writers());
+    others_.note(others);
     if (was_alone && others_.sign != OtherWriters::Sign::kNone)
       log_warning("another client may have written to {}, so every key will be compared at the end", target_.address());
     return target_.is_standby() ? Failures::kOfLibraries : vitals_.failures_since(before);
@@ -246,26 +255,33 @@ class LiveExport {
 
   bool has_doubts() const { return !stale_.empty() || !unconfirmed_.empty() || gap_ != Gap::kNone; }
 
-  void forward(Position at_most) {
+  bool is_full() const { return gathered_bytes_ >= transaction_bytes_; }
+
+  void gather_writes(Position at_most) {
     follower_.wait();
-    raft::Stamp reached;
-    while (gathered_bytes_ < transaction_bytes_) {
+    const UnixMs arrival = target_.time_of_next();
+    const auto is_late = [&](const Effects::Command& command) { return StaleKeys().note(command, arrival); };
+    while (!is_full()) {
       std::optional<Follower::Applied> applied = follower_.next(at_most);
       if (!applied) break;
-      reached = applied->stamp;
+      reached_ = applied->stamp;
       for (Effects::Write& write : applied->writes) {
         const size_t first = pass_over_sent(write);
         if (first == write.size()) continue;
         if (write.shelved.empty()) {
           write.commands.erase(write.commands.begin(), write.commands.begin() + static_cast<ptrdiff_t>(first));
-          add(std::move(write.commands), reached, write.version);
+          has_late_ = has_late_ || std::ranges::any_of(write.commands, is_late);
+          add(std::move(write.commands), reached_, write.version);
         } else {
-          send_alone(std::move(write), first, reached);
+          send_alone(std::move(write), first, reached_);
         }
       }
     }
+  }
+
+  void pass_on() {
     if (!wholes_.empty() || errand_.now() >= bookmark_due_) send_gathered();
-    if (reached.position > sent_->entry.position) sent_->entry = reached;
+    if (reached_.position > sent_->entry.position) sent_->entry = reached_;
     note_if_exact();
   }
 
@@ -297,11 +313,25 @@ class LiveExport {
   Copy repair() {
     const Instant start = errand_.now();
     Copy copy = follower_.copy();
-    while (position() < copy.state.position) forward(copy.state.position);
+    while (position() < copy.state.position) {
+      gather_writes(copy.state.position);
+      if (is_full()) pass_on();
+    }
+    gather_late_keys(copy);
+    pass_on();
     send_stale(copy);
     note_if_exact();
     repair_allowed_ = errand_.now() + std::max(kBetweenRepairsMin, kRestPerRepair * (errand_.now() - start));
     return copy;
+  }
+
+  // Those that the gathered writes will leave stale. If one transaction has room for both, no reader sees them so.
+  void gather_late_keys(const Copy& copy) {
+    StaleKeys late;
+    const UnixMs arrival = target_.time_of_next();
+    for (const Effects::Command& command : gathered_.commands) late.note(command, arrival);
+    const auto take = [&](std::vector<Effects::Command> part, bool goes_on) { gather(std::move(part), goes_on); };
+    for (const auto& [database, key] : late.take()) spell_key(copy, database, key, take);
   }
 
   void send_stale(const Copy& copy) {
@@ -324,7 +354,7 @@ class LiveExport {
   void gather(std::vector<Effects::Command> part, bool goes_on = false) {
     add(std::move(part), {}, 0);
     wholes_.back().goes_on = goes_on;
-    if (gathered_bytes_ >= transaction_bytes_) send_gathered();
+    if (is_full()) send_gathered();
   }
 
   void add(std::vector<Effects::Command> commands, raft::Stamp entry, keyspace::Version version) {
@@ -345,7 +375,8 @@ class LiveExport {
       while (last + 1 < wholes_.size() && bytes < transaction_bytes_) bytes += wholes_[++last].bytes;
       const Batch batch{&gathered_, first_command, wholes_[last].end};
       const bool may_shrink = last > first || (batch.size() > 1 && target_.is_standby());
-      const Status status = send(batch, wholes_[last], may_shrink ? Target::Retry::kNo : Target::Retry::kYes);
+      const std::span<const Whole> wholes = std::span(wholes_).subspan(first, last + 1 - first);
+      const Status status = send(batch, wholes, may_shrink ? Target::Retry::kNo : Target::Retry::kYes);
       aborts = absl::IsAborted(status) ? aborts + 1 : 0;
       if (aborts > 0 && aborts < (last > first ? kAbortsBeforeHalving : kAbortsBeforeCutting)) continue;
       const bool is_too_much = aborts > 0 || absl::IsOutOfRange(status);
@@ -361,6 +392,7 @@ class LiveExport {
     gathered_.shelved.clear();
     wholes_.clear();
     gathered_bytes_ = 0;
+    has_late_ = false;
     bookmark_due_ = errand_.now() + kBetweenBookmarks;
   }
 
@@ -373,15 +405,17 @@ class LiveExport {
     wholes_.insert(wholes_.begin() + static_cast<ptrdiff_t>(index), front);
   }
 
-  Status send(Batch batch, const Whole& last, Target::Retry retry) {
-    if (last.version != 0) target_.expect_no_loop(batch);
-    const Staging staging = Staging::of(batch, staged_, last.goes_on);
+  Status send(Batch batch, std::span<const Whole> wholes, Target::Retry retry) {
+    const Whole* write = nullptr;  // the last; keys that are sent again may follow it
+    for (const Whole& whole : wholes) write = whole.version != 0 ? &whole : write;
+    if (write != nullptr) target_.expect_no_loop(batch);
+    const Staging staging = Staging::of(batch, staged_, !wholes.empty() && wholes.back().goes_on);
     std::optional<Progress> after = sent_;
     if (after && batch.size() > 0) after->staged_in = staging.open ? staging.open->first : -1;
-    if (after && last.version != 0) {
-      after->entry = last.entry;
-      after->commands_of_next = last.goes_on ? after->commands_of_next + batch.size() : 0;
-      if (!last.goes_on) after->version = last.version;
+    if (after && write != nullptr) {
+      after->entry = write->entry;
+      after->commands_of_next = write->goes_on ? after->commands_of_next + batch.size() : 0;
+      if (!write->goes_on) after->version = write->version;
     }
     if (after) after->others = others_;
     if (after) after->skips = follower_.skips_up_to(after->entry.position).size();
@@ -454,6 +488,8 @@ class LiveExport {
   Effects::Write gathered_;  // of several small writes, or of one large one
   std::vector<Whole> wholes_;
   size_t gathered_bytes_ = 0;
+  raft::Stamp reached_;    // the last entry whose writes were gathered
+  bool has_late_ = false;  // a gathered command builds on something that has expired in the target
   size_t transaction_bytes_max_;
   size_t quick_bytes_ = SIZE_MAX;  // a tighter limit, from a lost reply until its keys have been sent again
   size_t transaction_bytes_ = transaction_bytes_max_;

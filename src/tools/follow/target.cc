@@ -124,6 +124,13 @@ Target::Target(transfer::Errand& errand, transfer::Destination destination, Clus
 
 Bytes Target::next_bookmark(View note) { return fmt::format("{:016x}.{} {}", run_id_, ++transactions_, note); }
 
+void Target::note_time(const std::vector<resp::Value>& time) {
+  time_ = transfer::milliseconds_in(time) + 1;
+  time_read_at_ = errand_.now();
+}
+
+UnixMs Target::time_of_next() const { return time_ + (errand_.now() - time_read_at_ + round_trip_) / 1ms; }
+
 Bytes Target::last_note() {
   while (true) {
     if (watch()) return note_in(*std::exchange(watched_, std::nullopt));
@@ -229,8 +236,7 @@ std::vector<Bytes> Target::answers_to(int database, std::span<const Question> qu
   while (!replies) replies = exchange(requests, questions.size() + 3);
   failing_since_.reset();
   if (is_error(replies->front())) fail("{} refused to select database {}", address(), database);
-  if (const std::vector<resp::Value> time = parse(replies->back()).items; time.size() == 2)
-    time_ = transfer::milliseconds_in(time) + 1;
+  if (const std::vector<resp::Value> time = parse(replies->back()).items; time.size() == 2) note_time(time);
   return {std::make_move_iterator(replies->begin() + 1), std::make_move_iterator(replies->end() - 2)};
 }
 
@@ -368,7 +374,7 @@ std::optional<Result<Target::Outcome>> Target::transact(Batch batch, const Stagi
   failing_since_.reset();
   own_writes_ = own_writes;
   if (batch.size() > 0) node_silence_max_ = kNodeSilenceMax;
-  time_ = transfer::milliseconds_in(results.back().items) + 1;
+  note_time(results.back().items);
   Outcome outcome;
   for (size_t step = 0; step < steps; ++step) {
     const size_t place = transaction.places[step];

@@ -49,6 +49,7 @@ class Target {
   std::optional<std::set<Bytes>> libraries();                                        // their sources, unless it refuses
   bool has_libraries();                  // a user that may not list them has none
   UnixMs time() const { return time_; }  // by its own clock, no earlier than the last transaction or answer
+  UnixMs time_of_next() const;           // about what that will be after a transaction that is sent now
   Duration round_trip() const { return round_trip_; }  // the shortest so far
   const Bytes& address() const { return destination_.nodes[current_]; }
 
@@ -66,6 +67,7 @@ class Target {
   bool connect();
   bool is_write(const Bytes& command);  // by the target's own account
   bool is_known_empty();
+  void note_time(const std::vector<resp::Value>& time);
   Bytes next_bookmark(View note);
 
   transfer::Errand& errand_;
@@ -86,6 +88,7 @@ class Target {
   std::map<Bytes, bool> writing_commands_;
   int checked_database_ = 0;  // the highest that this connection has found
   UnixMs time_ = 0;
+  Instant time_read_at_;
   Duration round_trip_ = Duration::max();
   Duration node_silence_max_;  // after which another node is tried
   std::optional<Instant> failing_since_;

@@ -21,6 +21,7 @@ struct Vitals {
 
   bool is_known() const { return evicted_keys >= 0; }
   bool counts_anew_since(const Vitals& earlier) const;  // after a restart, a failover or CONFIG RESETSTAT
+  void note_reset() { sets = INT64_MAX / 2; }           // so that every later reading counts anew
   bool has_evicted_since(const Vitals& earlier) const;
   Failures failures_since(const Vitals& earlier) const;
 
@@ -39,6 +40,10 @@ struct OtherWriters {
   enum class Sign : uint8_t { kNone, kUnwatched, kSeen };
 
   void note(const OtherWriters& reading);
+  // That shows a reset, however much the exports have written since.
+  bool has_fallen_since(const OtherWriters& earlier) const {
+    return run != 0 && run == earlier.run && writes < earlier.writes;
+  }
 
   uint64_t run = 0;  // as in Vitals; 0 if the target has not told its count
   int64_t writes = 0;

@@ -1,0 +1,30 @@
+# A standby showed a value that the cluster never had, until a late write's key was sent again
+
+Found by: a review (by a model).
+
+## How it showed
+
+A list had `old`, and a deadline. `RPUSH new` and `PERSIST` reached the standby after that deadline. The standby then had a list of only `new`, with no deadline, until a later transaction replaced it. Had the first region been lost meanwhile, that would have stayed.
+
+## The cause
+
+The export [found out afterwards](change-feed.md#the-targets-own-expiry) that a write had been late, from the target's time in the reply.
+
+## The fix
+
+It now also foresees that, from the target's last time and its own clock. It then takes a copy first, and adds the keys of the late writes behind them, in the same transaction if they fit.
+The judgement afterwards is as it was, so a wrong forecast costs only a needless copy of a key, or the old behaviour.
+
+Repairs still take at most a fifth of the time. The least pause between them is 0.1 s, where it was 0.5 s, and writes are held back for at most about that long. A longer hold would make more writes late, and widen what a lost region loses.
+So a key that does not fit, one that falls into the rest after a long repair, and those of an export that is far behind, still come later.
+
+The cost: under a steady flow of late writes, the follower makes up to ten checkpoints a second in place of two, and the target is up to 0.15 s further behind.
+
+## What no fix can remove
+
+Between the old deadline and the late write's arrival the key is missing. The target has then received exactly what it would have if no such write had been made, in which case the key must be missing. A Redis replica hides it too.
+`test_a_standby_keeps_a_key_that_never_expired` shows that, and is still expected to fail.
+
+## Test
+
+`test_a_late_write_arrives_together_with_the_key_that_it_builds_on`.
