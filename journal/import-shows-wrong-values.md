@@ -27,4 +27,4 @@ A key that expired here before its write arrived is known to be in doubt only fr
 
 ## Test
 
-`test_a_fetched_value_arrives_with_its_transaction` and `test_keys_in_doubt_are_fetched_behind_a_source_that_never_pauses`. What stays is `test_an_import_shows_no_value_that_the_source_never_had` and `test_nor_one_that_it_cannot_hold_back`.
+`test_a_fetched_value_arrives_with_its_transaction` and `test_keys_in_doubt_are_fetched_behind_a_source_that_never_pauses`. What stays is `test_nor_one_that_it_cannot_hold_back`. [A later fix](import-foresees-an-expiry.md) holds back writes to expired keys too.

@@ -15,7 +15,7 @@ An import into an empty cluster took it for its own for good, and passed those c
 An import now keeps track of its own keys if it has a `--name`, or if one with a name has followed into the cluster since that was last flushed. Any other looks at the list of imports before it passes on a flush or a swap, and exits with 1 if another has begun to load.
 It looks again once the command has been applied, and then tells the other, which exits with 1 too. If it is killed between the two, an import that began in that moment is not told.
 
-Keeping track in every import was weighed. That takes 10 to 20 bytes for each key, turns a flush into a scan that readers see half done, and refuses the scripts of Redis 4. An import with a `--name` now has those costs.
+Keeping track in every import was weighed. That takes 15 to 30 bytes for each key, turns a flush into a scan that readers see half done, and refuses the scripts of Redis 4. An import with a `--name` now has those costs.
 
 ## Test
 

@@ -209,6 +209,26 @@ def test_a_fetched_value_arrives_with_its_transaction(make_cluster, redis_server
     assert [0, "SET", "first", "1"] in write and [0, "RPUSH", "names", ""] in write[-2:]
 
 
+@pytest.mark.parametrize("early", ["SET gold 100 PX 1500", "SET old 100; PEXPIRE old 1500; RENAME old gold", None])
+def test_an_import_shows_no_value_that_the_source_never_had(make_cluster, redis_server, tmp_path, early):
+    cluster, source = make_cluster(logs=1, nodes=1), redis_server.client()
+    with feed(cluster, tmp_path, "feed") as changes:
+        await_output(changes, "printing")
+        source("SET", "gold", 100, "PX", 3000)  # for the snapshot
+        with start_following(redis_server, cluster, tmp_path) as importer:
+            await_output(importer, "following")
+            run(source, f"{early or 'PING'}; SET begun 1; WAIT 1 500")
+            importer.pause()
+            if source.pipeline([("INCR", "gold"), ("PERSIST", "gold")]) != [101, 1]:
+                pytest.skip("the machine is too slow: the key has expired in the source too")
+            wait_until(lambda: not cluster.client()("EXISTS", "gold"))
+            importer.resume()
+            cut_over(importer)
+        await_output(changes, '"101"')
+    for line in lines_of(changes):
+        assert [0, "SET", "gold", "1"] not in line["commands"] or [0, "SET", "gold", "101"] in line["commands"]
+
+
 def test_a_name_is_emptied_that_only_the_source_could_rename(redis_server, client, following):
     source = redis_server.client()
     run(client, "SADD foreign 1")

@@ -51,22 +51,6 @@ def test_an_import_keeps_a_large_transaction_whole(make_cluster, redis_server, t
     follow_import([*MANY, ("SET", "last", 1)], cluster, redis_server, tmp_path)
 
 
-@open_bug("Readers see a wrong value until an import has fetched a key that expired before a write to it arrived")
-def test_an_import_shows_no_value_that_the_source_never_had(make_cluster, redis_server, tmp_path):
-    cluster, source = make_cluster(logs=1, nodes=1), redis_server.client()
-    with feed(cluster, tmp_path, "feed") as changes, start_following(redis_server, cluster, tmp_path) as importer:
-        await_output(changes, "printing")
-        await_output(importer, "following")
-        source.pipeline([("SET", "gold", 100, "PX", 1500), ("WAIT", 1, 500)])
-        importer.pause()
-        assert source.pipeline([("INCR", "gold"), ("PERSIST", "gold")]) == [101, 1]
-        wait_until(lambda: not insist(cluster.nodes[0], "EXISTS", "gold"))
-        importer.resume()
-        cut_over(importer)
-        await_output(changes, '"101"')
-        expect('"gold","1"' not in changes.output(), changes.output())
-
-
 @open_bug("Readers see a wrong value after SORT ... STORE while an import is far behind")
 def test_nor_one_that_it_cannot_hold_back(make_cluster, redis_server, tmp_path):
     cluster, source = make_cluster(logs=1, nodes=1), redis_server.client()

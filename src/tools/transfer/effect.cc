@@ -27,6 +27,19 @@ SourceKeys::Traits traits_given(View name, resp::Args args) {
   return name.starts_with('h') ? SourceKeys::kTimedFields : SourceKeys::kTimed;
 }
 
+// From Redis 7 on, a source sends every deadline as a time.
+std::optional<UnixMs> deadline_given(View name, resp::Args args) {
+  const auto at = [&](size_t place) {
+    return (place < args.size() ? parse_integer(args[place]) : std::nullopt).value_or(keyspace::kNever);
+  };
+  if (name == "pexpireat") return at(2);
+  if (name == "restore") return at(2) > 0 && position_of(args, "absttl", 4) < args.size() ? at(2) : keyspace::kNever;
+  if (name == "set" && position_of(args, "keepttl", 3) == args.size()) return at(position_of(args, "pxat", 3) + 1);
+  const bool is_of_key = !name.starts_with('h') && sets_deadline(name);
+  if (is_of_key || name == "persist" || name.ends_with("store")) return keyspace::kNever;
+  return std::nullopt;
+}
+
 std::vector<View> fields_built_on(View name, resp::Args args) {
   if (name.starts_with("hincrby")) return {args[2]};
   if (!name.starts_with('h') || (name != "hpersist" && !sets_deadline(name))) return {};
@@ -63,6 +76,7 @@ Effect::Effect(const commands::Command& command, int database, resp::Args args) 
   blind = deletes || name == "mset" || (name == "set" && is_unconditional_set(args));
   carries = name == "move" || name == "copy" || name.starts_with("rename");
   gives = SourceKeys::kHeld | traits_given(name, args);
+  deadline = deadline_given(name, args);
   fields = fields_built_on(name, args);
 }
 

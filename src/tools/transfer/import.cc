@@ -57,8 +57,8 @@ class Pass {
 
 class Loader final : public rdb::FileSink {
  public:
-  Loader(Errand& errand, const ImportOptions& options, Pass& pass, const Inspector& inspector, bool shared)
-      : handover{SourceKeys(shared)}, options_(options), inspector_(inspector) {
+  Loader(Errand& errand, const ImportOptions& options, Pass& pass, const Inspector& inspector, SourceKeys noted)
+      : handover{std::move(noted)}, options_(options), inspector_(inspector) {
     while (lanes_.size() < kLanes) {
       lanes_.emplace_back(errand, options.destination, options.follow ? &handover.keys : nullptr,
                           [this, &pass] { pass.show("loading", keys); });
@@ -310,7 +310,8 @@ std::optional<Handover> copy(Errand& errand, io::File& file, View name, View mar
   });
   Pass load(errand, file, name);
   const bool may_have_company = !options.name.empty() || (!options.flush && !claim->list().given_names(filled).empty());
-  Loader loader(errand, options, load, inspector, options.replace || share || may_have_company);
+  Loader loader(errand, options, load, inspector,
+                SourceKeys(options.replace || share || may_have_company, uploader->cluster_time()));
   const auto take_ids = [&](View of, Uploader::Purpose purpose) {
     uploader->take_over(of, purpose);
     loader.take_over(of, purpose);

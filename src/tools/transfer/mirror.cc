@@ -201,7 +201,7 @@ class Mirror {
       if (!keys_.holds(database, value.key)) return;
       uploader_.add(database, {"DEL", value.key});
       // A source that is a replica hides a key whose deadline has passed, and may yet hear that it was put off.
-      return keys_.add(database, value.key, SourceKeys::kTimed);
+      return keys_.add(database, value.key, SourceKeys::kTimed, keyspace::kNever);
     }
     if (inspector.rejects(0)) {
       uploader_.add(database, {"DEL", value.key});
@@ -325,6 +325,8 @@ class Mirror {
         written ? precede(std::array{View("DEL"), key}, false) : hold_written(effect);
         continue;
       }
+      // The probe would tell only when readers have seen what the command made of nothing.
+      if (keys_.deadline_of(database, key) < uploader_.cluster_time()) hold_written(effect);
       if (traits != SourceKeys::kHeld) precede(std::array{View("EXISTS"), key}, true);
       if ((traits & SourceKeys::kTimedFields) == 0 || effect.fields.empty()) continue;
       const IntegerText count(std::ssize(effect.fields));
@@ -336,14 +338,18 @@ class Mirror {
 
   void note(const Effect& effect) {
     SourceKeys::Traits gives = effect.gives;
+    std::optional<UnixMs> deadline = effect.deadline;
     std::span keys(effect.keys);
     if (effect.carries) {
+      deadline = keys_.deadline_of(keys[0].database, keys[0].name);
       gives |= keys_.of(keys[0].database, keys[0].name);
       if (keys[0].written) keys_.set(keys[0].database, keys[0].name, 0);
       keys = keys.subspan(1);
     }
     for (const auto& [database, key, written] : keys) {
-      if (written) effect.blind ? keys_.set(database, key, gives) : keys_.add(database, key, gives);
+      if (written)
+        effect.blind ? keys_.set(database, key, gives, deadline.value_or(keyspace::kNever))
+                     : keys_.add(database, key, gives, deadline);
     }
   }
 

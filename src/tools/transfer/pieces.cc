@@ -63,7 +63,8 @@ void Pieces::begin_timed_hash() { start(rdb::Type::kHash, true); }
 void Pieces::start(rdb::Type type, bool timed) {
   if (noted_ != nullptr) {
     noted_->set(static_cast<int>(key_.database), key_.name,
-                SourceKeys::kHeld | (key_.deadline ? SourceKeys::kTimed : 0) | (timed ? SourceKeys::kTimedFields : 0));
+                SourceKeys::kHeld | (key_.deadline ? SourceKeys::kTimed : 0) | (timed ? SourceKeys::kTimedFields : 0),
+                key_.deadline.value_or(keyspace::kNever));
   }
   type_ = type;
   timed_ = timed;
