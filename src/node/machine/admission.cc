@@ -184,6 +184,13 @@ void Admission::on_return(Submission& own, std::optional<uint64_t> units) {
   queue.moved_at = loop_.now();
 }
 
+// Costly writes that never bounce can outrun a slower node too, and only those in a queue wait for it.
+void Admission::queue_if_others_lag(Submission& own, uint64_t units) {
+  if (own.connection == 0 || queues_.contains(own.connection) || !listener_.waits_for_slower_nodes(true)) return;
+  queue_of(own.connection);
+  on_return(own, units);
+}
+
 Admission::Queue& Admission::queue_of(uint32_t connection) {
   const auto [queue, is_new] = queues_.try_emplace(connection);
   if (is_new) queue->second.moved_at = loop_.now();

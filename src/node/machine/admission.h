@@ -51,9 +51,10 @@ class Admission final : private Turns::Owner {
   void on_begun(Submission& own) {
     if (is_measured(own)) own.began_at = loop_.now();
   }
-  void on_ran(Submission& own, uint64_t units, uint32_t links) {
+  void on_ran(Submission& own, size_t request_bytes, uint64_t units, uint32_t links) {
     if (is_measured(own)) measure(own, units, links);
-    if (own.is_from_queue()) on_return(own, units);
+    if (own.is_from_queue()) return on_return(own, units);
+    if (units > Allowances::small_units(request_bytes)) queue_if_others_lag(own, units);
   }
   void on_bounced(Submission& own, View operation, uint64_t granted_units, uint32_t links, const Outcome& outcome);
   void on_voided(Submission& own, View operation);
@@ -119,6 +120,7 @@ class Admission final : private Turns::Owner {
   uint64_t window_units(Instant now) const;  // for all nodes together
   bool may_meet_cold_records() const;
   void on_return(Submission& own, std::optional<uint64_t> units);
+  void queue_if_others_lag(Submission& own, uint64_t units);
   Queue& queue_of(uint32_t connection);
   void on_fence(const Fence& fence);
   void wait(Queue& queue, size_t place, Waiting waiting);

@@ -3,9 +3,6 @@
 namespace lockstep::machine {
 namespace {
 
-// A node has a few megabytes in the log at most, which bounds what all its small requests cost together.
-uint64_t small_units(size_t request_bytes) { return Allowances::kSmallUnits + request_bytes / 32; }
-
 // Bytes are charged for once they have been copied, so a small allowance has to bound them too.
 constexpr uint64_t kBytesPerUnit = 8 * kKiB;
 

@@ -22,6 +22,9 @@ class Allowances {
   static constexpr uint64_t kOrdinaryRecords = 4096;      // read side by side, they hold up the log only briefly
   using Bounces = std::map<uint32_t, keyspace::Version>;  // by connection
 
+  // A node has a few megabytes in the log at most, which bounds what all its small requests cost together.
+  static uint64_t small_units(size_t request_bytes) { return kSmallUnits + request_bytes / 32; }
+
   // For terms that hold while no more than `units` of other work comes first.
   uint16_t mark(uint64_t units = 0) const { return static_cast<uint16_t>((spent_ + units) / kUnitsPerMark); }
 

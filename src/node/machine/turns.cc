@@ -173,7 +173,7 @@ bool Turns::await_others(Turn& turn) {
   Instant last_chance = turn.reading.empty() ? *turn.listed_at + kPatience : turn.heard_at + kPatienceWithReader;
   if (turn.stragglers_since) last_chance = std::min(last_chance, turn.stragglers_until);
   if (awaited > 0 && !has_come(last_chance)) return false;
-  if (turn.stragglers_since) budget_.spend(now, std::min(now, turn.stragglers_until) - *turn.stragglers_since);
+  if (turn.stragglers_since) budget_.spend(*turn.stragglers_since, std::min(now, turn.stragglers_until));
   absent_.clear();
   for (const auto& [node, seat] : seats) {
     if (!turn.ready.contains(node)) absent_.insert(node);
@@ -186,6 +186,7 @@ void Turns::offer(const OpenCall& call, Turn& turn) {
   if (owner_.can_take_turn()) {
     if (ground_.state.catalog.behaviour >= 5) halt(call, turn);
     if (turn.halted_at && !have_all_halted(turn)) return;
+    if (turn.halted_at && turn.stragglers_since) budget_.spend(*turn.halted_at, ground_.env.loop.now());
     turn.taken = owner_.take_turn();
     if (turn.taken) return;
   }

@@ -12,13 +12,17 @@ namespace lockstep::node {
 class Backlog {
  public:
   // Call it often while the node lags, and once more afterwards. `lag` is the age of the entry being applied.
-  void sample(Instant now, Duration lag) {
+  // `done` counts operations, and so does `left`, which is null unless the node has received all but the newest.
+  void sample(Instant now, Duration lag, uint64_t done = 0, std::optional<uint64_t> left = std::nullopt) {
     if (lag < kLagMin) samples_.clear();
-    samples_.push_back({now, lag});
+    samples_.push_back({now, lag, done});
     while (samples_.size() > 1 && now - samples_[1].at >= kSpan) samples_.pop_front();
     const Duration passed = now - samples_.front().at;
     const Duration applied = passed - (lag - samples_.front().lag);  // of the log's time
-    const bool is_long = lag >= kLagMin && passed >= kSpan && lag * (passed / 1ms) > applied * (kTimeMax / 1ms);
+    // The lag grows even if the others have stopped writing, to wait for this node.
+    const bool is_little_left = left && *left * (passed / 1ms) < (done - samples_.front().done) * (kTimeMax / 1ms);
+    const bool is_long =
+        lag >= kLagMin && passed >= kSpan && lag * (passed / 1ms) > applied * (kTimeMax / 1ms) && !is_little_left;
     if (is_long) seen_long_at_ = now;
     // The lag is a rough figure on a slow node, and one good sample would let in all the writes that wait.
     const bool stays_long = is_long || (long_since_ && lag >= kLagMin && now - seen_long_at_ < kShortAfter);
@@ -29,6 +33,7 @@ class Backlog {
     if (long_since_) long_since_ = now;
   }
 
+  static bool is_recent(Duration age) { return age < kLagMin; }  // of the newest entry that the node has
   bool is_long() const { return long_since_.has_value(); }
   bool is_lasting(Instant now) const { return long_since_ && now - *long_since_ > kLastingAfter; }
 
@@ -42,6 +47,7 @@ class Backlog {
   struct Sample {
     Instant at;
     Duration lag{0};
+    uint64_t done = 0;
   };
   std::deque<Sample> samples_;
   std::optional<Instant> long_since_;

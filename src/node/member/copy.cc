@@ -208,7 +208,9 @@ void Copy::pace() {
       began_at && outbox != nullptr && loop_.now() - *began_at >= Pledge::kRunMin) {
     pledge_.give(applier.voucher().applied, *outbox);
   }
-  backlog_.sample(loop_.now(), lag);
+  const bool has_all = Backlog::is_recent(std::chrono::milliseconds(owner_.log_time() - received_time_));
+  backlog_.sample(loop_.now(), lag, applier.counters().operations,
+                  has_all ? std::optional(applier.backlog_operations()) : std::nullopt);
   vouchers_.reset();
   lag > kLagToVouch ? seek_vouchers() : inquiry_.end();
   slowdown_.advance(loop_.now(), members());
@@ -315,6 +317,7 @@ void Copy::receive(feed::Entry entry, machine::Outbox& outbox) {
     return proposal.origin != owner_.incarnation() && !throttle_.is_out_of_service(now, proposal.origin);
   };
   if (std::ranges::any_of(entry.proposals, is_from_other_server)) others_serve_until_ = now + Lease::kLength;
+  received_time_ = entry.time;
   if (feed::unseats_all(entry)) note_unseating(loop_.now());
   if (feed::breaks_history(entry)) machine_->store().forget_before(mark_of({entry.term, entry.position}));
   machine_->receive(std::move(entry), &outbox);

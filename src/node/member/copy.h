@@ -170,6 +170,7 @@ class Copy final : private machine::Machine::Listener {
   SharedDuty answers_;                     // to others' inquiries
   Throttle throttle_;
   Backlog backlog_;
+  UnixMs received_time_ = 0;    // of the newest entry
   Instant others_serve_until_;  // as far as their writes show
   WriteSlowdown slowdown_;
   std::unique_ptr<io::Alarm> pace_;

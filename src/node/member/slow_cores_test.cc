@@ -137,6 +137,21 @@ TEST_F(SlowCores, AFastNodeKeepsToThePaceOfTwoSlowerOnes) {
   EXPECT_EQ(answers[Kind::kUnknown], 0);
 }
 
+// As on a core whose other hardware thread is busy.
+TEST_F(SlowCores, OneNodeAtHalfTheSpeedIsWaitedForHoweverLongACostlyCrowdLasts) {
+  for (size_t node = 0; node < 3; ++node)
+    cluster.node(node).machine.loop().processor().set_costs({.look = 24us, .speed = node == 2 ? 0.5 : 1});
+  for (size_t client = 0; client < 12; ++client) send(client % 2, 100, 3000);
+  const Duration began = world.now();
+  sim::Connection bystander(cluster, verdict, 2);
+  while (!std::ranges::all_of(connections, &sim::Connection::idle) && !HasFailure()) {
+    bystander.send({"INCR", "n"}, [](const sim::Answer& answer) { EXPECT_EQ(answer.kind, Kind::kReply); });
+    ASSERT_TRUE(world.run_until([&] { return bystander.idle(); }, 2s));
+  }
+  EXPECT_GT(world.now() - began, 8s);
+  EXPECT_EQ(cluster.node(2).figure("leases_lost"), 0);
+}
+
 // Which of these crowds leaves it behind differs from seed to seed.
 TEST_F(SlowCores, KnownFaultOneSlowerNodeIsNotWaitedForInACostlyCrowd) {
   for (size_t node = 0; node < 3; ++node)

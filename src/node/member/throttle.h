@@ -55,10 +55,7 @@ class Throttle {
     if (own) return;
     others_strained_at_ = now;
     const bool overloaded = is_overloaded(now, members);
-    if (!overloaded) {
-      if (budget_.left(now) < (now < strained_until_ ? 3 * kPeriod : kHoldMax)) return;
-      budget_.spend(now, now + 3 * kPeriod - std::max(now, strained_until_));
-    }
+    if (!overloaded && !budget_.spend(now, now + 3 * kPeriod)) return;
     if (now >= strained_until_) strained_since_ = now;
     strained_until_ = now + 3 * kPeriod;
     if (!overloaded) return;

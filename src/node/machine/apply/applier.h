@@ -45,6 +45,7 @@ class Applier {
   std::optional<Bytes> take_trail() { return executor_.trail().take(); }
   Voucher voucher() const { return queue_.voucher(); }
   Vouchers vouchers(feed::Incarnation self) const { return queue_.vouchers(self); }
+  size_t backlog_operations() const { return queue_.size(); }
   size_t backlog_bytes() const { return queue_.memory_bytes() + preparer_.memory_bytes(); }
   uint64_t capacity_bytes() const { return state_.catalog.capacity.limit_bytes(cache_.total()); }
   bool full() const { return executor_.full(); }

@@ -299,7 +299,7 @@ bool Executor::settle(QueuedOperation& first, const Operation& operation) {
                          current_.is_long && cost.disk_units == 0 ? current_.held_up_since : std::nullopt);
   if (is_owed_reply) {
     outcome_.bounced ? admission_.on_bounced(*first.own, first.bytes, cost.units, cost.links, outcome_)
-                     : admission_.on_ran(*first.own, cost.units + cost.disk_units, cost.links);
+                     : admission_.on_ran(*first.own, first.bytes.size(), cost.units + cost.disk_units, cost.links);
   }
   return !outcome_.bounced;
 }
