@@ -480,6 +480,14 @@ TEST_P(LostZone, StatusSaysThatOnlyAbsentNodesHaveWhatWasTrimmed) {
   EXPECT_THAT(service().status().message(), HasSubstr("no running data node has"));
 }
 
+TEST_P(LostZone, NodesThatHaveJustDiedAreNotSaidToServe) {
+  begin();
+  world().run_for(1s);
+  for (size_t i = 0; i < 3; ++i) cluster().node_machine(i).kill();
+  world().run_for(50ms);
+  EXPECT_THAT(service().value_or(""), HasSubstr("no data node is in touch"));
+}
+
 TEST_P(LostZone, HandoversDoNotPutOffTheDrop) {
   begin();
   world().run_for(1s);

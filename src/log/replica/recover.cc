@@ -134,14 +134,15 @@ bool shows_campaign(const Survey& survey) {
   });
 }
 
-bool has_serving_node(const Standing& leader) {
-  return std::ranges::any_of(leader.nodes, [](const NodeStanding& node) {
-    return node.admitted && is_heard(node) && node.vitals->report.state == feed::NodeState::kServing;
+// The word of a node that has just died is still fresh, so only one from within `waited` counts.
+bool has_serving_node(const Standing& leader, Duration waited) {
+  return std::ranges::any_of(leader.nodes, [&](const NodeStanding& node) {
+    return node.admitted && is_heard(node) && std::cmp_less(node.silent_ms, waited / 1ms) &&
+           node.vitals->report.state == feed::NodeState::kServing;
   });
 }
 
-Result<Bytes> state_of_service(const Standing& leader) {
-  if (has_serving_node(leader)) return "The cluster goes on.";
+Result<Bytes> lack_of_service(const Standing& leader) {
   if (lacks_donor(leader))
     return failure(
         "the log goes on, but no running data node has the writes that it has trimmed; see `lockstep status`");
@@ -174,12 +175,16 @@ void plan_recovery(io::Loop& loop, Admin& admin, bool absent_ended, Callback<voi
 }
 
 void await_service(io::Loop& loop, Admin& admin, Callback<void(Result<Bytes>)> done) {
-  admin.survey_until(loop.now() + kNodesServeWithin, [done = std::move(done)](const Survey& survey, bool last) mutable {
+  auto judge = [&loop, began = loop.now(), done = std::move(done)](const Survey& survey, bool last) mutable {
     const Standing* leader = leader_in(survey);
-    if (!last && (leader == nullptr || !has_serving_node(*leader))) return false;
-    done(leader != nullptr ? state_of_service(*leader) : lack_of_leader(survey));
-    return true;
-  });
+    if (leader != nullptr && has_serving_node(*leader, loop.now() - began)) {
+      done(Bytes("The cluster goes on."));
+      return true;
+    }
+    if (last) done(leader != nullptr ? lack_of_service(*leader) : lack_of_leader(survey));
+    return last;
+  };
+  admin.survey_until(loop.now() + kNodesServeWithin, std::move(judge));
 }
 
 }  // namespace lockstep::log
