@@ -19,6 +19,6 @@ Telling the nodes that their parent is stranded would have needed no new word. B
 **Cost.** A stop takes a tenth of a second longer within a region, and up to 5 s if all replicas are stopped together under running nodes. Between regions, a node that is cut off refuses writes up to half a second later.
 
 **What is left.** The test was first written with 200 ms, where some writes took up to 2.1 s. That was before the successor got its patience, and it was not tried again: from that distance a leader also makes way by itself.
-A follower still dials the new leader after the handover, to pass writes on.
+A follower still dials the new leader after the handover, to pass writes on. [Later measurements](new-leader-drops-far-nodes.md#what-is-left) have the numbers.
 
 **Tests.** `test_replicas_restart_unnoticed`, which only `make open-bugs` runs, and `Zones.FarReplicasRestartWithoutCuttingOffANode`, at 180 ms.

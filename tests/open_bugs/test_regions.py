@@ -8,7 +8,6 @@ import pytest
 
 from harness import lockstep, wait_until
 
-from . import expect, open_bug
 from .clients import bystanders
 from .distance import Distance
 
@@ -63,16 +62,16 @@ def test_replicas_restart_unnoticed(make_cluster, distance, secret_file):
     assert not clients.errors, clients
 
 
-@open_bug("Between regions, `replica lead` gives clients errors")
+@pytest.mark.unsteady
 def test_the_lead_moves_unnoticed(scattered):
     with bystanders(scattered.nodes) as clients:
         for index in (1, 2, 0):
             lockstep("replica", "lead", scattered.logs[index].address, *scattered.admin_flags, check=True)
             time.sleep(5)
-    expect(not clients.errors, clients)
+    assert not clients.errors, clients
 
 
-@open_bug("Between regions, changing the cluster's secret gives clients errors")
+@pytest.mark.unsteady
 def test_the_secret_changes_unnoticed(scattered, secret_file):
     with bystanders(scattered.nodes) as clients:
         for _ in range(3):
@@ -81,4 +80,4 @@ def test_the_secret_changes_unnoticed(scattered, secret_file):
                 write_secrets(secret_file, *lines)
                 time.sleep(3)
             time.sleep(3)
-    expect(not clients.errors, clients)
+    assert not clients.errors, clients

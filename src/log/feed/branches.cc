@@ -23,6 +23,7 @@ constexpr uint64_t kStallsHarmless = 10;  // per mille
 constexpr uint64_t kTimesUsualStalls = 3;
 constexpr Duration kLimpsAfter = 500ms;  // when all begin to stall, one is the first
 constexpr Duration kOustedStaysFor = 2500ms;
+constexpr Duration kShedStaysFor = 3s;
 
 // The few children that take entries are kept first, since a follower may have hundreds that only send.
 constexpr auto kFed = std::views::take_while([](const auto& child) { return child.takes_entries(); });
@@ -52,6 +53,12 @@ void Branches::Child::on_piece() {
   parent.update_pauses();
 }
 
+bool Branches::Child::ask_to_move() {
+  asked_to_move = channel.link().peer_dialect() >= 3;
+  if (asked_to_move) channel.send(ToChild(Waiting{.leaves = true}));
+  return asked_to_move;
+}
+
 Branches::Branches(io::Loop& loop, wire::Endpoint& endpoint, Bytes zone, const raft::Tail& tail,
                    Duration stranded_after)
     : loop_(loop),
@@ -79,10 +86,7 @@ void Branches::dismiss_up_only() {
 
 void Branches::drain() {
   draining_ = true;
-  for (Child& child : children_ | kFed) {
-    child.asked_to_move = child.channel.link().peer_dialect() >= 3;
-    if (child.asked_to_move) child.channel.send(ToChild(Waiting{.leaves = true}));
-  }
+  for (Child& child : children_ | kFed) child.ask_to_move();
 }
 
 bool Branches::is_drained() const {
@@ -91,7 +95,7 @@ bool Branches::is_drained() const {
 }
 
 bool Branches::is_kin(const Child& child, View zone) const {
-  if (!child.takes_entries() || child.ousted_at || (!child.paused && loop_.now() - child.heard > kLivelyFor))
+  if (!child.takes_entries() || child.has_lost_place() || (!child.paused && loop_.now() - child.heard > kLivelyFor))
     return false;
   return is_local(zone) ? is_local(child.place->zone) : child.place->zone == zone;
 }
@@ -133,7 +137,7 @@ void Branches::place(Child& child, Attach attach) {
     return other.place && other.place->address == attach.address && other.place->up_only == attach.up_only;
   };
   const bool returning = std::ranges::any_of(
-      children_, [&](const Child& other) { return same(other) && !other.place->insist && !other.ousted_at; });
+      children_, [&](const Child& other) { return same(other) && !other.place->insist && !other.has_lost_place(); });
   const bool usable = upward_ != nullptr && !stranded_at_ && (attach.up_only ? depth_ <= 1 : !draining_) &&
                       (attach.depth_below == 0 || (depth_ + 1 < attach.depth_below && !is_limping_relay()));
   const size_t insisting =
@@ -308,7 +312,8 @@ void Branches::stream(Child& child) {
   }
 }
 
-// A follower that has become the leader has more children than it should.
+// A follower that has become the leader has more children than it should. Each is served while it finds another parent,
+// since between regions that can take as long as a lease.
 void Branches::shed_excess() {
   if (upward_ == nullptr) return;
   Child* lightest = nullptr;
@@ -318,7 +323,9 @@ void Branches::shed_excess() {
     ++count;
     if (lightest == nullptr || child.place->weight < lightest->place->weight) lightest = &child;
   }
-  if (count > fanout_) drop(*lightest);
+  if (count <= fanout_) return;
+  if (!lightest->ask_to_move()) return drop(*lightest);
+  lightest->shed_at = loop_.now();
 }
 
 // A child keeps the entry that it is being sent, and any number of zones may each have a slow one. Those that are
@@ -344,6 +351,7 @@ void Branches::tick() {
   children_.remove_if([&](const Child& child) {
     return child.ousted_at && (child.place->weight == 1 || now - *child.ousted_at > kOustedStaysFor);
   });
+  children_.remove_if([&](const Child& child) { return child.shed_at && now - *child.shed_at > kShedStaysFor; });
   if (upward_ == nullptr || !for_proposals_->congested()) {
     if (const std::optional<uint64_t> silent = long_senders_.tick())
       drop(*std::ranges::find(children_, *silent, &Child::number));

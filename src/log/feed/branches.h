@@ -53,6 +53,8 @@ class Branches {
     void on_piece() override;
     void on_drained() override { parent.stream(*this); }
     std::pair<bool, uint32_t> burden() const { return {sluggish || verdict.limps, place->weight}; }
+    bool ask_to_move();  // false if its release would not understand
+    bool has_lost_place() const { return ousted_at || shed_at; }
     bool takes_entries() const { return place && !place->up_only; }
     bool holds_long_message() const { return long_message_bytes > 0 && channel.holds_bulk(); }
 
@@ -71,6 +73,7 @@ class Branches {
     Verdict verdict;
     Verdict told;
     std::optional<Instant> ousted_at;  // another has its place, and it stays only while its children move
+    std::optional<Instant> shed_at;    // it is one too many, and stays only while it moves
     struct Ask {
       uint64_t number;
       uint64_t ticket;  // by which the way up knows it

@@ -205,12 +205,15 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
     if (uplink.depth() > 1) branches_.dismiss_up_only();
     branches_.reroute(&uplink, uplink.depth(), kNodeFanout);
     shortcut_.close();
+    asks_.clear();
     send_again();
   }
 
-  // A node at the top takes its subtree's proposals along.
+  // A node at the top takes its subtree's proposals along. The parent's answers still count: far from the leader, the
+  // lease would end before new ones came.
   void on_shortcut() {
     if (uplink_->depth() == 1) branches_.reroute(uplink_.get(), 1, kNodeFanout, shortcut_.get());
+    std::erase_if(asks_, [](const Ask& ask) { return ask.by_shortcut; });
     send_again();
   }
 
@@ -224,7 +227,6 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
   void send_again() {
     resend_at_ = self_.loop.now();
     outbox_.reroute(quickest());
-    asks_.clear();
     gate_.on_asks_lost();
     ask_with_vitals();
     ask(true);
@@ -264,7 +266,8 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
     if (!uplink_) return asked_ + 1;  // the next route asks
     const bool by_shortcut = urgent && shortcut_.get() != nullptr;
     const uint64_t ticket = (by_shortcut ? shortcut_.get() : uplink_.get())->ask(urgent);
-    if (!asks_.empty() && asks_.back().ticket == ticket && asks_.back().by_shortcut == by_shortcut) return asked_;
+    const Ask* last = asks_.empty() || asks_.back().number != asked_ ? nullptr : &asks_.back();
+    if (last != nullptr && last->ticket == ticket && last->by_shortcut == by_shortcut) return asked_;
     if (asks_.size() == kAsksMax) asks_.pop_back();
     const Instant now = self_.loop.now();
     asks_.push_back({++asked_, ticket, by_shortcut, now, self_.loop.wall_ms(), self_.vitals.seen.position});

@@ -86,7 +86,7 @@ struct Answer {
 // Sent while a child waits, so that only the child of a failed parent looks for another.
 struct Waiting {
   bool stranded = false;  // the parent has had no way up for a while
-  Added<bool> leaves;     // it is about to stop, and serves on while the child moves. Not before dialect 3
+  Added<bool> leaves;     // it stops or has no room, and serves on while the child moves. Not before dialect 3
   FIELDS(stranded, leaves)
 };
 // Its bulk is committed records. A child that is too slow is skipped ahead, and reads the gap from a replica.

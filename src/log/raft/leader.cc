@@ -404,6 +404,8 @@ void Leader::flush() {
     if (handing_over() && !handed_over_ && wanted && peer.streaming && peer.trusted &&
         peer.stored == state_.log.last().position && state_.log.latest().has_replica(peer.address)) {
       handed_over_ = true;
+      // Its request for votes is a round trip away, and one more entry would cost it the election.
+      handover_until_ = state_.now.steady + kHandoverPatience;
       state_.send(peer.address, Handover{});
     }
   }

@@ -1,15 +1,54 @@
 // Stories of a log whose members are in zones that lie far apart.
+#include "testing/known_fault.h"
 #include "testing/log_story.h"
 
 namespace lockstep::log {
 namespace {
 
+using lockstep::testing::LogCluster;
+
 class Zones : public lockstep::testing::LogStory {
  protected:
-  void set_distance(size_t node, size_t to_replica, Duration round_trip) {
+  void set_distance(const sim::Machine& one, const sim::Machine& other, Duration round_trip) {
     const sim::Delay delay{round_trip / 2, round_trip / 2};
-    world().network().set_delay(cluster().node_machine(node).name(), replica(to_replica).name(), delay);
-    world().network().set_delay(replica(to_replica).name(), cluster().node_machine(node).name(), delay);
+    world().network().set_delay(one.name(), other.name(), delay);
+    world().network().set_delay(other.name(), one.name(), delay);
+  }
+  void set_distance(size_t node, size_t to_replica, Duration round_trip) {
+    set_distance(cluster().node_machine(node), replica(to_replica), round_trip);
+  }
+  // Without zones, each node is far from every replica.
+  void scatter(LogCluster::Shape shape, Duration round_trip) {
+    begin(shape);
+    for (size_t i = 0; i < 3; ++i) {
+      set_distance(replica(i), replica(i + 1), round_trip);
+      for (size_t node = 0; node < shape.nodes; ++node) {
+        if (shape.zones == 0 || node % 3 != i) set_distance(node, i, round_trip);
+      }
+    }
+  }
+  bool is_cut_off(size_t node) {
+    return !cluster().node(node)->serving() ||
+           cluster().node(node)->client().intake() == feed::LogClient::Intake::kUnreachable;
+  }
+  bool one_is_cut_off_within(Duration limit) {
+    return cluster().poll_until([&] { return is_cut_off(0) || is_cut_off(1) || is_cut_off(2); }, limit);
+  }
+  bool one_is_cut_off_after_joining() {
+    world().run_for(20s);  // a leader that was near makes way
+    for (size_t i = 0; i < cluster().nodes(); ++i) cluster().node_machine(i).restart();
+    std::set<size_t> served;
+    const auto has_lapsed = [&] {
+      for (size_t i = 0; i < cluster().nodes(); ++i) {
+        if (cluster().node(i) == nullptr) continue;
+        if (!is_cut_off(i)) served.insert(i);
+        if (is_cut_off(i) && served.contains(i)) return true;
+      }
+      return false;
+    };
+    const bool lapsed = cluster().poll_until(has_lapsed, 15s, 10ms);
+    EXPECT_TRUE(lapsed || served.size() == cluster().nodes());
+    return lapsed;
   }
   void miss_megabytes(size_t node, size_t count) {
     cluster().node_machine(node).kill();
@@ -82,28 +121,61 @@ TEST_P(Zones, TheLeadReturnsToItsZoneAndLaterEachTime) {
 }
 
 TEST_P(Zones, FarReplicasRestartWithoutCuttingOffANode) {
-  begin({.zones = 3});
-  for (size_t from = 0; from < 3; ++from) {
-    for (const size_t to : {from + 1, from + 2}) {
-      set_distance(from, to, 180ms);
-      world().network().set_delay(replica(from).name(), replica(to).name(), {90ms, 90ms});
-    }
-  }
+  scatter({.zones = 3}, 180ms);
   world().run_for(5s);
   cluster().load(50ms, 100);
-  const auto one_is_cut_off = [&] {
-    return std::ranges::any_of(std::array{0, 1, 2}, [&](size_t i) {
-      return cluster().node(i)->client().intake() == feed::LogClient::Intake::kUnreachable;
-    });
-  };
   for (size_t turn = 0; turn < 6; ++turn) {
     replica(turn).program<lockstep::testing::ReplicaProgram>()->replica->stop();
-    EXPECT_FALSE(cluster().poll_until(one_is_cut_off, 7s)) << turn;
+    EXPECT_FALSE(one_is_cut_off_within(7s)) << turn;
     ASSERT_TRUE(world().run_until([&] { return !replica(turn).running(); }, 5s));
     replica(turn).start();
-    EXPECT_FALSE(cluster().poll_until(one_is_cut_off, 7s)) << turn;
+    EXPECT_FALSE(one_is_cut_off_within(7s)) << turn;
     for (size_t i = 0; i < 3; ++i) EXPECT_LT(cluster().node(i)->take_slowest_write() / 1ms, 1800) << turn;
   }
+}
+
+TEST_P(Zones, KnownFaultFurtherApartTheLeadersRestartCutsNodesOff) {
+  scatter({.zones = 3}, 300ms);
+  world().run_for(20s);
+  cluster().load(50ms, 100);
+  replica(leader()).program<lockstep::testing::ReplicaProgram>()->replica->stop();
+  EXPECT_KNOWN_FAULT(one_is_cut_off_within(7s), "a change of leader takes more round trips than a lease has room for");
+}
+
+TEST_P(Zones, FarNodesAreServedWhileTheyMoveAwayFromANewLeader) {
+  scatter({}, 150ms);
+  world().run_for(10s);
+  cluster().load(50ms, 100);
+  for (int turn = 0; turn < 6; ++turn) {
+    const MoveLeader order{cluster().addresses()[(leader() + 1) % 3]};
+    EXPECT_FALSE(cluster().administer<bool>([&](Admin& admin, auto done) {
+      admin.command(order, [](View) {}, [](const Status& status) { EXPECT_EQ(status, Status()); });
+      done(one_is_cut_off_within(7s));
+    }));
+  }
+}
+
+TEST_P(Zones, AVeryFarSuccessorWinsAtItsFirstTry) {
+  scatter({.zones = 3}, 350ms);
+  world().run_for(20s);
+  cluster().load(50ms, 100);
+  for (int turn = 0; turn < 3; ++turn) {
+    world().run_for(15s);
+    const size_t next = (leader() + 1) % 3;
+    const raft::Term before = cluster().standing(next)->term;
+    ASSERT_EQ(cluster().command(MoveLeader{cluster().addresses()[next]}), Status());
+    EXPECT_EQ(cluster().standing(next)->term.round, before.round + 1);
+  }
+}
+
+TEST_P(Zones, AVeryFarNodeKeepsItsLeaseAsItTakesItsShortcut) {
+  scatter({.zones = 3}, 380ms);
+  EXPECT_FALSE(one_is_cut_off_after_joining());
+}
+
+TEST_P(Zones, KnownFaultThoseBelowItDoNot) {
+  scatter({.nodes = 30, .zones = 3}, 380ms);
+  EXPECT_KNOWN_FAULT(one_is_cut_off_after_joining(), "the new route that it announces voids their barriers");
 }
 
 }  // namespace
