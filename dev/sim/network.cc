@@ -7,6 +7,8 @@ namespace lockstep::sim {
 
 void Pipe::send(Task arrive, size_t bytes) {
   Network& network = from.network_;
+  constexpr size_t kSmallPacketBytes = 1400;
+  stuck |= to.drops_large_packets_ && bytes > kSmallPacketBytes;
   Processor& sender = from.loop_.processor();
   sender.work(sender.costs().send);
   const Duration carried = sender.carry(bytes) + to.loop_.processor().carry(bytes);
@@ -39,7 +41,7 @@ Network::Route Network::route(View from, View to) const { return {host(from).num
 bool Network::passable(const Pipe& pipe) const {
   const Host& from = pipe.from;
   const Host& to = pipe.to;
-  return to.powered_ && !(pipe.from_caller && to.ports_blocked_) &&
+  return to.powered_ && !(pipe.from_caller && to.ports_blocked_) && !(pipe.stuck && to.drops_large_packets_) &&
          (&from == &to || !(from.isolated_ || to.isolated_ || cuts_.contains({from.number_, to.number_})));
 }
 
@@ -72,6 +74,8 @@ void Network::isolate(View name) { host(name).isolated_ = true; }
 
 void Network::block_ports(View name) { host(name).ports_blocked_ = true; }
 
+void Network::drop_large_packets(View name) { host(name).drops_large_packets_ = true; }
+
 void Network::rejoin(View name) {
   host(name).isolated_ = false;
   retry_held();
@@ -88,7 +92,7 @@ void Network::partition(const std::vector<Bytes>& side, const std::vector<Bytes>
 
 void Network::heal() {
   cuts_.clear();
-  for (const auto& [name, host] : hosts_) host->isolated_ = host->ports_blocked_ = false;
+  for (const auto& [name, host] : hosts_) host->isolated_ = host->ports_blocked_ = host->drops_large_packets_ = false;
   retry_held();
 }
 

@@ -40,6 +40,8 @@ class Network {
   void divert(View name, View to) { diversions_[Bytes(name)] = to; }
   // Nothing passes to that machine on connections that others have made, until `heal`. It can still call out.
   void block_ports(View name);
+  // Until `heal`, a stream to that machine sticks at its first large packet, as where the path's MTU is too small.
+  void drop_large_packets(View name);
   void heal();                       // ends every cut
   void reset(View one, View other);  // breaks their connections; what is on its way is lost
   void reset_all(View name);
@@ -93,6 +95,7 @@ class Host final : public io::Network {
   bool powered_ = true;
   bool isolated_ = false;
   bool ports_blocked_ = false;
+  bool drops_large_packets_ = false;
   uint16_t last_port_ = 0;
   uint64_t bytes_sent_ = 0;
   uint64_t sockets_made_ = 0;

@@ -17,6 +17,7 @@ struct Pipe : std::enable_shared_from_this<Pipe> {
   Host& from;
   Host& to;
   bool from_caller = false;
+  bool stuck = false;       // behind a packet that was too large
   size_t unread_bytes = 0;  // on the way, or in `received`
   Bytes received;
   Duration received_at{};    // of its last bytes

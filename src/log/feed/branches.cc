@@ -115,8 +115,8 @@ bool Branches::has_child_in(View zone, View address) const {
 
 bool Branches::hears_any_of(const std::vector<Address>& addresses) const {
   return std::ranges::any_of(children_, [&](const Child& child) {
-    return child.place && (child.paused || loop_.now() - child.heard < 2 * kLivelyFor) &&
-           std::ranges::count(addresses, child.place->address) > 0;
+    const bool is_heard = child.heard >= child.proven_at && loop_.now() - child.heard < 2 * kLivelyFor;
+    return child.place && (child.paused || is_heard) && std::ranges::count(addresses, child.place->address) > 0;
   });
 }
 
@@ -156,7 +156,7 @@ void Branches::place(Child& child, Attach attach) {
   }
   fits = fits || (usable && oust_for(attach));
   if (usable && (fits || (attach.insist && insisting < kInsistingMax))) {
-    children_.remove_if(same);
+    if (children_.remove_if(same) > 0) child.proven_at = loop_.now() + 2 * kLivelyFor;
     attach.insist &= !fits || fanout_ == 0;  // a leader that feeds nobody would send it away again
     if (!attach.up_only) {
       children_.splice(std::ranges::find_if_not(children_, &Child::takes_entries), children_,

@@ -64,6 +64,8 @@ class Branches {
     std::optional<Attach> place;    // with its current `next` and `weight`
     size_t long_message_bytes = 0;  // if the last that it was given is long
     Instant heard;
+    // A call that replaces a stuck one may stick too, as at its first large packet. So it counts only once it lasts.
+    Instant proven_at;
     bool paused = false;
     bool asked_to_move = false;
     Instant resumed_at;

@@ -387,6 +387,18 @@ TEST_P(Reach, ALeaderThatNobodyCanCallHandsOver) {
   }
 }
 
+TEST_P(Reach, SoDoesOneThatOnlySmallPacketsReach) {
+  for (const size_t zones : {0, 3}) {
+    begin({.zones = zones});
+    world().run_for(2s);
+    const size_t blocked = leader();
+    world().network().drop_large_packets(replica(blocked).name());
+    cluster().load(300ms, 8 * kKiB);
+    ASSERT_TRUE(cluster().poll_until([&] { return cluster().leader().value_or(blocked) != blocked; }, 12s));
+    EXPECT_TRUE(cluster().settles_within(3s));
+  }
+}
+
 TEST_P(Reach, AFollowerThatNobodyCanCallDisturbsNothing) {
   begin();
   const raft::Term term = cluster().standing(leader())->term;
