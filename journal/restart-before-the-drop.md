@@ -28,3 +28,19 @@ The wait loses nothing, so it is back. A second attempt should begin in the mode
 
 **Tests.** Expected to fail: `LostZone.KnownFaultARestartBeforeItsNodesAreDroppedNeedsAnOrder`, and on real processes `test_a_replica_may_restart_just_after_a_replica_and_a_node_are_lost`.
 Two in `LostZone` pin the wait where it is needed: `NoReplicaGoesOnFromAnOldDiskBeforeItsNodesAreDropped` and `NorAfterAnotherMachineHasStoodInForIt`.
+
+## Why waiting stays
+
+We went through the tester's two proposals for a second attempt, and built neither.
+
+- To note votes in the memento closes the five-replica story, but not the second. A replica of 0.5.0 keeps no such note and cannot say that it has moved, so the rule would have to be off for as long as one may return. No replica can rule that out for an absent one.
+- To let only intact voters count has the same gap.
+
+Both would help only a process that restarts within 7 s on a machine that has not rebooted. Every other case is undecidable, and so is a power cut of the remaining nodes:
+
+| the running members see | if it is harmless | if it is not |
+| --- | --- | --- |
+| A replica that has restarted, and an absent zone whose nodes are members | its disk is sound | its disk is old, and it had committed with that zone a write which a node there acknowledged |
+| Nodes on rebooted machines, and an absent replica | they are the members | they are clones, and the members, which only hang, later bear witness for a log without the clones' writes |
+
+In each row the messages are the same. To go on loses an acknowledged write in the last column, which is within the assumptions. To wait loses nothing in either, and `recover` lets an operator say which it is.

@@ -37,6 +37,10 @@ That is no dead end, since what one node could compute another can, given that r
 **What stays.** Suppose that a node survives what crashes all others, answers writes, and loses its disk before its next audit, within 10 s. The others then skip. My first test of a removed survivor did just that, and failed. Those writes are applied once, but a refused one may be too. The log of that
 history is the same as if the node had crashed with the rest, and no machine is left that can compute what it answered. A second round before each reply would tell the two apart, and could then only keep the cluster down.
 
+We looked again for a rule that needs no second round. To refuse the skip once an operator has removed a member that had not announced is right here, and is the only rule that is.
+But `test_a_node_goes_on_once_a_dead_member_is_removed` has the same log: the operation, a member that falls silent, its removal, and the others' announcements. The survivor's writes show nothing either, since a node logs writes before it has applied what is ahead of them.
+There that rule would leave the cluster down for good, with no node able to pass the operation. The removal is the operator's word that the node has nothing to keep, so it stays the consent. `test_nor_if_it_had_no_time_to_leave_proof` shows the other side.
+
 ## What a restore needs
 
 No notices. It [rehearses](restore-skip-guesses-fates.md) the true history, which shows each fate. They had mattered only if the operation crashed the restore as well, though the nodes had run it. A restore cannot tell that from a crash of all nodes, so it now

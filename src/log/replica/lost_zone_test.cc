@@ -339,6 +339,18 @@ TEST_P(LostZone, ButACloneAtAnotherAddressWaits) {
   EXPECT_FALSE(cluster().poll_until([&] { return cluster().node(1)->serving(); }, 5s));
 }
 
+TEST_P(LostZone, KnownFaultAtANewAddressItDoes) {
+  begin({.nodes = 1});
+  replica(leader() + 1).kill();
+  cluster().node(0)->client().say_farewell();
+  cluster().node_machine(0).power_off();
+  cluster().replace_node(0, cluster().node_machine(0).disk().copy());
+  cluster().move_node(0);
+  EXPECT_KNOWN_FAULT(!cluster().settles_within(15s), "its farewell counts only for a start at the same address");
+  EXPECT_EQ(recover(), Status());
+  EXPECT_TRUE(cluster().settles_within(5s));
+}
+
 TEST_P(LostZone, ButItsCloneWaitsOnceItHasRunAgain) {
   begin({.nodes = 1});
   replica(leader() + 1).kill();
