@@ -54,6 +54,10 @@ def test_the_wrapper_waits_on_a_live_node_and_leaves_a_silent_one(cluster, run_s
     run_script("once_silence.js", cluster, silence_its_node)
 
 
+def test_the_wrapper_waits_for_a_long_read(make_cluster, run_script):
+    run_script("once_long_read.js", make_cluster(logs=1, nodes=1))
+
+
 def test_ioredis_rebuilds_a_board_of_a_million_in_one_pipeline(cluster, run_script):
     run_script("board.js", cluster, timeout=300)
 

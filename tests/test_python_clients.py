@@ -9,6 +9,7 @@ import threading
 import urllib.error
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 import pytest
 import redis
@@ -223,6 +224,23 @@ def test_the_wrapper_waits_on_a_live_node_and_leaves_a_silent_one(cluster):
     finally:
         silent.kill()
         pool.shutdown(wait=False)
+
+
+def test_the_wrapper_waits_for_a_long_read(shared_cluster, monkeypatch):
+    send = redis.Connection.send_packed_command
+
+    def send_keys_late(connection, command, *args, **options):
+        if b"KEYS" not in b"".join(command):
+            return send(connection, command, *args, **options)
+        send(connection, [], *args, **options)  # which connects
+        threading.Timer(1.5, send_if_open, [connection._sock, b"".join(command)]).start()
+
+    def send_if_open(sock, data):
+        with suppress(OSError):
+            sock.sendall(data)
+
+    monkeypatch.setattr(redis.Connection, "send_packed_command", send_keys_late)
+    assert Lockstep(addresses(shared_cluster), patience=5, socket_timeout=1).keys("guild:*") == []
 
 
 def test_the_wrapper_counts_exactly_and_keeps_its_guard_while_nodes_die(cluster):

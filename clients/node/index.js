@@ -15,7 +15,7 @@ const USES_NO_NUMBER = /^(OOM|NOSCRIPT|NOPERM) /;
 const USED = /^STALESEQ |already used for another command/;
 const CONNECTION_STATE = /^(auth|consistency|discard|exec|hello|monitor|multi|quit|reset|select|(un)?watch|[ps]?(un)?subscribe)$/;
 const WINDOW = 512; // half of the server's
-const REPLY_MS = 6000; // a node that is alive answers sooner
+const REPLY_MS = 6000; // a node that is alive answers sooner, unless the command blocks or is a long read
 const PAUSE_MS_MIN = 5; // before the next node is tried
 const PAUSE_MS_MAX = 250;
 const SHUT_OUT = "this user was turned away while a write was retried";
@@ -290,10 +290,13 @@ class Lockstep extends Commands {
   async #run(command) {
     refuseConnectionState(command);
     const words = wordsOf(command);
+    const start = performance.now();
     return this.#numbered(async (link, number) => {
       const flags = flagsOf(link.table, words);
+      // A read can take any time. But its first silence may be the connection's alone, which a new one mends.
+      const mayBeLong = !flags.includes("write") && performance.now() - start >= REPLY_MS;
       const prefix = flags.includes("write") ? number() : link.level || command.name === "strict" ? [] : ["STRICT"];
-      const [reply] = await link.send([[...prefix, ...words]], flags.includes("blocking"));
+      const [reply] = await link.send([[...prefix, ...words]], mayBeLong || flags.includes("blocking"));
       link.level ||= flags.includes("readonly") && !flags.includes("write");
       return reply;
     }, RUNS_SCRIPT.test(words[command.name === "strict" ? 1 : 0]));

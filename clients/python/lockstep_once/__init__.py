@@ -24,7 +24,7 @@ import redis.retry
 
 __all__ = ["GaveUp", "Lockstep", "Transaction"]
 
-_REPLY_SECONDS = 6  # a node that is alive answers sooner
+_REPLY_SECONDS = 6  # a node that is alive answers sooner, unless the command blocks or is a long read
 _PROBE_SECONDS = 2
 _KEEPALIVE = {"TCP_KEEPIDLE": 5, "TCP_KEEPINTVL": 2, "TCP_KEEPCNT": 5}
 _PASSING = ("CLUSTERDOWN", "TRYAGAIN", "NOTRUN", "INDOUBT")
@@ -262,9 +262,14 @@ class Lockstep(redis.Redis):  # type: ignore[misc]
         reads_data: bool,
     ) -> Any:
         moves = self._moves
-        if not strict and moves == self._moves_caught_up:
-            return node.execute_command(*words, **options)
-        reply = node.execute_command("STRICT", *(words[1:] if words[0].lower() == "strict" else words), **options)
+        try:
+            if not strict and moves == self._moves_caught_up:
+                return node.execute_command(*words, **options)
+            reply = node.execute_command("STRICT", *(words[1:] if words[0].lower() == "strict" else words), **options)
+        except redis.TimeoutError:
+            # A read can take any time. But its first silence may be the connection's alone, which a new one mends.
+            options["blocks"] = True
+            raise
         if reads_data and node is self._nodes[self._current]:
             self._moves_caught_up = moves
         return reply
