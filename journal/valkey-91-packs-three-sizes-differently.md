@@ -15,6 +15,11 @@ and docs/migration.md says so. Other types are written without listpacks.
 
 Valkey 9.1.0 on its default settings took such a payload, and crashed in the `XRANGE` that followed (`test_valkey_takes_a_stream_with_a_string_of_any_length`, which is expected to fail).
 
+**It is Valkey's bug, and Valkey has undone it.** In its source, `lpEncodeBacklen` of `src/listpack.c` has `l <= 16383` in 9.1.0, 9.1.1, 9.1.2 and 9.2.0-rc1. From 9.1.3 and 9.2.0 it has `l < 16383` again, and reads both forms (pull request 4819). We read that, and have not run those.
+
+We looked again for bytes that both kinds of reader take. `lpValidateNext` decodes the trailer backwards from its end, and wants the item's size. For the old reader the third byte must so be 0xff. The faulty one takes that byte for the next item, where 0xff ends the listpack, though a stream's entry must go on.
+So there are none, and a file or a `DUMP` does not know its reader. `export --follow` sends `XADD`, which 9.1.0 takes (`test_a_stream_arrives_with_a_string_of_any_length`).
+
 **Test.** `Dump.ElementsOfTheSizesThatValkey91PacksDifferentlyAreTakenInBothForms`.
 
 **Wrong guess.** We first suspected stream ids that lie over 2^63 apart. They are fine.

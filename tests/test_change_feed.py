@@ -78,6 +78,17 @@ def test_the_first_copy_has_every_kind_of_value(cluster, redis_server, tmp_path)
     assert without_bookmark(redis_server.client()) == held(cluster)
 
 
+def test_a_stream_arrives_with_a_string_of_any_length(cluster, redis_server, tmp_path):
+    """Valkey 9.1.0 cannot read a dump of one that has this."""
+    entry = ("XADD", "events", "*", "field", "x" * 16_378)
+    cluster.client()(*entry)
+    with exporter(cluster, redis_server.address, tmp_path) as export:
+        await_output(export, "following")
+        cluster.client()(*entry)
+        finish(export)
+    assert without_bookmark(redis_server.client()) == held(cluster)
+
+
 def test_kills_and_broken_connections_lose_and_double_nothing(make_cluster, redis_server, tmp_path):
     cluster = make_cluster(log_flags=["--retain", "16mb"])
     trim_past(cluster, 1)
