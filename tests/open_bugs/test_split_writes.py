@@ -1,7 +1,9 @@
 """Exports and imports pass each transaction on as one write. The receiver's change feed shows what its writes were."""
 
+import pytest
+
 from exporting import await_output, exporter, feed, finish, lines_of
-from harness import wait_until
+from harness import ROOT, RedisServer, wait_until
 from importing import addresses, cut_over, start_following
 
 from . import expect, open_bug
@@ -68,3 +70,50 @@ def test_nor_one_that_it_cannot_hold_back(make_cluster, redis_server, tmp_path):
             await_output(changes, '"end"')
             wrong = [line for line in lines_of(changes) if [0, "RPUSH", "names", "foreign"] in line["commands"]]
     expect(all([0, "RPUSH", "names", ""] in line["commands"] for line in wrong), "it was replaced later")
+
+
+@open_bug("A standby shows what a late write made of nothing, until a large key has been sent again")
+def test_a_standby_shows_no_part_of_a_large_key(make_cluster, tmp_path):
+    cluster, standby = make_cluster(logs=1, nodes=1), make_cluster(logs=1, nodes=1)
+    (node,), (target,) = cluster.nodes, standby.nodes
+    insist(node, "SADD", "crowd", *(f"{number:0100}" for number in range(50_000)))
+    with exporter(cluster, target.address, tmp_path) as export:
+        await_output(export, "following")
+        with feed(standby, tmp_path, "feed") as changes:
+            await_output(changes, "printing")
+            insist(node, "EXPIRE", "crowd", 3)
+            wait_until(lambda: insist(target, "TTL", "crowd") > 0)
+            export.pause()
+            assert node.client().pipeline([("SADD", "crowd", "late"), ("PERSIST", "crowd")]) == [1, 1]
+            wait_until(lambda: not insist(target, "EXISTS", "crowd"))
+            export.resume()
+            finish(export)
+            await_output(changes, '"RENAME"')
+            writes = [line["commands"] for line in lines_of(changes)]
+    late = next(write for write in writes if [0, "SADD", "crowd", "late"] in write)
+    expect(any(command[1] == "RENAME" for command in late), "it was replaced later")
+
+
+@open_bug("Readers see a wrong value until an import has fetched a hash whose field expired before a write arrived")
+def test_an_import_shows_no_field_that_the_source_never_had(make_cluster, tmp_path, monkeypatch):
+    if not (valkey := ROOT / "build/valkey/bin/valkey-server").exists():
+        pytest.skip("`make valkey-test` installs Valkey")
+    monkeypatch.setenv("REDIS_SERVER", str(valkey))
+    cluster = make_cluster(logs=1, nodes=1)
+    with (
+        RedisServer(tmp_path) as server,
+        feed(cluster, tmp_path, "feed") as changes,
+        start_following(server, cluster, tmp_path) as importer,
+    ):
+        await_output(changes, "printing")
+        await_output(importer, "following")
+        source, field = server.client(), ("FIELDS", 1, "gold")
+        source.pipeline([("HSET", "bag", "gold", 100, "gems", 5), ("HPEXPIRE", "bag", 1500, *field), ("WAIT", 1, 500)])
+        importer.pause()
+        assert source.pipeline(transaction([("HPERSIST", "bag", *field), ("HSET", "bag", "gems", 6)]))[-1][1] == [1]
+        wait_until(lambda: not insist(cluster.nodes[0], "HEXISTS", "bag", "gold"))
+        importer.resume()
+        cut_over(importer)
+        await_output(changes, '"gems","6"')
+        late = next(line for line in changes.output().splitlines() if '"gems","6"' in line)
+    expect('"gold","100"' in late, late)
