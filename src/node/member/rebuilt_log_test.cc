@@ -4,6 +4,7 @@
 #include "common/base/logging.h"
 #include "log/replica/rebuild.h"
 #include "node/machine/behaviour.h"
+#include "node/member/identity.h"
 #include "sim/cluster/connection.h"
 #include "sim/cluster/seeds.h"
 
@@ -125,6 +126,32 @@ TEST_F(RebuildOfThree, NorWhileMostThatWereInTouchAreAwayUntilOneIsRemoved) {
   ASSERT_TRUE(world_.run_until([&] { return removed == Status(); }, 10s));
   world_.run_for(2s);
   EXPECT_EQ(increment(), "");
+}
+
+// A node whose copy is in doubt joins without saying what it has applied.
+TEST_F(RebuildOfThree, ANodeThatTakesItsCopyBackDoesNotServeWritesThatWereGivenUp) {
+  const auto start_as = [&](size_t node, Identity::Health health) {
+    sim::Disk& disk = cluster_.node(node).machine.disk();
+    cluster_.node(node).crash(false);
+    ASSERT_TRUE(
+        (Identity{.cluster = Identity::read(disk, "data")->cluster, .health = health}.write(disk, "data").ok()));
+    cluster_.node(node).start();
+  };
+  sim::Member& ahead = cluster_.node(0);
+  for (const size_t behind : {1, 2}) cluster_.node(behind).stop();
+  world_.run_for(1s);
+  ASSERT_EQ(increment(), "");
+  ahead.stop();
+  world_.run_for(1s);
+  for (const size_t behind : {1, 2}) world_.after(1s, [this, behind] { cluster_.node(behind).start(); });
+  ASSERT_TRUE(rebuild(cluster_).ok());
+  world_.run_for(5s);
+
+  for (const size_t peer : {1, 2}) start_as(peer, Identity::Health::kOutvoted);  // so neither gives a copy
+  start_as(0, Identity::Health::kUnreadable);
+  const auto serves = [&] { return ahead.node() != nullptr && ahead.node()->state() == feed::NodeState::kServing; };
+  EXPECT_FALSE(world_.run_until(serves, 30s));
+  EXPECT_THAT(ahead.last_words, ::testing::HasSubstr("entries that the log does not have"));
 }
 
 // A leader takes what is trimmable for shared.

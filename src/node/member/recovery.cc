@@ -87,7 +87,7 @@ void Recovery::on_entry_read(Position position, bool has_choice) {
   log_info("no peer offers the data; applying the log from its start");
   driver_.release_checkpoints();
   phase_ = Phase::kClearing;
-  driver_.erase_store([this] { install(); });
+  driver_.erase_store([this] { install(Source::kOther); });
 }
 
 void Recovery::on_wrong_copy(Health health, std::optional<uint64_t> suspect_table) {
@@ -183,7 +183,7 @@ void Recovery::on_no_other_copy(bool own_is_intact) {
   log_warning("no member has a sound copy, and this node's files are intact, so it goes on with its own");
   driver_.stop_fetch();
   driver_.discard_tail();
-  install();
+  install(Source::kOwn);
 }
 
 void Recovery::on_tail_applied() {
@@ -225,7 +225,7 @@ void Recovery::take(Step step) {
       return try_log();
     case Step::kInstall:
       driver_.on_fetched();
-      return install();
+      return install(Source::kOther);
     case Step::kResumeReplay:
       return resume_replay();
     case Step::kDropTail:
@@ -274,7 +274,7 @@ void Recovery::await_others() {
   driver_.stop_fetch();
   driver_.discard_tail();
   if (attempt_.others_are_enough) return replace_copy();
-  if (!has_wrong_checkpoint() && !attempt_.outgrown) return install();  // it failed a read, but proved to be intact
+  if (!has_wrong_checkpoint() && !attempt_.outgrown) return install(Source::kOwn);  // it only failed a read
   log_warning(
       "a peer's copy does not fit beside this node's own, which it keeps until most nodes serve. Start the others, or "
       "give this one more --disk or an empty directory");
@@ -291,20 +291,22 @@ void Recovery::try_log() {
   driver_.read_log_from_start();
 }
 
-void Recovery::install() {
+void Recovery::install(Source source) {
   driver_.stop_fetch();
   phase_ = Phase::kInstalling;
   trimmed_while_installing_.reset();
   const bool repaired = std::exchange(damaged_, false);
   attempt_ = {.is_repair = repaired};
   if (repaired || chosen_) set_health(Health::kSound);
-  driver_.open_copy([this, repaired] { finish_install(repaired); });
+  driver_.open_copy([this, source, repaired] { finish_install(source, repaired); });
 }
 
-void Recovery::finish_install(bool repaired) {
+void Recovery::finish_install(Source source, bool repaired) {
   phase_ = Phase::kFollowing;
   if (!driver_.has_copy()) return schedule(Step::kReplaceCopy);
   driver_.on_installed(repaired);
+  // The node may have joined without it, and only a join asks the log whether a copy is of its history.
+  if (source == Source::kOwn) return driver_.rejoin();
   trimmed_while_installing_ ? on_trimmed(*trimmed_while_installing_) : driver_.apply_tail();
 }
 

@@ -148,6 +148,8 @@ class Recovery {
     kDropTail,
   };
 
+  enum class Source : uint8_t { kOwn, kOther };  // of a copy: what the node had, or else a peer or the log
+
   // What is known only until a new copy is installed.
   struct Attempt {
     bool must_salvage = false;
@@ -178,8 +180,8 @@ class Recovery {
   void empty_store();
   void await_others();
   void try_log();
-  void install();
-  void finish_install(bool repaired);
+  void install(Source source);
+  void finish_install(Source source, bool repaired);
   void resume_replay();
 
   io::Loop& loop_;

@@ -186,7 +186,8 @@ TEST_F(RecoveryTest, AnUnreadableOneThatProvesIntactIsTakenBackOnceBeforeTheLogI
   EXPECT_EQ(after(kNoDonor), "check own copy");
   recovery.on_no_other_copy(true);
   EXPECT_EQ(actions(), "save, open");
-  after_disk();
+  EXPECT_EQ(after_disk(), "repaired, rejoin");
+  recovery.on_joined(kJoinedAt + 1);
   recovery.on_wrong_copy(kUnreadable, std::nullopt);
   begin_fetch();
   recovery.on_no_other_copy(true);
@@ -316,6 +317,7 @@ TEST_F(RecoveryTest, ACopyThatProvedIntactIsTakenBackIfNoOtherFitsBesideIt) {
   after_disk();
   begin_fetch();
   EXPECT_EQ(after(kNoRoomForBoth), "save, open");
+  EXPECT_EQ(after_disk(), "repaired, rejoin");
 }
 
 }  // namespace
