@@ -13,7 +13,7 @@ To carry the directory's id over the reboot would have needed no message. But a 
 **What is left.** After a power cut nothing was written, and a dropped node's witnesses are the other nodes. Those wait, as [no rule can tell them](recover-after-a-forced-removal.md) from the unsafe case.
 So do replicas that were all down for 7 s, [for half of the nodes](former-set-takes-up-the-log.md#no-rule-without-it).
 
-A tester of the log (a model) found that the farewell also admits no node that returns at a new address (`LostZone.KnownFaultAtANewAddressItDoes`), or that was stopped once more while it waited to be admitted.
-The leader would have to follow the directory's trail through seats that never served. That changes the rule of admission, which no model covers for moves, and was not tried. `recover` admits such a node.
+A tester of the log (a model) found that the farewell admitted no node that returned at a new address. It does now (`LostZone.NorAtANewAddress`), unless another start has come from that directory since, which could testify for the member (`ButOnlyOneOfTwoCopiesWithThatFarewellGetsIn`).
+So a node that was stopped once more in the tenth of a second in which it waits to be admitted, and rebooted again, still needs `recover`. The leader would have to follow the directory's trail through seats that never served. No model covers that, and it was not tried.
 
 **Tests.** In `LostZone`: `ANodeThatWasStoppedCleanlyNeedsNoOrderAfterAReboot` and the two after it. On real processes, `test_with_a_replica_down_the_only_node_serves_after_a_clean_reboot`.

@@ -339,16 +339,31 @@ TEST_P(LostZone, ButACloneAtAnotherAddressWaits) {
   EXPECT_FALSE(cluster().poll_until([&] { return cluster().node(1)->serving(); }, 5s));
 }
 
-TEST_P(LostZone, KnownFaultAtANewAddressItDoes) {
+TEST_P(LostZone, NorAtANewAddress) {
   begin({.nodes = 1});
   replica(leader() + 1).kill();
   cluster().node(0)->client().say_farewell();
   cluster().node_machine(0).power_off();
   cluster().replace_node(0, cluster().node_machine(0).disk().copy());
   cluster().move_node(0);
-  EXPECT_KNOWN_FAULT(!cluster().settles_within(15s), "its farewell counts only for a start at the same address");
-  EXPECT_EQ(recover(), Status());
-  EXPECT_TRUE(cluster().settles_within(5s));
+  EXPECT_TRUE(cluster().settles_within(2s)) << report();
+}
+
+TEST_P(LostZone, ButOnlyOneOfTwoCopiesWithThatFarewellGetsIn) {
+  begin({.nodes = 1});
+  replica(leader() + 1).kill();
+  cluster().node(0)->client().say_farewell();
+  cluster().node_machine(0).power_off();
+  const auto serves_on_a_copy = [&](size_t i) {
+    sim::Machine& machine = cluster().add_node();
+    machine.kill();
+    machine.disk().restore(cluster().node_machine(0).disk().copy());
+    machine.start();
+    return cluster().poll_until([&] { return cluster().node(i)->serving(); }, 5s);
+  };
+  ASSERT_TRUE(serves_on_a_copy(1));
+  cluster().node_machine(1).pause();
+  EXPECT_FALSE(serves_on_a_copy(2));
 }
 
 TEST_P(LostZone, ButItsCloneWaitsOnceItHasRunAgain) {

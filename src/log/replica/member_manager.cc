@@ -196,7 +196,7 @@ bool MemberManager::succeeds_a_member(View address, const raft::Seat& seat, uint
   const raft::Membership before = core_.log().membership_at(seat.incarnation - 1);
   return std::ranges::any_of(before.seats, [&](const auto& member) {
     const auto& [there, former] = member;
-    const bool has_ended = there == address ? farewell != 0 && former.nonce == farewell : held_one_lock(former, seat);
+    const bool has_ended = (farewell != 0 && former.nonce == farewell) || held_one_lock(former, seat);
     return has_ended && former.may_serve() && trail_of(there, before).back() == there;
   });
 }
