@@ -1,9 +1,16 @@
 #include "node/storage/catchup/lane.h"
 
 namespace lockstep::catchup {
+namespace {
+
+constexpr Duration kSpeedKnownAfter = 2s;
+constexpr double kCrawlFactor = 8;
+
+}  // namespace
 
 Lane::Lane(io::Loop& loop, std::unique_ptr<wire::Link> donor, const Ask& ask, Owner& owner)
     : Conversation(loop, std::move(donor)),
+      loop_(loop),
       owner_(owner),
       overdue_(loop.alarm([this] { end(absl::DeadlineExceededError("the donor made no progress")); })) {
   send(ask);
@@ -14,8 +21,19 @@ void Lane::set_patience(Duration patience) {
   wait_afresh();
 }
 
+bool Lane::crawls_beside(const Lane& other) const {
+  const auto speed = [](const Lane& lane) {
+    return static_cast<double>(lane.bytes_) / std::chrono::duration<double>(lane.waited() + 1us).count();
+  };
+  return waited() >= kSpeedKnownAfter && speed(other) > kCrawlFactor * speed(*this);
+}
+
+Duration Lane::waited() const { return waited_ + (waits_since_ ? loop_.now() - *waits_since_ : 0us); }
+
 void Lane::wait_afresh() {
   const bool donors_turn = !offer_ || (awaits_chunks_ && unwritten_chunks_ == 0);
+  waited_ = waited();
+  waits_since_ = offer_ && donors_turn ? std::optional(loop_.now()) : std::nullopt;
   if (patience_ && donors_turn) return overdue_->after(*patience_);
   overdue_->cancel();
 }
@@ -45,6 +63,7 @@ void Lane::take(store::Chunk chunk) {
   owner_.on_chunk(chunk.records.size());
   if (ended_) return;
   awaits_chunks_ = !chunk.last;
+  bytes_ += chunk.records.size();
   ++unwritten_chunks_;
   intake_->add(*transfer_, std::move(chunk));
   wait_afresh();

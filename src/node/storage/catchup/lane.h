@@ -29,6 +29,7 @@ class Lane final : private Conversation {
   const Offer& offer() const { return *offer_; }
   const store::History& history() const { return offer_->stock.history; }
   const std::optional<store::Range>& range() const { return range_; }  // until all of it is written
+  bool crawls_beside(const Lane& other) const;
 
  private:
   void on_received(Message message) override;
@@ -37,7 +38,9 @@ class Lane final : private Conversation {
   void take(store::Chunk chunk);
   void on_written(const Status& status);
   void wait_afresh();
+  Duration waited() const;
 
+  io::Loop& loop_;
   Owner& owner_;
   std::optional<Offer> offer_;
   bool ended_ = false;
@@ -47,6 +50,9 @@ class Lane final : private Conversation {
   std::optional<store::Range> range_;
   bool awaits_chunks_ = false;
   size_t unwritten_chunks_ = 0;
+  uint64_t bytes_ = 0;
+  Duration waited_{0};  // for those bytes, while none were being written
+  std::optional<Instant> waits_since_;
   std::optional<Duration> patience_;
   std::unique_ptr<io::Alarm> overdue_;
 };

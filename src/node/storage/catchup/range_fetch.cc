@@ -10,6 +10,7 @@ constexpr uint64_t kSharesMax = 32;  // several for each donor, so that a busy o
 constexpr uint64_t kSharesOfSmallCopy = 6;
 constexpr uint64_t kMemoryBytesPerLane = 16 * kMiB;
 constexpr uint64_t kWindowBytesMax = 64 * kMiB;
+constexpr Duration kSpeedsComparedEvery = 500ms;
 
 // Hashes are evenly spread within each space.
 std::vector<store::Range> share_out(const store::Stock& stock, uint64_t count) {
@@ -111,7 +112,19 @@ void RangeFetch::advance() {
     if (lane.usable() && !is_busy(lane) && std::ranges::count_if(lanes_, is_busy) < busy_max)
       assign(lane, shares_, at_least_);
   }
+  drop_crawlers();
   if (intake_->is_idle()) conclude();
+}
+
+// So that a donor which has shown itself to be far faster, and has nothing left to give, takes their ranges over.
+void RangeFetch::drop_crawlers() {
+  for (Lane& lane : lanes_) {
+    const auto would_do_better = [&](const Lane& other) {
+      return other.usable() && !other.range() && lane.crawls_beside(other);
+    };
+    if (lane.range() && std::ranges::any_of(lanes_, would_do_better)) lane.end(failure("the donor is too slow"));
+  }
+  if (!next_->pending() && !intake_->is_idle()) next_->after(kSpeedsComparedEvery);
 }
 
 // Gives the lane the first stretch that it can bring forward and that no other lane has. Returns whether there was one.

@@ -42,6 +42,7 @@ class RangeFetch final : public Fetch, private Lane::Owner, private store::Intak
 
   void advance();
   bool assign(Lane& lane, std::span<const store::Range> shares, Position older_than);
+  void drop_crawlers();
   void conclude();
   Lane* newest_lane();
   void hang_up();

@@ -7,6 +7,7 @@
 #include "node/storage/catchup/donor.h"
 #include "node/storage/store/inspect.h"
 #include "sim/world.h"
+#include "testing/known_fault.h"
 #include "testing/seeds.h"
 #include "testing/store_driver.h"
 
@@ -185,6 +186,27 @@ TEST_P(FailingDonors, TheLastFinishesWhatASilentOneAndAClosedOneBegan) {
   donors[(GetParam() + 1) % donors.size()].close();
   ASSERT_EQ(finish(), Status());
   expect_right_copy();
+}
+
+TEST_P(FailingDonors, AFasterOneTakesOverFromOneThatCrawls) {
+  world.chaos().force("a small copy is shared", 1);
+  donors_apply();
+  const Duration began = world.now();
+  start();
+  ASSERT_TRUE(run_until_received(1));
+  donors[GetParam()].machine.disk().timing().read = {2s, 2s};
+  ASSERT_EQ(finish(), Status());
+  EXPECT_LT(world.now() - began, 5s);
+  expect_right_copy();
+}
+
+TEST_F(CatchUp, KnownFaultASmallCopyStaysWithADonorThatCrawls) {
+  world.chaos().force("a small copy is shared", 0);
+  donors_apply();
+  start();
+  ASSERT_TRUE(run_until_received(1));
+  donors[fetch->progress().first_donor].machine.disk().timing().read = {2s, 2s};
+  EXPECT_KNOWN_FAULT(!world.run_until([&] { return outcome.has_value(); }, 15s), "no other has shown its speed");
 }
 
 TEST_F(CatchUp, WithNoDonorLeftItFails) {
