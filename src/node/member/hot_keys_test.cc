@@ -32,9 +32,9 @@ class AReturningNode : public ::testing::Test {
   }
 
   // Returns the disk reads that it took.
-  uint64_t ask_each(const char* verb, View kind, const char* value = nullptr) {
+  uint64_t ask_each(const char* verb, View kind, const char* value = nullptr, size_t through = 1) {
     const uint64_t before = node().figure("disk_reads");
-    sim::Connection connection(cluster, verdict, 1);
+    sim::Connection connection(cluster, verdict, through);
     for (int first = 0; first < kKeys; first += 100) {
       sim::Words words{verb};
       for (int key = first; key < first + 100; ++key) {
@@ -57,6 +57,20 @@ class AReturningNode : public ::testing::Test {
 TEST_F(AReturningNode, IsWarmAfterAStop) {
   node().stop();
   ASSERT_TRUE(world.run_until([&] { return !node().machine.running(); }, 15s));
+}
+
+// Until the cache is full nothing else has to leave it, so they would be most of the list.
+TEST_F(AReturningNode, ReadsNoRecordsThatWereOnlyWrittenThroughAnother) {
+  sim::add_node(cluster, 256 * kMiB);
+  ASSERT_TRUE(world.run_until([&] { return cluster.healthy(); }, 15s));
+  ask_each("MSET", "loaded", "value", 2);
+  world.run_for(1s);
+  node().stop();
+  ASSERT_TRUE(world.run_until([&] { return !node().machine.running(); }, 15s));
+  node().start();
+  ASSERT_TRUE(world.run_until([&] { return cluster.healthy(); }, 15s));
+  world.run_for(5s);
+  EXPECT_GE(ask_each("MGET", "loaded"), kKeys / 2);
 }
 
 TEST_F(AReturningNode, IsWarmAfterACrash) {

@@ -2,6 +2,12 @@
 #include "node/storage/cache/cache.h"
 
 namespace lockstep::cache {
+namespace {
+
+// On probation, where a record has had one for coming in. A bulk load leaves a cache full of such records.
+constexpr uint8_t kUsesOfHot = 2;
+
+}  // namespace
 
 bool Cache::visit_hot(HotWalk& walk, size_t count, Visitor<void(const store::Key&)> visit) const {
   constexpr std::array kOrder{kMain, kProbation, kSpare};
@@ -11,7 +17,7 @@ bool Cache::visit_hot(HotWalk& walk, size_t count, Visitor<void(const store::Key
     for (; walk.passed < items.size(); ++walk.passed) {
       if (count-- == 0) return true;
       Item& item = *items[items.size() - 1 - walk.passed];
-      const bool used = item.queue == kMain || std::atomic_ref(item.uses).load(std::memory_order_relaxed) > 0;
+      const bool used = item.queue == kMain || item.count_uses() >= (item.queue == kProbation ? kUsesOfHot : 1);
       if (used && item.present != 0 && item.allocation() <= kRecordBytesMax) visit(item.key());
     }
   }
@@ -19,7 +25,8 @@ bool Cache::visit_hot(HotWalk& walk, size_t count, Visitor<void(const store::Key
 }
 
 void Cache::count_as_hot(const store::Key& key) {
-  if (Item* item = find(key)) item->note_use();
+  Item* item = find(key);
+  while (item != nullptr && item->count_uses() < kUsesOfHot) item->note_use();
 }
 
 }  // namespace lockstep::cache
