@@ -87,7 +87,12 @@ void Node::start_fetch(Position log_end) {
   pace_entries();
   seeker_.emplace(
       env_, file_jobs_, endpoint_, *log_, options_.self, log_end, [this] { return log_time(); },
-      [this] { return prepare_to_fill(); }, [this](Seeker::Result result) { recovery_.on_fetch_result(result); });
+      [this] { return prepare_to_fill(); },
+      [this](Seeker::Result result) {
+        // The next try, into an empty store, is the last.
+        if (result == Seeker::Result::kNoRoom) disk_room_.disregard();
+        recovery_.on_fetch_result(result);
+      });
 }
 
 void Node::stop_fetch() {

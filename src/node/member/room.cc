@@ -78,7 +78,6 @@ Status Node::check_size_for(View checkpoint) {
     on_too_much();
     return failure("it is too much for this node's disk");
   }
-  if (total_of(state->sizes).stored_bytes() > disk_room_.bytes() / 2) disk_room_.disregard();
   if (!machine::is_smaller_than_all(*state, options_.memory_bytes)) return {};
   seeker_->limit_chunks(keyspace::record_bytes_max(options_.memory_bytes));
   return index_fits(total_of(state->sizes), options_.memory_bytes) ? Status()

@@ -179,14 +179,14 @@ TEST_F(SmallDiskJoins, KnownFaultOneWhoseDiskIsSmallerThanTheDataEndsAtEachStart
   EXPECT_KNOWN_FAULT(ends() && ends(), "the cluster takes more data than a node's disk can hold");
 }
 
-TEST_F(SmallDiskJoins, KnownFaultOneWhoseDataTakesOverHalfOfItsRealDiskEndsInAFetch) {
+TEST_F(SmallDiskJoins, OneWhoseDataTakesOverHalfOfItsRealDiskCatchesUp) {
   constexpr uint64_t kRealBytes = 24 * kMiB;
   sim::Member& member = sim::add_node(cluster, 256 * kMiB);
   member.crash(false);
   member.machine.disk().set_capacity(kRealBytes);
   member.node_options.room_for = [=](View /*directory*/) { return kRealBytes; };
-  const auto write_all = [&] {
-    for (int key = 0; key < 104; ++key) {
+  const auto write_all = [&](int keys) {
+    for (int key = 0; key < keys; ++key) {
       ASSERT_EQ(ask({"SET", std::to_string(key), testing::random_bytes(world.rng(), 128 * kKiB)}), "OK");
       world.run_for(100ms);
     }
@@ -194,13 +194,15 @@ TEST_F(SmallDiskJoins, KnownFaultOneWhoseDataTakesOverHalfOfItsRealDiskEndsInAFe
   sim::add_node(cluster, 256 * kMiB);
   member.start();
   ASSERT_TRUE(world.run_until([&] { return cluster.healthy(); }, 15s));
-  write_all();
+  write_all(104);
   ASSERT_TRUE(cluster.healthy()) << member.last_words;
-  member.crash(false);
-  write_all();
-  member.start();
-  EXPECT_KNOWN_FAULT(world.run_until([&] { return !member.machine.running(); }, 15s),
-                     "it believes --disk, and keeps the old tables beside the new");
+  for (const int keys : {104, 124}) {  // the second is more than a fetch may put in the room that it has found
+    member.crash(false);
+    write_all(keys);
+    member.start();
+    ASSERT_TRUE(world.run_until([&] { return cluster.healthy(); }, 15s)) << keys << member.last_words;
+    EXPECT_FALSE(world.run_until([&] { return !member.machine.running(); }, 15s)) << keys << member.last_words;
+  }
 }
 
 // A snapshot keeps the store short of room here, as a heavy load does on a real disk.
