@@ -15,3 +15,6 @@ So the case fails in its set-up, for want of cores. The likely cause of the faul
 **`bounds/long-digest-on-a-small-disk`.** It held twice, and once one node lost its lease during the last rewrites, after both digests had been dropped. That is what [starved merges](digest-holds-disk-space.md) did before. The run that kept the nodes' output held, so this adds no evidence.
 
 **`stalls/work-limit-misses-large-members`.** It held twice, with bystanders waiting 0.3 and 0.7 s of the 2 allowed. The command runs up to the work limit, which is counted in units and not in time. So by reading, it fails where a node gets under a sixth of a core.
+
+**`copies/donor-holds-its-index-twice`** was run later. It held twice, on four cores and on one, with peaks of 55 and 56 MB of 64. Writing its 10 million keys took 50 and 98 s of the 165 allowed.
+On two cores shared with other work it ran out of time before the second node had started, so in its set-up. An earlier run had ended with "the server closed the connection". That did not recur, and its output was not kept, so its cause is not known.

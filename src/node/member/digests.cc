@@ -32,8 +32,8 @@ void Digests::fail(Wanted wanted, const Status& cause) {
 // Once a write has to wait for room it is too late, since merges then have none to work in and take seconds.
 void Digests::give_way(const store::Usage& usage, uint64_t disk_bytes) {
   const auto is_in_the_way = [&](const Wanted& wanted) {
-    const uint64_t taken = wanted.room_bytes - std::min(wanted.room_bytes, usage.room_bytes);
-    return usage.short_of_disk || usage.short_of_memory || taken > std::max(usage.room_bytes, disk_bytes / 16);
+    const uint64_t taken = wanted.room_bytes - std::min(wanted.room_bytes, usage.disk_room_bytes);
+    return usage.short_of_disk || usage.short_of_memory || taken > std::max(usage.disk_room_bytes, disk_bytes / 16);
   };
   while (!wanted_.empty() && wanted_.begin()->second.abandoned != nullptr && is_in_the_way(wanted_.begin()->second)) {
     fail(std::move(wanted_.extract(wanted_.begin()).mapped()),
@@ -73,7 +73,7 @@ void Digests::start(Position position) {
     const auto found = wanted_.find(position);
     if (found == wanted_.end() || found->second.abandoned) return;  // it was dropped, and perhaps asked for again
     const auto abandoned = found->second.abandoned = std::make_shared<std::atomic<bool>>();
-    found->second.room_bytes = machine_.usage().room_bytes;
+    found->second.room_bytes = machine_.usage().disk_room_bytes;
     auto hex = std::make_shared<Result<Bytes>>();
     worker_->run([hex, abandoned,
                   snapshot = std::move(snapshot)] { *hex = digest_of(store::Abandonable(*snapshot, *abandoned)); },

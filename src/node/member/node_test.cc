@@ -1247,10 +1247,10 @@ TEST_F(ThreeNodes, ADigestGivesWayWhileMergesStillHaveRoomToWorkIn) {
   std::optional<Status> outcome;
   digests.request(std::nullopt, {}, [&](const auto& digest) { outcome = digest.status(); });
   world.run_for(1s);
-  const uint64_t room_bytes = machine.usage().room_bytes;
-  digests.give_way({.room_bytes = room_bytes / 8 * 5}, kGiB);
+  const uint64_t room_bytes = machine.usage().disk_room_bytes;
+  digests.give_way({.room_bytes = 0, .disk_room_bytes = room_bytes / 8 * 5}, kGiB);  // merges need no room in the index
   EXPECT_FALSE(outcome);
-  digests.give_way({.room_bytes = room_bytes / 8 * 3}, kGiB);
+  digests.give_way({.disk_room_bytes = room_bytes / 8 * 3}, kGiB);
   EXPECT_TRUE(absl::IsResourceExhausted(outcome.value_or(Status())));
 }
 

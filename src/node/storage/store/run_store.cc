@@ -112,15 +112,16 @@ class RunStore final : public Store, PointReads::Owner, Merger::Owner {
     const uint64_t buffer_bytes = PointReads::kMemoryBytes + Merger::kMemoryBytes + kWriterMemoryBytes;
     const uint64_t room_end = usual_bytes_max(options_) - batch_bytes_max();
     const uint64_t index_end = index_bytes_max(options_);
+    const uint64_t disk_room_bytes = room_end - std::min(room_end, stack_.disk_bytes());
     const uint64_t room_bytes = std::min<uint64_t>(
-        room_end - std::min(room_end, stack_.disk_bytes()),
-        __uint128_t{room_end} * (index_end - std::min(index_end, stack_.memory_bytes())) / index_end);
+        disk_room_bytes, __uint128_t{room_end} * (index_end - std::min(index_end, stack_.memory_bytes())) / index_end);
     return {.memory_bytes = stack_.memory_bytes() + std::min(buffer_bytes, options_.memory_bytes / 8),
             .disk_bytes = merger_.disk_bytes(),
             .disk_reads = reads_.disk_reads(),
             .bytes_written = factory_.bytes_written,
             .bytes_removed = spares_.removed_bytes(),
             .room_bytes = room_bytes,
+            .disk_room_bytes = disk_room_bytes,
             .short_of_disk = merger_.short_of_disk() && write_ && write_->waiting_bytes,
             .short_of_memory = merger_.short_of_memory() && stack_.leaving_memory_bytes() > options_.memory_bytes / 64,
             .is_making_room = room_bytes < room_end / 16 && !merger_.is_idle(),

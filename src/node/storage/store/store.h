@@ -142,10 +142,11 @@ struct Usage {
   // That it can grow by, and still take a batch without being short of disk. If the indexes have a smaller share of
   // their memory left, it is that share of the disk.
   uint64_t room_bytes = UINT64_MAX;
-  bool short_of_disk = false;    // a write is waiting for space, which snapshots may hold
-  bool short_of_memory = false;  // for the indexes, of which snapshots hold some that merges have replaced
-  bool is_making_room = false;   // it has little, and a snapshot would hold up the merges that free more
-  bool overfull = false;         // the live records alone leave merges too little room, or a batch is held
+  uint64_t disk_room_bytes = UINT64_MAX;  // the same, whatever the indexes take
+  bool short_of_disk = false;             // a write is waiting for space, which snapshots may hold
+  bool short_of_memory = false;           // for the indexes, of which snapshots hold some that merges have replaced
+  bool is_making_room = false;            // it has little, and a snapshot would hold up the merges that free more
+  bool overfull = false;                  // the live records alone leave merges too little room, or a batch is held
 };
 
 // Called from the loop, and never blocks it. A read or listing sees every write that was done before it was issued,
