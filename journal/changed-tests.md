@@ -68,7 +68,7 @@ A test may not be eased, and one that is replaced must be as strict. So we read 
 
 ## Tests that came after 0.5.0
 
-Of these we read the removed and renamed ones, and every change from c2c07291 to 4accea99.
+Of these we read the removed and renamed ones, and every change from c2c07291 to 4accea99. The later ones are [below](#a-second-reading).
 
 | Test | Verdict |
 | --- | --- |
@@ -82,5 +82,45 @@ Of these we read the removed and renamed ones, and every change from c2c07291 to
 | `SizeCheck.ADiskIsTooSmallForRestoredData...`, `Resolving.TheLastAddressServes...` | They went with fixes that were undone |
 | `LostLog.DoesNotCloseAWatchingClientAtABlockingPop` | Reversed, as the interface demands. On the plain port that is a known fault |
 | `RebuildInAnUpgrade.GoesOnWithoutAnOlderMemberThatIsLost` | The cluster serves as before, but now keeps the old behaviour until `remove-node` |
-| Two tests of `recover` in `test_log.py` | Their first story now needs no order, which a new test checks. They take a harder one |
-| Tests of open bugs that became ordinary ones, in `slow_cores_test.cc`, `locator_test.cc`, `lost_zone_test.cc`, `test_upgrade.py`, `test_import_claims.py`, `test_secrets_in_errors.py` and `tests/unsteady/` | As strict. One that cannot show a rebooted replica's disk to be current is still expected to fail |
+| Two tests of `recover` in `test_log.py` | They have their first story again, since the fix that spared it an order [was undone](restart-before-the-drop.md) |
+| Tests of open bugs that became ordinary ones, in `slow_cores_test.cc`, `locator_test.cc`, `lost_zone_test.cc`, `test_upgrade.py`, `test_import_claims.py`, `test_secrets_in_errors.py` and `tests/unsteady/` | As strict. One that cannot show a restarted replica's disk to be current is still expected to fail |
+
+## A second reading
+
+By: another review (a model), which wrote none of the changes, nor the first review's.
+
+It covers the tests that the first review put back (28aa7219), and every removed or altered line from 4accea99 to 79277185, commit by commit.
+
+### Weaker, and put back
+
+| Test | What had been eased | Now |
+| --- | --- | --- |
+| `test_an_older_replica_catches_up_beside_half_of_the_nodes` in `test_log.py`; `test_so_does_one_that_was_a_member_before` in `test_upgrade.py` | As they became ordinary tests, their 15 and 30 s became 60 | They have the first bounds, and passed 3 runs of 3 |
+| `test_heavy_work.py`, and with it `unsteady/test_costly_work.py` | As helpers were split off, starvation during the set-up and the final reads came to excuse `INDOUBT` too | Only that during the load does, as in 0.5.0. They pass |
+| `test_import_limits.py` | The first story, a file into a cluster that is already too full, was gone. The test that stood for it did not check the others' values, or a second run | It is back beside the new story, with the refusal that now comes beforehand, and passes |
+| `test_an_import_shows_no_value_that_the_source_never_had`, from `open_bugs/test_split_writes.py` to `test_following.py` | It allowed the wrong value in a transaction that has the right one, in either order | No transaction may end on the wrong one, and it passes. Inside one no reader sees it. It is skipped if the machine is too slow for its premise |
+
+### Changed with the behaviour
+
+| Test | Verdict |
+| --- | --- |
+| `lost_zone_test.cc`, `test_log.py`, `open_bugs/test_outages.py`, `log_cluster.h` | A replica's restart before the drop is an expected failure, in simulation and on real processes, since its fix was undone. The other stories are those of 0.5.0 again |
+| Two tests of dropped nodes in `lost_zone_test.cc` | They give `--absent-ended`, since [a refusal is no longer believed](refusal-passes-for-an-ended-node.md). Their bounds are the same, and the form without the flag runs on loopback in `test_log.py` |
+| `node_test.cc`, `recovery_test.cc`: a disputed copy that is damaged; `admission_test.cc`: a resent job with a new argument | Their fixes were undone. The same stories are known faults, and `recovery_test.cc` has its earlier form |
+| `cache_test.cc`, `vacancies_test.cc` | Each had a test for one change that was undone, and 0.5.0 had neither |
+| `watch_keeper_test.cc` | We agree with the first review. After `QUIT` or a close the table must still be empty |
+
+### As strict, or stricter
+
+| Test | Why |
+| --- | --- |
+| `time_test.cc` | The three tests have the workloads and bounds of 0.5.0. The known fault is the first form of its case |
+| `watch_table_test.cc` | The stall is 100 s again. The bounces after it take the same 300 ms, and only add to a holder's silence |
+| `slow_disk_test.cc` | The comparison of 0.5.0 could pass or be skipped, and never fail. The new one can |
+| `test_scans_and_flushes.py` | Always 300 draws, where 0.5.0 halved them until they ran |
+| `size_check_test.cc` | Stricter: with the guard for a running check taken out, the new form fails and the old one passes |
+| `lateness_test.cc`, `budget_test.cc`, `census_test.cc`, `waiters_test.cc`, `node_test.cc`, `open_bugs/test_regions.py` | Known faults became ordinary tests, with the same stories and bounds. What is left of them has new known faults |
+| `refusals_test.cc` | A slow pipeline at a stop may no longer get `NOTRUN` |
+| `zones_test.cc` | The same distances and bounds. A node that does not serve now counts as cut off too |
+| `small_disk_test.cc`, `range_fetch_test.cc`, `once_test.cc`, `uncharged_memory_test.cc`, `held_up_test.cc`, `rebuilt_log_test.cc`, `log_clock_test.cc`, `test_members.py`, `test_export_faults.py` | Renamed, moved or given more cases, with the same assertions |
+| `dev/sim/`: `host.cc`, `network.cc`; `dev/testing/`: `front.h`, `random_commands.cc` | One more fault, and options that are off unless a test asks. A socket that is not probed now tells how long it has been silent, as a real one does |

@@ -226,7 +226,8 @@ def test_an_import_shows_no_value_that_the_source_never_had(make_cluster, redis_
             cut_over(importer)
         await_output(changes, '"101"')
     for line in lines_of(changes):
-        assert [0, "SET", "gold", "1"] not in line["commands"] or [0, "SET", "gold", "101"] in line["commands"]
+        values = [command[3] for command in line["commands"] if command[1:3] == ["SET", "gold"]]
+        assert values[-1:] != ["1"], line
 
 
 def test_a_name_is_emptied_that_only_the_source_could_rename(redis_server, client, following):

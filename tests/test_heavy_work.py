@@ -54,11 +54,13 @@ def beside_bystanders(cluster: Cluster, pipelines: Sequence[Sequence[Any]]) -> l
     return [load.result() for load in loads]
 
 
-def run_pipelines(cluster: Cluster, clients: int, depth: int, steps: int) -> tuple[int, set[str]]:
-    """Checks their order. Returns how many writes were acknowledged, and the errors that the others got."""
+def run_pipelines(cluster: Cluster, clients: int, depth: int, steps: int) -> tuple[int, set[str], Starvation]:
+    """Checks their order. Returns how many writes were acknowledged, the others' errors, and how the machine ran."""
     pipelines = [[("EVAL", NOTE, 1, f"ran:{c}", steps, n) for n in range(depth)] for c in range(clients)]
     acknowledged, all_errors = 0, set()
-    for number, replies in enumerate(beside_bystanders(cluster, pipelines)):
+    with Starvation(cluster) as starvation:
+        answers = beside_bystanders(cluster, pipelines)
+    for number, replies in enumerate(answers):
         done = list(itertools.takewhile(lambda reply: not isinstance(reply, Error), replies))
         errors = [reply.prefix for reply in replies[len(done) :]]
         ran = cluster.client(strict=True)("LRANGE", f"ran:{number}", 0, -1)
@@ -67,7 +69,7 @@ def run_pipelines(cluster: Cluster, clients: int, depth: int, steps: int) -> tup
         assert len(done) <= len(ran) <= len(done) + errors.count("INDOUBT")
         acknowledged += len(done)
         all_errors.update(errors)
-    return acknowledged, all_errors
+    return acknowledged, all_errors, starvation
 
 
 @pytest.mark.parametrize(
@@ -75,34 +77,33 @@ def run_pipelines(cluster: Cluster, clients: int, depth: int, steps: int) -> tup
 )
 def test_each_pipeline_runs_in_order_as_far_as_it_was_acknowledged(cluster, clients, depth, steps):
     cluster.client()("FLUSHALL")
-    with Starvation(cluster) as starvation:
-        acknowledged, errors = run_pipelines(cluster, clients, depth, steps)
+    acknowledged, errors, starvation = run_pipelines(cluster, clients, depth, steps)
     assert errors <= refusals(starvation)
     if acknowledged == 0:  # a starved node may need all of a crowd's time for one, but it must take that one alone
         assert starvation.seen
         assert outcome(cluster.client(), "EVAL", NOTE, 1, "alone", steps, 0) == 1
 
 
-def errors_of_a_crowds_writes_that_never_ran(cluster: Cluster, attempt: int) -> set[str]:
+def errors_of_a_crowds_writes_that_never_ran(cluster: Cluster, attempt: int) -> tuple[set[str], Starvation]:
     crowd = [cluster.client() for _ in range(200)]
     keys = [f"{attempt}:{number}" for number in range(len(crowd))]
-    for client, key in zip(crowd, keys):
-        client.send("EVAL", SPIN + "return redis.call('INCR', KEYS[1])", 1, key, 10_000_000)
-        time.sleep(0.005)  # so that their deadlines pass at different moments of the turns
-    replies = [client.read() for client in crowd]
+    with Starvation(cluster) as starvation:
+        for client, key in zip(crowd, keys):
+            client.send("EVAL", SPIN + "return redis.call('INCR', KEYS[1])", 1, key, 10_000_000)
+            time.sleep(0.005)  # so that their deadlines pass at different moments of the turns
+        replies = [client.read() for client in crowd]
     for client in crowd:
         client.close()
     runs = cluster.client(strict=True)("MGET", *keys)
     never_ran = [reply for reply, ran in zip(replies, runs) if ran is None]
     assert all(isinstance(reply, Error) for reply in never_ran)
-    return {reply.prefix for reply in never_ran}
+    return {reply.prefix for reply in never_ran}, starvation
 
 
 def test_writes_of_a_costly_crowd_that_never_ran_are_refused(make_cluster):
     cluster = make_cluster(nodes=1, logs=1)
     for attempt in range(4):  # about every second one showed the fault
-        with Starvation(cluster) as starvation:
-            errors = errors_of_a_crowds_writes_that_never_ran(cluster, attempt)
+        errors, starvation = errors_of_a_crowds_writes_that_never_ran(cluster, attempt)
         assert errors <= refusals(starvation)
 
 

@@ -98,6 +98,24 @@ def test_an_import_that_others_leave_no_room_says_so_and_can_be_finished(make_cl
     assert held(cluster) == contents(source)
 
 
+def test_one_that_they_have_left_none_beforehand_is_refused_and_can_be_run_again(make_cluster, redis_server):
+    cluster, source = make_cluster(logs=1, nodes=1, node_flags=["--disk", "64mb"]), redis_server.client()
+    others = {f"other:{number}": os.urandom(1_000_000) for number in range(20)}
+    for key, value in others.items():
+        wait_until(lambda: cluster.client()("SET", key, value))
+    for key in range(20):
+        source("RPUSH", key, *(os.urandom(10_000) for _ in range(100)))
+    source("SAVE")
+    command = ("import", "--from", redis_server.directory / "dump.rdb", "--to", addresses(cluster), "--replace")
+    refused = lockstep(*command)
+    assert refused.returncode == 1 and "imported" not in refused.stdout and "nothing was imported" in refused.stderr
+    for key, value in others.items():
+        assert wait_until(lambda: cluster.client()("STRICT", "GET", key)) == value
+    wait_until(lambda: cluster.client()("DEL", *others) >= 0)
+    lockstep(*command, check=True)
+    assert held(cluster) == contents(source)
+
+
 def test_with_replace_the_keys_that_stay_need_room_too(make_cluster, redis_server):
     cluster, source = make_cluster(logs=1, nodes=1, node_flags=["--disk", "256mb"]), redis_server.client()
 

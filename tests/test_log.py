@@ -225,7 +225,7 @@ def test_an_older_replica_catches_up_beside_half_of_the_nodes(make_cluster):
     lockstep("recover", "--yes", *cluster.admin_flags, check=True)
     set_program(release("0.4.0"), cluster.logs[2])
     cluster.logs[2].start()
-    wait_until(lambda: states(cluster, "logs") == ["follower", "follower", "leader"])
+    wait_until(lambda: states(cluster, "logs") == ["follower", "follower", "leader"], "its vote", 15)
 
 
 def test_status_does_not_advise_removing_a_node_that_waits_for_a_leader(make_cluster):

@@ -327,7 +327,7 @@ def test_so_does_one_that_was_a_member_before(make_cluster):
     for _ in range(500):
         wait_until(lambda: client.ask("SET", "save", os.urandom(100_000)) == "OK")
     old.start()
-    wait_until(lambda: not old.running, "its end")
+    wait_until(lambda: not old.running, "its end", 30)
     assert old.wait() != 0 and "upgrade" in old.output()
 
 

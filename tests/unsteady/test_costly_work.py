@@ -9,11 +9,12 @@ pytestmark = pytest.mark.unsteady
 
 @pytest.mark.parametrize("clients, depth, steps", LOADS)
 def test_no_write_of_costly_pipelines_is_in_doubt(cluster, clients, depth, steps):
-    acknowledged, errors = run_pipelines(cluster, clients, depth, steps)
+    acknowledged, errors, _ = run_pipelines(cluster, clients, depth, steps)
     assert acknowledged and errors <= REFUSALS
 
 
 def test_no_write_of_a_costly_crowd_that_never_ran_is_in_doubt(make_cluster):
     cluster = make_cluster(nodes=1, logs=1)
     for attempt in range(4):
-        assert errors_of_a_crowds_writes_that_never_ran(cluster, attempt) <= REFUSALS
+        errors, _ = errors_of_a_crowds_writes_that_never_ran(cluster, attempt)
+        assert errors <= REFUSALS
