@@ -6,7 +6,7 @@ Found by: an engineer (a model), as what [the earlier fix](hidden-push-passes-a-
 
 **Fix.** The first exception is deleted. A command now counts as pipelined if it had arrived when the one before it began.
 
-**Test.** `ThreeNodes.AScriptBehindAScriptThatPushesLeavesTheWaiterItsElement`, whose three cases failed before.
+**Test.** `ThreeNodes.AScriptBehindAScriptThatPushesLeavesTheWaiterItsElement`, whose cases of a script and of `BLMOVE` were seen to fail.
 
 **Cost.** A script that declares a key with a waiter, behind another script of its connection, waits for that one's reply and for the claim, once for each batch of input. We ran BullMQ with six workers and two producers on four shared cores, twice each:
 
