@@ -90,6 +90,34 @@ def test_with_a_replica_down_the_only_node_serves_after_a_clean_reboot(make_clus
     node.wait_for("serving")
 
 
+def test_with_a_replica_down_a_clone_of_the_only_nodes_volume_waits_on_the_same_machine(make_cluster, tmp_path):
+    def on_volume(image, directory):
+        directory.mkdir(exist_ok=True)
+        return ["unshare", "--mount", "sh", "-c", f'mount -o loop {image} {directory} && exec "$@"', "sh"]
+
+    cluster, image, snapshot = make_cluster(nodes=1), tmp_path / "volume", tmp_path / "snapshot"
+    (node,) = cluster.nodes
+    assert node.stop() == 0
+    subprocess.run(["/usr/sbin/mkfs.ext4", "-q", "-d", node.directory, image, "256M"], check=True)
+    if subprocess.run([*on_volume(image, node.directory), "true"], capture_output=True).returncode != 0:
+        pytest.skip("no volume can be mounted here")
+    node.command[:0] = on_volume(image, node.directory)
+    node.start()
+    node.wait_for("serving")
+    await_voters(cluster)
+    down = next(log for log in cluster.logs if log is not cluster.leader())
+    down.kill()
+    node.pause()
+    subprocess.run(["cp", "--sparse=always", image, snapshot], check=True)
+    clone = cluster.add_node()
+    clone.command[:0] = on_volume(snapshot, clone.directory)
+    clone.start()
+    time.sleep(2)
+    assert clone.state() != "serving"
+    down.start()
+    clone.wait_for("serving")
+
+
 def test_with_a_replica_down_a_clone_of_the_only_nodes_machine_waits(make_cluster, tmp_path):
     as_clone, cluster = after_another_boot(tmp_path), make_cluster(nodes=1)
     node, down = cluster.nodes[0], next(log for log in cluster.logs if log is not cluster.leader())

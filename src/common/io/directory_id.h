@@ -8,7 +8,8 @@ namespace lockstep::io {
 Bytes boot_id();
 
 // A number that stays the same for a directory on one machine, whatever it holds, and that a copy of it does not have.
-// A clone of the whole machine differs only in being another boot, so it shows only in a number that ends with that.
+// A clone of the whole machine or volume differs only in its boot or device, so it shows only in a number that ends
+// with the boot.
 Result<uint64_t> directory_id(View directory, bool ends_with_boot);
 
 // One that also stays the same when the disk moves to another machine. Only a clone of the whole disk shares it.

@@ -17,17 +17,19 @@ Bytes boot_id() {
 }
 
 // A copy gets another inode, or at least another time of birth. Machines made from one image differ in their id. The
-// device may get another number at each boot, so it serves only where the file system keeps no time of birth.
+// device may get another number at each boot, so beyond one it serves only where the file system keeps no time of
+// birth. Within a boot, only the device tells a volume from its snapshot.
 Result<uint64_t> directory_id(View directory, bool ends_with_boot) {
   struct statx facts{};
   if (statx(AT_FDCWD, Bytes(directory).c_str(), 0, STATX_INO | STATX_BTIME, &facts) != 0)
     return system_error("examine", directory);
   Bytes machine;
   std::ifstream("/etc/machine-id") >> machine;
-  const Bytes boot = ends_with_boot ? boot_id() : Bytes();
+  const Bytes device = fmt::format("{}:{}", facts.stx_dev_major, facts.stx_dev_minor);
+  const Bytes boot = ends_with_boot ? boot_id() + device : Bytes();
   const Bytes origin = (facts.stx_mask & STATX_BTIME) != 0
                            ? fmt::format("{}.{}", facts.stx_btime.tv_sec, facts.stx_btime.tv_nsec)
-                           : fmt::format("{}:{}", facts.stx_dev_major, facts.stx_dev_minor);
+                           : device;
   return hash64(fmt::format("{} {} {} {}", machine, boot, facts.stx_ino, origin));
 }
 

@@ -1,0 +1,13 @@
+# A volume's snapshot on the same machine passed for the original, and its writes were lost
+
+Found by: a tester (a model) of [the fix](moved-node-waits-for-a-witness.md) that exposed it, on real processes. It was in no release, though by reading 0.5.0 has it for a snapshot that starts at the original's address.
+
+**How it showed.** The only node was cut off, and a replica was down. A node on a snapshot of its volume, on the same machine, was admitted at once and acknowledged a write. Later one replica lost its disk, and a recovery with the original as its witness dropped that write.
+
+**Cause.** Two starts are taken to have held one lock if their directories have the same id. That was a hash of the machine, its boot, the inode and the time of birth, which a snapshot shares. The device was left out since its number can change at a boot.
+
+**Fix.** An id that ends with the boot includes the device.
+
+**Cost.** A node's first start after an upgrade, or on a volume that was attached again under another number, waits to be admitted, as after a reboot.
+
+**Test.** `test_members.py::test_with_a_replica_down_a_clone_of_the_only_nodes_volume_waits_on_the_same_machine`. It is skipped where no volume can be mounted.
