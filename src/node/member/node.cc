@@ -175,6 +175,7 @@ void Node::join() {
   if (as_restored) options.restored_as = std::exchange(options.cluster, 0);
   endpoint_.set_cluster(options.cluster);
   log_ = feed::make_log_client(env_, endpoint_, std::move(options), *this);
+  announce();  // or its first report would say that it has no copy
 }
 
 void Node::on_joined(ClusterId cluster, feed::Incarnation incarnation) {

@@ -991,6 +991,19 @@ TEST_F(TwoNodes, AChosenCopyInDoubtIsPreferredToAnEarlierOneAndToNone) {
   }
 }
 
+// Each looks at the other every few seconds, and the empty one's look may come just as the other joins again.
+TEST_F(TwoNodes, AChosenCopyDoesNotPassForNoneWhileItsNodeJoinsAgain) {
+  expect_that_an_operator_settles_the_tie(1, 1);
+  for (Duration later = 0ms; later < 200ms; later += 10ms) {
+    cluster.node(0).lose_disk(false);
+    restart_as(cluster.node(1), Identity::Health::kDoubted);
+    world.run_for(later);
+    cluster.node(0).start();
+    ASSERT_TRUE(world.run_until([&] { return cluster.healthy(); }, 30s));
+    ASSERT_EQ(get(0, "gold"), "old") << later / 1ms;
+  }
+}
+
 TEST_F(TwoNodes, AChosenCopyIsKeptForAsLongAsItCannotBeRead) {
   expect_that_an_operator_settles_the_tie(1, 1);
   const auto flip = [](sim::Member& member) { member.machine.disk().flip_bit("data/store/manifest", 8); };
