@@ -8,8 +8,10 @@ Found by: a tester of the log (a model), on real processes in network namespaces
 
 **Fix.** A call that replaces one which is still open counts only once it has lasted for a second. In the tester's script the leader then hands over about 3 s after the fault, and all serve.
 
+A second tester (a model) found that one follower without nodes undid this, as is usual with five replicas or after a rolling restart. Its call carries only small packets, and lasts. So the leader now also counts as uncalled while any follower's call is on trial. It still hands over only if most nodes are unheard too.
+
 To put every call on trial would be simpler, but a new leader that is far from its followers would then seem uncalled, and hand over.
 
 **What is left.** `status` says nothing of the replica that is behind the hole.
 
-**Test.** `Reach.SoDoesOneThatOnlySmallPacketsReach`.
+**Test.** `Reach.SoDoesOneThatOnlySmallPacketsReach`, with three replicas and with five.

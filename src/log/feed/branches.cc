@@ -120,6 +120,12 @@ bool Branches::hears_any_of(const std::vector<Address>& addresses) const {
   });
 }
 
+bool Branches::has_unproven_call_from(const std::vector<Address>& addresses) const {
+  return std::ranges::any_of(children_, [&](const Child& child) {
+    return child.place && child.heard < child.proven_at && std::ranges::count(addresses, child.place->address) > 0;
+  });
+}
+
 uint32_t Branches::weight() const {
   uint32_t weight = 1;
   for (const Child& child : children_ | kFed) weight += child.place->weight;

@@ -40,7 +40,8 @@ class Branches {
   bool is_limping_relay() const { return limping_ && upward_ != nullptr && !upward_->is_root(); }
   bool has_child_in(View zone, View address) const;
   bool hears_any_of(const std::vector<Address>& addresses) const;  // as a child, of late
-  uint32_t weight() const;                                         // with this process
+  bool has_unproven_call_from(const std::vector<Address>& addresses) const;
+  uint32_t weight() const;  // with this process
   size_t size() const { return children_.size(); }
   Position next_wanted() const;  // the least of any child's
 

@@ -266,7 +266,9 @@ void Driver::feed_nodes() {
   if (!sequencer_) return;
   if (const auto answer = sequencer_->take_answer()) branches_.answer(*answer);
   if (sequencer_->take_reopened()) branches_.reroute(&*sequencer_, 0, feed::kLeaderFanout);
-  sequencer_->set_called(branches_.hears_any_of(core_.state().replicas()));
+  // A follower without nodes sends only small packets, so its call shows nothing while another's keep sticking.
+  const auto& replicas = core_.state().replicas();
+  sequencer_->set_called(branches_.hears_any_of(replicas) && !branches_.has_unproven_call_from(replicas));
   branches_.set_fanout(sequencer_->fanout());
   if (!sequencer_->congested()) branches_.on_uncongested();
 }

@@ -388,8 +388,9 @@ TEST_P(Reach, ALeaderThatNobodyCanCallHandsOver) {
 }
 
 TEST_P(Reach, SoDoesOneThatOnlySmallPacketsReach) {
-  for (const size_t zones : {0, 3}) {
-    begin({.zones = zones});
+  // With five replicas, some follower has no node, and sends only small packets.
+  for (const auto& [replicas, zones] : {std::pair<size_t, size_t>(3, 0), {3, 3}, {5, 0}}) {
+    begin({.replicas = replicas, .zones = zones});
     world().run_for(2s);
     const size_t blocked = leader();
     world().network().drop_large_packets(replica(blocked).name());
