@@ -9,4 +9,6 @@ Found by: the simulator, in seed 7391111.
 **Fix.** The leader admits a start that holds a member's lock, as it does one that has a member's farewell. That member has ended, and a later start testifies for it only in a log that has that start. So no log that lacks this one can find all its witnesses.
 After a power loss the lock shows nothing, and [`recover`](../docs/regions.md#when-the-log-waits) is still needed.
 
-**Tests.** In `LostZone`: `NorDoesOneThatMovesToAnotherAddressOfItsMachine`, with a replica down in place of a removed one. `ButACloneAtAnotherAddressWaits` guards the other side, and passed before too.
+A tester of this fix (a model) found that it [let in a volume's snapshot](snapshot-passes-for-its-volume.md), and that a node which moved again within 100 ms still waited. Starts in between are now passed over if they held the same lock.
+
+**Tests.** In `LostZone`: `NorIfItMovesOnBeforeItHasBeenAdmitted`, and `NorDoesOneThatMovesToAnotherAddressOfItsMachine`, with a replica down in place of a removed one. `ButACloneAtAnotherAddressWaits` guards the other side, and passed before too.

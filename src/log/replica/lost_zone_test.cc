@@ -328,6 +328,16 @@ TEST_P(LostZone, NorDoesOneThatMovesToAnotherAddressOfItsMachine) {
   EXPECT_TRUE(cluster().settles_within(2s)) << report();
 }
 
+TEST_P(LostZone, NorIfItMovesOnBeforeItHasBeenAdmitted) {
+  begin({.nodes = 1});
+  replica(leader() + 1).kill();
+  for (int move = 0; move < 3; ++move) {
+    cluster().move_node(0);
+    world().run_for(20ms);
+  }
+  EXPECT_TRUE(cluster().settles_within(2s)) << report();
+}
+
 TEST_P(LostZone, ButACloneAtAnotherAddressWaits) {
   begin({.nodes = 1});
   replica(leader() + 1).kill();

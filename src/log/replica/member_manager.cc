@@ -194,10 +194,17 @@ void MemberManager::vouch_for_restarts(std::span<const feed::Incarnation> ended)
 bool MemberManager::succeeds_a_member(View address, const raft::Seat& seat, uint64_t farewell) const {
   if (farewell == 0 && !is_pending_move(address, core_.log().committed())) return false;
   const raft::Membership before = core_.log().membership_at(seat.incarnation - 1);
+  const auto has_ended = [&](const raft::Seat& start) {
+    return (farewell != 0 && start.nonce == farewell) || held_one_lock(start, seat);
+  };
   return std::ranges::any_of(before.seats, [&](const auto& member) {
     const auto& [there, former] = member;
-    const bool has_ended = (farewell != 0 && former.nonce == farewell) || held_one_lock(former, seat);
-    return has_ended && former.may_serve() && trail_of(there, before).back() == there;
+    // A later start from that directory could testify for the member.
+    const auto is_harmless = [&](View other) {
+      const raft::Seat& start = *before.find_seat(other);
+      return start.incarnation < former.incarnation || has_ended(start);
+    };
+    return former.may_serve() && has_ended(former) && std::ranges::all_of(trail_of(there, before), is_harmless);
   });
 }
 
