@@ -97,11 +97,15 @@ bool may_stay_in_a_cold_run(const Command& command) {
 // A command may copy an argument a few times: for a search, to parse it, or to quote it in an error. A node has
 // headroom for that with any value that can be stored, but a script can make a string as large as its work limit.
 void charge_for_huge(const Command& command, View argument, const keyspace::Context& context) {
-  constexpr size_t kCopies = 3;
-  constexpr auto kStoreAnyLength = std::to_array<View>({"append", "lockstep|extend", "restore", "setrange"});
+  // These pay for what they store, or copy nothing. uncharged_memory_test.cc holds them to that.
+  constexpr auto kPayTheirWay =
+      std::to_array<View>({"append", "echo", "lockstep|extend", "lpos", "lrem", "pfadd", "ping", "restore", "setrange",
+                           "sismember", "smismember", "srem"});
   const uint64_t usual_max = keyspace::record_bytes_max(context.catalog.capacity.memory_bytes);
   if (context.catalog.behaviour < 5 || argument.size() <= std::min<uint64_t>(usual_max, cache::kValueBytesMax)) return;
-  if (std::ranges::count(kStoreAnyLength, command.name) == 0) context.txn.charge_bytes(kCopies * argument.size());
+  if (std::ranges::count(kPayTheirWay, command.name) > 0) return;
+  const size_t copies = command.name.ends_with("publish") ? 1 : 3;  // a message pays for one more itself
+  context.txn.charge_bytes(copies * argument.size());
 }
 
 // Redis prints names with "%.128s".

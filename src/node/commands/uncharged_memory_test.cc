@@ -133,6 +133,21 @@ TEST_F(UnchargedMemory, OfOneHugeArgument) {
   });
 }
 
+TEST_F(UnchargedMemory, NorIsItChargedForCopiesThatAreNotMade) {
+  redis.catalog.settings.work.bytes = 24 * kMiB;
+  const Bytes huge(cache::kValueBytesMax + 1, '1');
+  EXPECT_EQ(redis({"PFADD", "visitors", huge}), "1");
+  EXPECT_EQ(redis({"SISMEMBER", "set", huge}), "0");
+  EXPECT_EQ(redis({"PUBLISH", "channel", huge}), "0");
+}
+
+// The entry as it is encoded, and the page that it is put in before and after that is split, or stored.
+TEST_F(UnchargedMemory, OfALargeStreamEntryIsThreeCopiesAtMost) {
+  const Bytes large(8'000'000, 'x');
+  for (int entry = 0; entry < 100; ++entry) redis("XADD stream * field value");
+  EXPECT_LT(testing::peak_bytes([&] { redis({"XADD", "stream", "*", "field", large}); }), large.size() * 7 / 2);
+}
+
 TEST_F(UnchargedMemory, KnownFaultItIsCopiedForNothingUntilAnUpgradeEnds) {
   redis.catalog.behaviour = 4;
   const Bytes huge(cache::kValueBytesMax + 1, '1');

@@ -26,7 +26,7 @@ void Tree::insert(const Location& location, View rest) {
       edit.removed = suffix.data() - start;
     }
   }
-  edit_leaf(location, edit);
+  edit_leaf(location, std::move(edit));
 }
 
 void Tree::replace(const Location& location, View rest) {
@@ -50,7 +50,7 @@ void Tree::replace(const Location& location, View rest) {
   }
   edit.removed = entry.end() - leaf.data() - location.offset_;
   edit.inserted.raw(key_end).raw(rest);
-  edit_leaf(location, edit);
+  edit_leaf(location, std::move(edit));
 }
 
 void Tree::erase(const Location& location) {
@@ -94,7 +94,7 @@ void Tree::splice(const Location& location, size_t depth, size_t offset, size_t 
   }
 }
 
-void Tree::edit_leaf(const Location& location, const LeafEdit& edit) {
+void Tree::edit_leaf(const Location& location, LeafEdit&& edit) {
   const size_t depth = location.path_.size() - 1;
   if (location.has_pending()) {
     CHECK(home_.txn().cold());
@@ -112,7 +112,9 @@ void Tree::edit_leaf(const Location& location, const LeafEdit& edit) {
   const bool too_large = depth == 0 ? bytes > shape_.root_bytes : count > 1 && bytes > shape_.leaf_bytes;
   const bool too_small = depth > 0 && edit.items_added < 0 && bytes < shape_.leaf_bytes / 4;
   if (leaf.empty() || count == 0 || too_large || too_small) {
-    restructure(location, edit.applied_to(leaf), edit.items_added < 0);
+    const bool shrank = edit.items_added < 0;
+    Bytes page = LeafEdit(std::move(edit)).applied_to(leaf);  // which frees the edit's copy of what may be a huge item
+    restructure(location, std::move(page), shrank);
   } else {
     splice(location, depth, edit.offset, edit.removed, edit.inserted.view());
     if (edit.items_added != 0) splice(location, depth, kEntriesOffset, sizeof count, bytes_of(count));

@@ -59,10 +59,13 @@ Piece halve_leaf(Bytes& page, bool ordered) {
   const Entry entry = Entry::at(cut);
   LeafReader reader(page);
   reader.skip(kept);
-  const View item = reader.next();
-  Piece right{page_header(0, count - kept), separator_of(item, entry.shared, ordered)};
-  Encoder(right.page).fixed<uint8_t>(0).string(item).raw(View(page).substr(entry.end() - page.data()));
+  const View start = reader.start_of_next();
+  const View rest = View(page).substr(entry.suffix.data() - page.data());
+  const Bytes head = Bytes(start).append(entry.suffix.substr(0, kSeparatorBytesMax));
+  Piece right{page_header(0, count - kept), separator_of(head, entry.shared, ordered)};
+  Encoder(right.page).fixed<uint8_t>(0).varint(start.size() + entry.suffix.size()).raw(start).raw(rest);
   page.resize(cut - page.data());
+  if (page.size() < page.capacity() / 4) page.shrink_to_fit();  // a huge item has left it
   page.replace(0, kHeaderBytes, page_header(0, kept));
   return right;
 }

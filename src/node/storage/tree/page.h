@@ -76,6 +76,7 @@ class LeafReader {
   void skip(uint32_t count) {
     for (; count > 0; --count) step();
   }
+  View start_of_next() const { return {start_, Entry::at(next_).shared}; }  // which it shares with the one before
   View next() {  // the view ends with the next call
     const Entry entry = step();
     if (entry.shared == 0) return entry.suffix;

@@ -154,7 +154,7 @@ class Tree {
   bool descend(Location& location, uint32_t child) const;
   uint32_t route(View page, View key) const;
   bool reaches(View name, View key) const;
-  void edit_leaf(const Location& location, const LeafEdit& edit);
+  void edit_leaf(const Location& location, LeafEdit&& edit);
   void splice(const Location& location, size_t depth, size_t offset, size_t removed, View inserted);
   void restructure(const Location& location, Bytes page, bool shrank);
 
