@@ -19,9 +19,12 @@ and `commands::run` charges three times for each argument that is longer than an
 **What else was considered.** Mending each copy. They lie in helpers that have no meter, such as the parser of numbers, and the next command would bring its own.
 Charging for every argument would refuse scripts that store values of legal size on small nodes.
 
-**Cost.** A script that passes over about 24 MB in one argument, in 256 MB, now gets `too much work`, which it cannot catch. It used to get a miss or the command's own error. The same goes for `PUBLISH`, `PFADD` and `ECHO`, which worked.
+**Cost.** A script that passes over about 24 MB in one argument, in 256 MB, now gets `too much work`, which it cannot catch. It used to get a miss or the command's own error. At first that also hit commands that copy nothing: see below.
 
-**What is left.** Under behaviour 4, so during an upgrade, huge arguments are copied as before. Up to 10 MB an argument is still copied a few times for nothing. `XADD` holds about five times its entry, which has that limit too; a longer search (`SEED=7 TIMES=3`) fails on that alone.
+**What is left.** Under behaviour 4, so during an upgrade, huge arguments are copied as before. Up to 10 MB an argument is still copied a few times for nothing. `XADD` holds [three times its entry](xadd-copies-its-entry-five-times.md).
 The test passes over scans of keys, whose listings the cache counts, and over commands that the server runs itself.
 
 **Tests.** `UnchargedMemory` and `UnchargedMemoryOnData`. `SEED` and `TIMES` in the environment give other and more forms.
+
+**Charging no more than is held.** With the charge taken out, the test listed the commands that copy: those on hashes, sorted sets and places, those that parse a float, and those whose errors quote an option.
+`ECHO`, `PING`, `PFADD` and the lookups in sets and lists copy nothing, and now pay nothing. `PUBLISH` pays for the two copies that it holds. Any other still pays for three, though many hold one (`UnchargedMemory.NorIsItChargedForCopiesThatAreNotMade`).

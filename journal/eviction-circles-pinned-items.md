@@ -9,3 +9,5 @@ It did that once over the write's pinned records, and once more over empty queue
 
 **What is left.** Installing the changes, and that one pass, are still a single turn. The longest read fell from 1.2 s in one run to 0.6 in two, and the longest write was 1.85 and 2.5 s.
 So a reply that falls due in that turn can still miss its deadline of 2 s. The cure is to install in slices, under a version that is published at the end.
+
+**Measured again** on a busy machine: as a script of a million keys ended, the longest read took 0.63 s. Slices have not been built. Between two of them the cache would be half changed, and plain reads, preflights, spills and checkpoints all take it for one version.

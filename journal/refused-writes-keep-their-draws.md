@@ -28,3 +28,6 @@ or runs the calls of one script strictly one after another, stopping all at the 
 **What stays.** A plain write that is resent to another node, or never, loses its draw. So does a read, which has no effect.
 
 **Tests.** `CrowdedDraws.ACostlyDrawThatIsRefusedStandsWhenItIsSentAgain`, which gives the 19 without the fix, and `KeptDraws.*`. The first replaces an expected failure that asked for fair answers with no resending, which the argument above rules out.
+
+**An experiment bears that out.** Of 200 even draws that arrive together, 11 won, 107 lost and 82 were refused. When the node was told to queue every call as if it had drawn the costly way, 12 won, 12 lost and 176 were refused.
+That is fair, but it answers a fifth as many, and needs the worst cost of a script before any call has run. It was not kept.

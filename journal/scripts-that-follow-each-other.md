@@ -32,3 +32,6 @@ A later try held back paced links for as long as any node said that it was falli
 **Cost.** Three bytes in a script's request. Where some data is cold, over 144 undeclared records in the log at once cost each script a dry run on its own node, and scripts that truly depend on each other get 128 links for each round of the log, even if those are hot. Three nodes that each pipelined such a hot chain ran 26,000 scripts a second together, against 103,000 before, with no refusal (one run each, on four busy cores).
 
 **What is left.** The bound is 0.7 s, or 1.2 s at worst, on a disk of 5 ms, and grows with a slower one, for the first burst. A node that has just restarted is not protected from the scripts of one that has everything in memory, until it has read its data.
+
+**A slow start was tried for the first burst,** with 200 scripts on a simulated disk of 5 ms. A bystander waits 695 ms. If all but the first 16 of a kind are preflighted and paced, it waits 315 ms, and with a window of 32 links as well 160 ms. The chain takes 1.0 s in each case.
+It was not kept. Nothing tells such a burst from one of scripts that need no links, so every burst of scripts on a node with some cold data would be run twice. And a narrow window is what refused hot pipelines above.

@@ -30,7 +30,7 @@ A lead comes from reading the code unless it says *seen*. Those marked *0.5.0* w
 - Very slow replica disks, which may pass for hung.
 - *Seen:* clients that do not read cut a bystander's writes to a third, probably by holding spared snapshots. A cold node that sent chains of scripts beside a hot one gave many `LOADING`s, on overloaded cores.
 - *Seen:* four gaps in service of 2.0 to 2.4 s, where disk faults overlapped cuts.
-- A node that is killed for memory names no operation to `--skip`. `XADD` holds about five times its entry. The test of uncharged memory leaves out scans of keys, the server's own commands and Lua's libraries.
+- A node that is killed for memory names no operation to `--skip`. The test of uncharged memory leaves out scans of keys, the server's own commands and Lua's libraries.
 
 **Not tried** on the fixes: failed syncs on a real disk, torn sectors, kills in the size check, copies across `recover`, scans on snapshots, and `ONCE` with its share full.
 

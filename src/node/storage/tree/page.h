@@ -77,7 +77,7 @@ class LeafReader {
     for (; count > 0; --count) step();
   }
   View start_of_next() const { return {start_, Entry::at(next_).shared}; }  // which it shares with the one before
-  View next() {  // the view ends with the next call
+  View next() {                                                             // the view ends with the next call
     const Entry entry = step();
     if (entry.shared == 0) return entry.suffix;
     const size_t size = entry.shared + entry.suffix.size();
