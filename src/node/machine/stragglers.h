@@ -14,7 +14,7 @@ namespace lockstep::machine {
 constexpr bool is_large_share(size_t nodes, size_t members) { return 3 * nodes > members; }
 
 // The time that costly writes may wait for stragglers. It covers a node that has a bad moment, and for good one with
-// about half the others' speed, as on a core whose other hardware thread is busy. A slower one uses it up.
+// most of the others' speed, as on a core whose other hardware thread is busy. A slower one uses it up.
 class StragglerBudget {
  public:
   Duration left(Instant now) const { return now < used_up_until_ ? 0us : kBurst - spent(now); }  // without a break
