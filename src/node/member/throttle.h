@@ -56,7 +56,9 @@ class Throttle {
     others_strained_at_ = now;
     const bool overloaded = is_overloaded(now, members);
     if (!overloaded && !budget_.spend(now, now + 3 * kPeriod)) return;
-    if (now >= strained_until_) strained_since_ = now;
+    // The crowd has made some headway since its last hold, and the budget bounds those for a straggler.
+    const bool holds_again = !overloaded && now >= strained_since_ + kHoldMax + 3 * kPeriod;
+    if (now >= strained_until_ || holds_again) strained_since_ = now;
     strained_until_ = now + 3 * kPeriod;
     if (!overloaded) return;
     if (!holds(now)) held_since_ = now;
