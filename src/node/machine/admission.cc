@@ -18,7 +18,6 @@ constexpr size_t kUnseenConnections = 3;    // on other nodes. Their windows mat
 constexpr Duration kHandicapPerUnit = 4us;  // how long a dearer request lets cheaper ones pass
 constexpr Duration kLastMoment = Margins::kGrace - 50ms;
 constexpr Duration kHeldUpMax = 300ms;
-constexpr Duration kHeldUpMaxIfSlow = 50ms;
 constexpr Duration kLinger = 200ms;  // a costly connection keeps its empty queue, so that its next burst is paced
 constexpr size_t kLoggedFootprintBytesMax = 256 * kKiB;
 constexpr Duration kPeriod = 25ms;
@@ -371,12 +370,7 @@ bool Admission::is_halted(Instant now) const {
 }
 
 bool Admission::holds_writes(Instant now) const {
-  if (is_halted(now)) return true;
-  const Duration held_up = now - held_up_since_.value_or(now);
-  if (held_up <= kHeldUpMaxIfSlow) return false;
-  // At that speed even an ordinary allowance would last for over a second.
-  const bool is_slow = held_up_units_ > 0 && held_up_units_ * 1000 < Allowances::kOrdinaryUnits * (held_up / 1ms);
-  return is_slow || held_up > kHeldUpMax;
+  return is_halted(now) || (held_up_since_ && now - *held_up_since_ > kHeldUpMax);
 }
 
 // A small one has lost nothing by trying, and may be a bystander that has only waited for others to hold still.

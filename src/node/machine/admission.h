@@ -63,8 +63,7 @@ class Admission final : private Turns::Owner {
   void on_pace_told(feed::Incarnation origin, uint64_t rate);  // by another node
   void on_heavy(feed::Incarnation origin, Duration took);
   void on_word(feed::Incarnation origin, Word word);
-  void set_held_up(bool held_up, uint64_t units = 0) {  // by the next operation, which has done so much in slices
-    held_up_units_ = units;
+  void set_held_up(bool held_up) {  // by the next operation
     if (held_up != held_up_since_.has_value()) held_up_since_ = held_up ? std::optional(loop_.now()) : std::nullopt;
   }
   // A write that waits outside the log can be refused. In it, behind an operation that does not end, it is in doubt.
@@ -170,7 +169,6 @@ class Admission final : private Turns::Owner {
   bool probing_ = false;
   Outbox* outbox_ = nullptr;  // also while the node may not propose
   std::optional<Instant> held_up_since_;
-  uint64_t held_up_units_ = 0;
   Instant last_heavy_at_;  // when it ended
   Margins margins_;
   Pace pace_;

@@ -147,7 +147,7 @@ Progress Applier::apply_first() {
     note_wait_over();
     progress = executor_.advance(first);
   }
-  admission_.set_held_up(!Executor::is_done(progress), units_so_far());
+  admission_.set_held_up(!Executor::is_done(progress));
   switch (progress) {
     case Progress::kDone:
     case Progress::kDoneAfterLongWork:
