@@ -1004,6 +1004,23 @@ TEST_F(TwoNodes, AChosenCopyDoesNotPassForNoneWhileItsNodeJoinsAgain) {
   }
 }
 
+TEST_F(TwoNodes, NorWhileItsNodeWaitsToBeAdmittedAfterAReboot) {
+  expect_that_an_operator_settles_the_tie(1, 1);
+  cluster.replicas()[cluster.leader() == &cluster.replicas()[0] ? 1 : 0].crash(false);
+  sim::Member& chosen = cluster.node(1);
+  const auto serves = [](sim::Member& member) { return member.node()->state() == feed::NodeState::kServing; };
+  for (Duration away = 3800ms; away < 4200ms; away += 20ms) {
+    chosen.crash(false);
+    cluster.node(0).lose_disk(false);
+    cluster.node(0).start();
+    world.run_for(away);
+    ++chosen.node_options.directory_id;
+    chosen.start();
+    ASSERT_TRUE(world.run_until([&] { return serves(cluster.node(0)) && serves(chosen); }, 30s));
+    ASSERT_EQ(get(0, "gold"), "old") << away / 1ms;
+  }
+}
+
 TEST_F(TwoNodes, AChosenCopyIsKeptForAsLongAsItCannotBeRead) {
   expect_that_an_operator_settles_the_tie(1, 1);
   const auto flip = [](sim::Member& member) { member.machine.disk().flip_bit("data/store/manifest", 8); };

@@ -7,7 +7,7 @@ namespace lockstep::node {
 namespace {
 
 bool may_have_a_copy(const log::NodeStanding& node, bool waits_for_diverged) {
-  if (!node.vitals) return node.admitted;
+  if (!node.vitals) return true;
   if (waits_for_diverged && node.vitals->report.state == feed::NodeState::kDiverged) return true;
   return node.vitals->report.checkpointed > 0 ||
          std::chrono::milliseconds(node.silent_ms) >= log::Census::kUnreachableAfter;
