@@ -25,4 +25,4 @@ A core whose other hardware thread is busy is about that slow.
 **What is left.** Half the speed is the edge. Real nodes passed the test's loads there, but in the simulator, on slow cores, a bystander was refused on 3 seeds of 8.
 That was before the fourth cause was mended, and was not measured again. Charging the budget only for the time of holds made it 6 of 8, and was taken out.
 
-**Test.** `SlowCores.OneSlightlySlowerNodeIsWaitedForHoweverLongACostlyCrowdLasts`, at 0.7 of the speed. It was first written for half the speed, where it failed without the second fix, but then proved to depend on the seed.
+**Test.** `SlowCores.OneSlightlySlowerNodeIsWaitedForHoweverLongACostlyCrowdLasts`, at 0.7 of the speed. It was first written for half the speed, where it failed without the second fix, but then proved to depend on the seed. That form is `KnownFaultOneAtHalfTheSpeedIsNotAlways`.

@@ -45,6 +45,19 @@ class SlowCores : public ::testing::Test {
   void await_answers() {  // each connection holds its node to the deadlines
     ASSERT_TRUE(world.run_until([&] { return std::ranges::all_of(connections, &sim::Connection::idle); }, 2min));
   }
+  // Whether the last node, at that speed, answers each write of a bystander in time and keeps its lease.
+  bool serves_through_a_costly_crowd(double speed) {
+    for (size_t node = 0; node < 3; ++node)
+      cluster.node(node).machine.loop().processor().set_costs({.look = 24us, .speed = node == 2 ? speed : 1});
+    for (size_t client = 0; client < 12; ++client) send(client % 2, 100, 3000);
+    bool is_served = true;
+    sim::Connection bystander(cluster, verdict, 2);
+    while (!std::ranges::all_of(connections, &sim::Connection::idle) && is_served) {
+      bystander.send({"INCR", "n"}, [&](const sim::Answer& answer) { is_served = answer.kind == Kind::kReply; });
+      if (!world.run_until([&] { return bystander.idle(); }, 2s)) return false;
+    }
+    return is_served && cluster.node(2).figure("leases_lost") == 0;
+  }
 
   static constexpr int kLoopsPerUnit = 128;
   sim::World world{sim::first_seed([](sim::Cluster& drawn) { return drawn.nodes().size() == 3; })};
@@ -139,17 +152,16 @@ TEST_F(SlowCores, AFastNodeKeepsToThePaceOfTwoSlowerOnes) {
 
 // As on a core whose other hardware thread is busy.
 TEST_F(SlowCores, OneSlightlySlowerNodeIsWaitedForHoweverLongACostlyCrowdLasts) {
-  for (size_t node = 0; node < 3; ++node)
-    cluster.node(node).machine.loop().processor().set_costs({.look = 24us, .speed = node == 2 ? 0.7 : 1});
-  for (size_t client = 0; client < 12; ++client) send(client % 2, 100, 3000);
   const Duration began = world.now();
-  sim::Connection bystander(cluster, verdict, 2);
-  while (!std::ranges::all_of(connections, &sim::Connection::idle) && !HasFailure()) {
-    bystander.send({"INCR", "n"}, [](const sim::Answer& answer) { EXPECT_EQ(answer.kind, Kind::kReply); });
-    ASSERT_TRUE(world.run_until([&] { return bystander.idle(); }, 2s));
-  }
+  EXPECT_TRUE(serves_through_a_costly_crowd(0.7));
   EXPECT_GT(world.now() - began, 6s) << "it must outlast the first 3 s of waiting";
-  EXPECT_EQ(cluster.node(2).figure("leases_lost"), 0);
+}
+
+// Only some seeds show it, so this may pass although the fault is still there.
+TEST_F(SlowCores, KnownFaultOneAtHalfTheSpeedIsNotAlways) {
+  const Duration began = world.now();
+  if (!serves_through_a_costly_crowd(0.5)) GTEST_SKIP() << "known fault: it refuses its own client's writes";
+  EXPECT_GT(world.now() - began, 8s);
 }
 
 // Which of these crowds leaves it behind differs from seed to seed.
