@@ -249,6 +249,11 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [An export that resumed one of 0.5.0 said that a sound library differed](export-condemns-a-rewritten-library.md)
 - [An export's last comparison took a large stream whole](export-dumps-a-large-stream.md)
 - [An export said "has every write" of a standby that had lost a library](export-overlooks-a-removal-in-a-standby.md)
+- [Killed runs of an export hid that its target's counts had been reset](export-forgets-a-reset.md)
+- [A follower with less memory than the nodes passes it in a large write](follower-passes-its-memory.md)
+- [Readers saw what an import's late write had made of an expired key](import-foresees-an-expiry.md)
+- [`--flush` deleted an unrecorded shard of any size, if the cluster had one key in the file's slots](shard-guard-goes-by-common-slots.md)
+- [One source's flush deleted the keys of another import, which claimed success](sources-flush-empties-another-import.md)
 
 ### Client libraries and cluster mode
 
@@ -327,6 +332,9 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [A client stayed with a node that was cut off, whether or not it sent UNWATCH](unwatch-ties-a-client-to-its-node.md)
 - [A retried second `WATCH` lost an update beside a node of 0.4.0](further-watch-during-an-upgrade.md)
 - [A transaction that watched an absent key ran into cold data unprepared](absent-watch-stalls-a-cold-transaction.md)
+- [A clean stop doubled the writes of a busy client in Sentinel mode](clean-stop-doubles-a-sentinel-clients-writes.md)
+- [A wrapper's watch guarded nothing after a restore or a rebuild](watch-token-outlives-a-rebuild.md)
+- [The wrappers never finished a read of over 6 s](wrappers-give-up-on-a-long-read.md)
 
 ### Upgrades
 
@@ -480,6 +488,12 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [Many slow zones got a replica killed for memory](slow-zones-pass-a-replicas-memory.md)
 - [A replica that began late hid entries that the others had](short-replica-hides-the-log.md)
 - [The users' reserves of `ONCE` ids took all the room of known ids](once-reserves-stop-known-ids.md)
+- [A leader that only small packets reached stopped the cluster](leader-behind-an-mtu-hole.md)
+- [The only node moved, and was never admitted](moved-node-waits-for-a-witness.md)
+- [Between regions, a new leader cut off the nodes that it had fed](new-leader-drops-far-nodes.md)
+- [A node of an older release leaves its old address counted when it moves (open)](older-node-moves-without-its-place.md)
+- [`recover` said that the cluster goes on, when its nodes had just died](recover-takes-dead-nodes-for-serving.md)
+- [Frozen nodes outvoted one that had run through the standstill](running-node-is-outvoted-on-the-time.md)
 
 ### Users and settings
 
@@ -519,6 +533,7 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [One subscriber's patterns got every PUBLISH refused](huge-patterns-stop-publishing.md)
 - [A restarted node's subscribers were counted twice](restarted-nodes-subscribers-count-twice.md)
 - [PUBLISH miscounted after an empty restart, a pause, or a new subscription](publish-miscounts-around-changes.md)
+- [A node that had been cut off counted a dead node's subscribers](returning-node-counts-dead-subscribers.md)
 
 ### Pipelines, refusals and blocking commands
 
@@ -606,6 +621,8 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [Waking a crowd of stream readers took uncharged memory](stream-readers-keep-too-many-states.md)
 - [A waiter under a watch got an error in an outage, and a second outage closed a transaction at once](watching-waiter-gets-an-error-in-an-outage.md)
 - [A large read starved beside writers that never read](large-read-starves-behind-the-spool.md)
+- [Why a node cannot always keep a library from sending a pipeline twice](no-end-of-a-pipeline-can-be-seen.md)
+- [A script behind a script took a waiter's element](script-behind-a-script-passes-a-waiter.md)
 
 ### Copies, disks and catching up
 
@@ -653,6 +670,8 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [A copy that was both disputed and damaged never took the chosen one](damaged-disputed-copy-stays-halted.md)
 - [A node whose disk was smaller than `--disk` ended at each start](disk-smaller-than-its-flag.md)
 - [Hung donors delayed a returning node](hung-donors-delay-a-return.md)
+- [A node that stopped before it had joined said that it had diverged](new-node-doubts-its-empty-copy.md)
+- [One slow donor kept a returning node out for minutes](slow-donor-holds-a-return.md)
 
 ### Commands, cold data and memory
 
@@ -762,3 +781,24 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [An operator's second choice of a copy was not logged](second-choice-is-not-logged.md)
 - [A node on a disk smaller than its flag ends in a fetch](small-disk-ends-in-a-fetch.md)
 - [A script's error with a very long name killed every node](long-name-in-a-lua-error.md)
+- [A node passes `--memory` if every use peaks at once](all-uses-of-memory-at-once.md)
+- [A choice was undone when every copy was in doubt](choice-is-undone-by-the-log.md)
+- [`DBSIZE` in a script fails in a mass expiry](dbsize-in-a-script-in-a-mass-expiry.md)
+- [A digest fails under overwrites when the index is nearly full](digest-gives-way-too-soon.md)
+- [A node took back a copy with writes that `recover` had given up](given-up-copy-is-taken-back.md)
+- [A returning node read a whole cache of records that nobody had asked for](hot-list-is-full-of-loaded-keys.md)
+- [A write that is too large for one transaction reaches a standby in parts](large-write-arrives-in-parts.md)
+- [A standby showed a value that the cluster never had, until a late write's key was sent again](late-write-builds-on-nothing.md)
+- [Release 0.5.0 would have resumed an export in the middle of a write, at the wrong command](older-export-resumes-half-a-write.md)
+- [A firewall's refusal passed for an ended node](refusal-passes-for-an-ended-node.md)
+- [A node that joined again seemed to have no copy, and a peer served unchosen data](rejoining-node-reports-no-copy.md)
+- [Removing a node that still serves puts its writes in doubt: still open](removal-puts-writes-in-doubt.md)
+- [A starved node answered writes late, since it timed them from when it read them](request-ages-in-its-socket.md)
+- [A very far node lost its lease as it took its shortcut](shortcut-voids-barriers.md)
+- [A node at 0.7 of the others' speed dropped out under costly writes](slightly-slower-node-drops-out.md)
+- [A volume's snapshot on the same machine passed for the original, and its writes were lost](snapshot-passes-for-its-volume.md)
+- [A node that stopped refused a client that kept its link almost full](stop-refuses-a-client-that-fills-its-link.md)
+- [A node that waited to be admitted counted as having no copy](unadmitted-node-counts-as-empty.md)
+- [A write waits behind a range read that follows a pop: still open](write-waits-behind-a-range-read.md)
+- [Writes are in doubt behind a heavy write's first attempt](writes-behind-a-slow-first-attempt.md)
+- [`XADD` held five copies of a large entry](xadd-copies-its-entry-five-times.md)

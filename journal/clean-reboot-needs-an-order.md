@@ -14,6 +14,6 @@ To carry the directory's id over the reboot would have needed no message. But a 
 So do replicas that were all down for 7 s, [for half of the nodes](former-set-takes-up-the-log.md#no-rule-without-it).
 
 A tester of the log (a model) found that the farewell admitted no node that returned at a new address. It does now (`LostZone.NorAtANewAddress`), unless another start has come from that directory since, which could testify for the member (`ButOnlyOneOfTwoCopiesWithThatFarewellGetsIn`).
-So a node that was stopped once more in the tenth of a second in which it waits to be admitted, and rebooted again, still needs `recover`. The leader would have to follow the directory's trail through seats that never served. No model covers that, and it was not tried.
+So a node that was stopped once more in the tenth of a second in which it waits to be admitted, and rebooted again, still needs `recover` (`KnownFaultItDoesAfterASecondRebootWhileItWaitsToBeAdmitted`). The leader would have to follow the directory's trail through seats that never served. No model covers that, and it was not tried.
 
 **Tests.** In `LostZone`: `ANodeThatWasStoppedCleanlyNeedsNoOrderAfterAReboot` and the two after it. On real processes, `test_with_a_replica_down_the_only_node_serves_after_a_clean_reboot`.

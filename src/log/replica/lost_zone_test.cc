@@ -359,6 +359,22 @@ TEST_P(LostZone, NorAtANewAddress) {
   EXPECT_TRUE(cluster().settles_within(2s)) << report();
 }
 
+TEST_P(LostZone, KnownFaultItDoesAfterASecondRebootWhileItWaitsToBeAdmitted) {
+  begin({.nodes = 1});
+  replica(leader() + 1).kill();
+  cluster().node(0)->client().say_farewell();
+  const auto reboot = [&] {
+    cluster().node_machine(0).power_off();
+    cluster().replace_node(0, cluster().node_machine(0).disk().copy());
+  };
+  reboot();
+  world().run_for(20ms);
+  reboot();
+  EXPECT_KNOWN_FAULT(!cluster().settles_within(15s), "nothing shows that the start in between has ended");
+  EXPECT_EQ(recover(), Status());
+  EXPECT_TRUE(cluster().settles_within(5s));
+}
+
 TEST_P(LostZone, ButOnlyOneOfTwoCopiesWithThatFarewellGetsIn) {
   begin({.nodes = 1});
   replica(leader() + 1).kill();
