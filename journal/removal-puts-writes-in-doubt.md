@@ -1,11 +1,19 @@
-# Removing a node that still serves puts its writes in doubt: still open
+# Removing a node that still serves puts its writes in doubt: fixed for the chart, open by hand
 
 Found by: a tester of the tools (a model), on real processes. It is so on 0.5.0 too.
 
-**How it showed.** The chart's hook runs `remove-node` before SIGTERM. Three such removals beside 16 writers gave 24 `INDOUBT`, 16 `LOADING` and 3 `CLUSTERDOWN`. With SIGTERM first there was no error.
+**How it showed.** The chart's hook ran `remove-node` before SIGTERM. Three such removals beside 16 writers gave 24 `INDOUBT`, 16 `LOADING` and 3 `CLUSTERDOWN`. With SIGTERM first there was no error.
 
 **Cause.** The node learns of its removal only when its seat has ended, and drains after that. What it has sent to the log by then is dropped.
 
-**What a fix needs.** `remove-node` would have to ask the node to drain before it is removed, which is a new message. The hook cannot simply stop the node first, since it ends with the node's container. Nothing was built: this was found shortly before the release, and no write is lost or doubled.
+**The fix for the chart.** It now stops the node first. A preStop hook cannot: Kubernetes sends SIGTERM only when the hook has ended, and the hook dies with the container's first process. So the hook is gone, and the shell that starts a node stays that process. It passes SIGTERM on, waits, and removes the node if that was scaled away.
 
-**Test.** `test_a_node_that_is_removed_answers_its_writes_first` is expected to fail.
+A node that hangs is removed after 50 s, inside the grace period of 120 s. The removal is tried three times, since by the code nodes that stop together count as running for 2 s; no run needed a second try. `member.sh leave` stays, since pods of the older chart call it in the new ConfigMap.
+
+We scaled from seven nodes to two, and with a replica down to three and to two, once each. That took 2.3 s at most, and a client of a remaining node saw no error and waited 20 ms at most. No kubelet has run it.
+
+**Cost.** The node is no longer process 1 of its container.
+
+**What is left.** By hand, `remove-node` would have to ask the node to drain first. That takes two new messages, since a node must not stop for a removal that the leader then refuses. Answering the dropped writes with a refusal would need proof that the node has applied all up to its removal, and a mistake there doubles writes. Neither was built, so shortly before the release. No write is lost or doubled.
+
+**Tests.** `test_pods_form_a_cluster_that_survives_new_addresses_and_scaling` scales down beside 16 writers, and got `INDOUBT` with the hook. `test_a_node_that_is_removed_answers_its_writes_first` is expected to fail.

@@ -75,6 +75,6 @@ These earlier sightings, which were never explained, **did not reproduce** on 0.
 - *Seen on 0.5.0:* with short deadlines on fields, an import differed from a Valkey 9.1.0 primary in 5 keys, as did the replica that it read from. `replica lead` beside replicas of 0.4.0 tries for 15 s, and says only "closed the connection".
 - *Seen:* `test_differential.py` with Valkey 9.1 as its reference fails the same 27 tests on both releases.
 
-**Not tried:** power loss under a tool, old RDB encodings, the chart's probes and its hook for leaving, and a node's `--skip` since its fixes.
+**Not tried:** power loss under a tool, old RDB encodings, the chart's probes, and a node's `--skip` since its fixes.
 
 **Held:** random commands and large effects exported to Valkey and to a standby under kills. Four failovers and failbacks. Resuming 0.5.0's export. An unrelated `--skip` before 30,000 random commands. On 0.5.0, interrupted backups, ten rotations of the secret on one machine, and 200,000 random commands beside 0.4.0. 313 kills, I/O errors and full disks under the tools. A real Valkey Cluster's shards, TLS, and 101 faults during `init` and `up`. 12 rolling upgrades with faults.

@@ -3,6 +3,7 @@
 import json
 import sys
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -33,11 +34,22 @@ def terminate(names: list[str]) -> None:
         list(pool.map(Pod.terminate, [pods.pop(name) for name in names]))
 
 
-def ask(*command: str) -> Any:
-    pod = pods[NODES[0]]
+def connect(name: str) -> "redis.Redis[bytes]":
+    pod = pods[name]
     port = pod.port(release.find("Service")["spec"]["ports"][0]["targetPort"])
-    with redis.Redis(pod.address, port, password=release.secrets["passwords"].split()[-1]) as client:
+    return redis.Redis(pod.address, port, password=release.secrets["passwords"].split()[-1])
+
+
+def ask(*command: str) -> Any:
+    with connect(NODES[0]) as client:
         return client.execute_command(*command)
+
+
+def write_until_closed(client: "redis.Redis[bytes]") -> None:
+    """An error reply is raised, but for `LOADING`, which the library takes for a lost connection."""
+    with suppress(redis.ConnectionError):
+        while True:
+            client.incr("visits")
 
 
 def members() -> list[str]:
@@ -65,7 +77,11 @@ assert (ask("INCR", "n"), members()) == (2, NODES)
 
 print("Scaling from seven nodes to three.")
 release.scale_nodes(3)
-terminate(NODES[3:])
+with ThreadPoolExecutor(16) as writers:
+    writing = writers.map(write_until_closed, [connect(name) for name in NODES[3:] * 4])
+    wait_until(lambda: int(ask("GET", "visits") or 0) > 100, "the writes to begin")
+    terminate(NODES[3:])
+    list(writing)
 assert (ask("INCR", "n"), members()) == (3, NODES[:3])
 
 print("Scaling to nothing, and to five.")

@@ -53,10 +53,7 @@ class Pod(Process):
         return subprocess.run(["curl", "--noproxy", "*", "-fs", url], capture_output=True).returncode == 0
 
     def terminate(self) -> None:
-        if "lifecycle" in self.container:
-            hook = self.execute(*self.container["lifecycle"]["preStop"]["exec"]["command"])
-            assert hook.returncode == 0, hook.stderr
-        self.stop()
+        assert self.stop() == 0, self.output()
 
 
 def write(path: Path, text: str) -> None:
@@ -76,8 +73,10 @@ class Release:
         write(directory / "hosts", "")
         subprocess.run(["mount", "--bind", directory / "hosts", "/etc/hosts"], check=True)
         write(directory / "bin/curl", f'#!/bin/sh\nfor url; do :; done\ncat "{directory}/${{url#https://*/}}"\n')
-        (directory / "bin/curl").chmod(0o755)
-        (directory / "bin/lockstep").symlink_to(PROGRAM)
+        # A container's processes end with its first.
+        write(directory / "bin/lockstep", f'#!/bin/sh\nexec setpriv --pdeathsig KILL "{PROGRAM}" "$@"\n')
+        for program in (directory / "bin").iterdir():
+            program.chmod(0o755)
 
     def find(self, kind: str, name: str = "game") -> Any:
         return next(each for each in self._objects if (each["kind"], each["metadata"]["name"]) == (kind, name))

@@ -5,9 +5,37 @@ config=/etc/lockstep/config/lockstep.conf
 . /etc/lockstep/config/api.sh
 
 ask_kubernetes() {  # PATH JQ-ARGUMENT...
-  answer=$(api "$1" --retry 2)
+  answer=$(api "$1" --retry 2) || return
   shift
   printf '%s' "$answer" | jq -r "$@"
+}
+
+# A node that only restarts stays a member, and so do all if the cluster is stopped by scaling it to nothing.
+is_scaled_away() {
+  wanted=$(ask_kubernetes "/apis/apps/v1/namespaces/$NAMESPACE/statefulsets/${POD%-*}/scale" '.spec.replicas // 0')
+  [ "${wanted:-0}" -gt 0 ] && [ "${POD##*-}" -ge "$wanted" ]
+}
+
+remove_node() {
+  lockstep remove-node "$POD.$DOMAIN:7100" --config "$config"
+}
+
+# A node must answer its clients before it is removed, or their writes are in doubt. A preStop hook cannot see to that:
+# it runs before SIGTERM, and dies with the container's first process. So this shell stays that process.
+supervise_node() {  # COMMAND...
+  "$@" &
+  node=$! stopping= status=0
+  trap 'stopping=yes; kill "$node" 2>/dev/null || true' TERM INT
+  wait "$node" || status=$?  # a signal ends the wait too
+  [ -n "$stopping" ] || exit "$status"
+  if is_scaled_away; then
+    # One that hangs must be removed too, within the pod's grace period.
+    for _ in $(seq 250); do kill -0 "$node" 2>/dev/null && sleep 0.2 || break; done
+    # Nodes that stop together still count as running for 2 s, and the removal may be refused meanwhile.
+    for _ in 1 2 3; do remove_node && break || sleep 3; done
+  fi
+  while kill -0 "$node" 2>/dev/null; do sleep 0.1 || true; done
+  wait "$node"
 }
 
 case $1 in
@@ -16,17 +44,15 @@ case $1 in
     if [ -n "$ZONE_LABEL" ]; then
       zone=$(ask_kubernetes "/api/v1/nodes/$MACHINE" '.metadata.labels[env.ZONE_LABEL] // ""')
     fi
-    exec lockstep "$2" --config "$config" --advertise "$POD.$DOMAIN" ${zone:+--zone "$zone"}
+    if [ "$2" = node ]; then run=supervise_node; else run=exec; fi
+    $run lockstep "$2" --config "$config" --advertise "$POD.$DOMAIN" ${zone:+--zone "$zone"}
     ;;
   form)
     # `init` changes nothing unless every replica is empty.
     until lockstep status --config "$config" >/dev/null 2>&1 || lockstep init --config "$config"; do sleep 2; done
     ;;
   leave)
-    # A node that only restarts stays a member, and so do all if the cluster is stopped by scaling it to nothing.
-    wanted=$(ask_kubernetes "/apis/apps/v1/namespaces/$NAMESPACE/statefulsets/${POD%-*}/scale" '.spec.replicas // 0')
-    if [ "$wanted" -gt 0 ] && [ "${POD##*-}" -ge "$wanted" ]; then
-      exec lockstep remove-node "$POD.$DOMAIN:7100" --config "$config"
-    fi
+    # The preStop hook of pods from before 0.6.0, which see this file until they are replaced.
+    if is_scaled_away; then remove_node; fi
     ;;
 esac

@@ -108,12 +108,6 @@ spec:
             httpGet: {path: /metrics, port: http}
             timeoutSeconds: 10
             failureThreshold: 6
-          {{- if eq $kind "node" }}
-          lifecycle:
-            preStop:
-              exec:
-                command: [sh, /etc/lockstep/config/member.sh, leave]
-          {{- end }}
   volumeClaimTemplates:
     - metadata: {name: data}
       spec:
