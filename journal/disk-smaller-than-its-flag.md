@@ -10,6 +10,6 @@ Found by: a search for [faults of a node's disk](failing-disks-under-a-node.md) 
 
 **Not taken.** Telling the cluster of the smaller disk, which would refuse the data that does not fit. One node that started while something else had filled its disk would then give every client `OOM`, and an upgrade could do that to a cluster that works.
 
-**What stays.** The cluster can take more data than such a disk holds. A disk that fills later ends its node once.
+**What stays.** The cluster can take more data than such a disk holds. Its node then [waits for room](full-disk-ends-a-node.md).
 
-**Tests.** `SmallDiskJoins.OneWhoseDiskIsSmallerThanItSaysKeepsWithinThatWhileItsDataFits`, seen to fail, and `KnownFaultOneWhoseDiskIsSmallerThanTheDataEndsAtEachStart`.
+**Test.** `SmallDiskJoins.OneWhoseDiskIsSmallerThanItSaysKeepsWithinThatWhileItsDataFits`, seen to fail.

@@ -13,7 +13,8 @@ void Node::save_identity() {
   file_jobs_.run_at_once([&disk = env_.disk, written, identity,
                           directory = options_.directory] { *written = identity.write(disk, directory); },
                          [this, written, health = identity.health] {
-                           if (!written->ok()) return on_fatal_(*written);
+                           owes_identity_ = !written->ok();
+                           if (owes_identity_) return on_disk_error(*written);
                            saved_health_ = health;
                            announce();
                          });

@@ -5,7 +5,6 @@
 #include "sim/cluster/connection.h"
 #include "sim/cluster/new_node.h"
 #include "sim/cluster/seeds.h"
-#include "testing/known_fault.h"
 #include "testing/store_driver.h"
 
 namespace lockstep::node {
@@ -167,16 +166,33 @@ TEST_F(SmallDiskJoins, OneWhoseDiskIsSmallerThanItSaysKeepsWithinThatWhileItsDat
   EXPECT_TRUE(cluster.healthy()) << member.last_words;
 }
 
-TEST_F(SmallDiskJoins, KnownFaultOneWhoseDiskIsSmallerThanTheDataEndsAtEachStart) {
+TEST_F(SmallDiskJoins, OneWhoseDiskIsSmallerThanTheDataStaysOutOfServiceUntilThereIsRoom) {
   sim::Member& member = sim::add_node(cluster, 256 * kMiB);
   ASSERT_TRUE(world.run_until([&] { return cluster.healthy(); }, 15s));
+  const auto ends_or_serves = [&] {
+    return !member.machine.running() || member.node()->state() == feed::NodeState::kServing;
+  };
   member.machine.disk().set_capacity(kMiB);
   for (int key = 0; key < 8; ++key) ask({"SET", std::to_string(key), testing::random_bytes(world.rng(), 256 * kKiB)});
-  const auto ends = [&] {
-    member.start();
-    return world.run_until([&] { return !member.machine.running(); }, 15s);
-  };
-  EXPECT_KNOWN_FAULT(ends() && ends(), "the cluster takes more data than a node's disk can hold");
+  world.run_for(15s);
+  ASSERT_FALSE(world.run_until(ends_or_serves, 20s)) << member.last_words;
+  EXPECT_EQ(ask({"SET", "more", "data"}), "OK");
+  member.machine.disk().set_capacity(UINT64_MAX);
+  EXPECT_TRUE(world.run_until([&] { return cluster.healthy(); }, 15s));
+}
+
+TEST_F(SmallDiskJoins, ANewOneWaitsForRoomToStartAndToCopyAPeer) {
+  ASSERT_TRUE(write_to_the_log(8 * kMiB));
+  sim::Member& member = sim::add_node(cluster, 256 * kMiB);
+  member.lose_disk(false);
+  member.machine.disk().set_capacity(0);
+  member.start();
+  for (const uint64_t bytes : {uint64_t{128 * kKiB}, UINT64_MAX}) {
+    ASSERT_FALSE(world.run_until([&] { return !member.machine.running() || cluster.healthy(); }, 20s))
+        << cluster.describe();
+    member.machine.disk().set_capacity(bytes);
+  }
+  EXPECT_TRUE(world.run_until([&] { return cluster.healthy(); }, 15s));
 }
 
 TEST_F(SmallDiskJoins, OneWhoseDataTakesOverHalfOfItsRealDiskCatchesUp) {

@@ -1,0 +1,20 @@
+# A full disk ended its node, again at each start
+
+Found by: a search for [faults of a node's disk](failing-disks-under-a-node.md) (a model). It was what [an earlier fix](disk-smaller-than-its-flag.md) had left.
+
+**How it showed.** A node whose disk held less than the data ended with `the store cannot write to its disk`. Started again, it could serve for a moment, and ended at its next checkpoint.
+
+**Cause.** Every failed write ended the process, since nobody knows what the files hold after one. But only the store has to end for that.
+
+**Fix.** If a write fails for lack of space, the node closes its store and leaves the log, as it does when the log has dropped it. After 5 s it measures its room, opens its last checkpoint, and joins again.
+It serves only once a checkpoint from after that join is on disk, so it does not serve between failures. Until then it asks nobody to slow down. The same holds for a fetch, for opening the store at the start, and for the files `node` and `unchecked`. Other errors still end it.
+
+**Not taken.** Holding the failed write and trying it again, which trusts a file after a failed sync. Waiting until the disk reports more room, which would miss a quota, and data that has shrunk.
+
+**Cost.** Each try is a join in the log, and may fetch from a peer until the disk is full again. A cluster's only node serves nothing while its data does not fit, not even a deletion.
+A lack of memory or of file descriptors in the store has the same error code, and is waited out too; the node's output names the cause.
+
+**What stays.** A node that cannot even create its directory does not start. Replicas are unchanged ([their case](replicas-end-on-small-disks.md)).
+
+**Tests.** `SmallDiskJoins.OneWhoseDiskIsSmallerThanTheDataStaysOutOfServiceUntilThereIsRoom`, which replaces a known fault, and `ANewOneWaitsForRoomToStartAndToCopyAPeer`.
+As real processes, one of three nodes had 24 MB for 50 MB of data. It ended within 2 s before the fix. After it, it stayed up for 20 s, and served by itself once the data had been flushed.
