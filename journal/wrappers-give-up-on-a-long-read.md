@@ -21,3 +21,7 @@ The cost: such a read takes 6 s longer than it need. With the tester's script it
 ## Test
 
 `test_the_wrapper_waits_for_a_long_read`, for each wrapper.
+
+## What the fix broke
+
+In Python the second attempt took the next node's pooled connection. A tester (a model) made that one dead too, and the read hung for good, since the probes found the node alive. That attempt now opens a connection of its own, as Node.js does. `test_the_wrapper_reads_past_dead_connections_to_every_node` shows it.

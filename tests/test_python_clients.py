@@ -243,6 +243,24 @@ def test_the_wrapper_waits_for_a_long_read(shared_cluster, monkeypatch):
     assert Lockstep(addresses(shared_cluster), patience=5, socket_timeout=1).keys("guild:*") == []
 
 
+def test_the_wrapper_reads_past_dead_connections_to_every_node(shared_cluster, monkeypatch):
+    client = Lockstep([shared_cluster.nodes[0].address] * 2, socket_timeout=1)
+    client.get("absent")
+    send, dead = redis.Connection.send_packed_command, set()
+    for node in client._nodes:
+        node.ping()
+        dead |= {connection._sock for connection in node.connection_pool._available_connections}
+
+    def send_unless_dead(connection, *args, **options):
+        if connection._sock not in dead:
+            send(connection, *args, **options)
+
+    monkeypatch.setattr(redis.Connection, "send_packed_command", send_unless_dead)
+    replies = []
+    threading.Thread(target=lambda: replies.append(client.get("absent")), daemon=True).start()
+    wait_until(lambda: replies == [None], "the reply")
+
+
 def test_the_wrapper_counts_exactly_and_keeps_its_guard_while_nodes_die(cluster):
     client = Lockstep(addresses(cluster))
     changed, unchanged = client.pipeline(), client.pipeline()

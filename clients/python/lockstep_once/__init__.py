@@ -171,9 +171,13 @@ class _Node(redis.Redis):  # type: ignore[misc]
             raise
         return super().parse_response(connection, command_name, **options)
 
+    def anew(self) -> _Node:
+        """The same node, on one new connection."""
+        return _Node(**{**self._options, "single_connection_client": True})
+
     def call_script(self, attempt: Callable[[Any], Any]) -> Any:
         """On a connection of its own, where the node marks its errors. It returns one that only looks like those."""
-        alone = _Node(**{**self._options, "single_connection_client": True})
+        alone = self.anew()
         is_ordered = False
         try:
             with suppress(redis.ResponseError):  # from a node before release 0.6.0
@@ -250,8 +254,29 @@ class Lockstep(redis.Redis):  # type: ignore[misc]
         if "write" in flags:
             reply = self._write(lambda node, once: node.execute_command(*once, *words, **sent), blocks, script)
         else:
-            reply = self._retry(lambda node: self._read(node, words, sent, strict, "readonly" in flags), blocks, script)
+            read = partial(self._read, words=words, options=sent, strict=strict, reads_data="readonly" in flags)
+            if blocks:
+                reply = self._retry(read, blocks, script)
+            else:
+                reply = self._retry(self._patient_after_silence(read, sent), blocks, script)
         return self._convert(args[0], reply, options)
+
+    def _patient_after_silence(self, read: Callable[[Any], Any], options: dict[str, Any]) -> Callable[[Any], Any]:
+        """A read can take any time. But a used connection may be dead by itself, so only a new one is waited on."""
+
+        def attempt(node: Any) -> Any:
+            is_used = any(node is each for each in self._nodes)
+            chosen = node.anew() if options["blocks"] and is_used else node
+            try:
+                return read(chosen)
+            except redis.TimeoutError:
+                options["blocks"] = True
+                raise
+            finally:
+                if chosen is not node:
+                    chosen.disconnect()
+
+        return attempt
 
     def _read(
         self,
@@ -262,14 +287,9 @@ class Lockstep(redis.Redis):  # type: ignore[misc]
         reads_data: bool,
     ) -> Any:
         moves = self._moves
-        try:
-            if not strict and moves == self._moves_caught_up:
-                return node.execute_command(*words, **options)
-            reply = node.execute_command("STRICT", *(words[1:] if words[0].lower() == "strict" else words), **options)
-        except redis.TimeoutError:
-            # A read can take any time. But its first silence may be the connection's alone, which a new one mends.
-            options["blocks"] = True
-            raise
+        if not strict and moves == self._moves_caught_up:
+            return node.execute_command(*words, **options)
+        reply = node.execute_command("STRICT", *(words[1:] if words[0].lower() == "strict" else words), **options)
         if reads_data and node is self._nodes[self._current]:
             self._moves_caught_up = moves
         return reply
