@@ -321,7 +321,8 @@ class LiveExport {
     pass_on();
     send_stale(copy);
     note_if_exact();
-    repair_allowed_ = errand_.now() + std::max(kBetweenRepairsMin, kRestPerRepair * (errand_.now() - start));
+    const Duration work = errand_.now() - start - 2 * target_.round_trip();  // a far target is no cause to rest
+    repair_allowed_ = errand_.now() + std::max(kBetweenRepairsMin, kRestPerRepair * work);
     return copy;
   }
 
