@@ -25,3 +25,13 @@ Deadlines of fields are not kept, as that would take memory for each field (`tes
 ## Test
 
 `test_an_import_shows_no_value_that_the_source_never_had`.
+
+## Holds that overlap
+
+A tester (a model) sent 100 late writes a second from 30 ms away. A new hold began before the last had ended, so all were let out after half a second. Of 1,031 writes 46 showed a wrong value, for up to 561 ms, where it had been 983 for 41 ms.
+
+A late write to one key is now not sent at all, like a command that cannot be run here, and the key stays missing until its value comes. The same run showed no wrong value, nor did one from 200 ms away. Sending only up to the first held command would not do, since the values that end a hold come behind it.
+
+The tester also found that `ZREMRANGEBYLEX` was taken to set a deadline, as its name ends like `SETEX`, so the forecast was lost. `test_nor_when_it_cannot_wait_for_the_expired_keys_value` shows both.
+
+That test at first failed with Valkey as the source, where it resumed the import just after the expiry, which is the gap under "What stays". Both tests now wait half a second first.

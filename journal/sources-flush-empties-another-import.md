@@ -15,8 +15,13 @@ An import into an empty cluster took it for its own for good, and passed those c
 An import now keeps track of its own keys if it has a `--name`, or if one with a name has followed into the cluster since that was last flushed. Any other looks at the list of imports before it passes on a flush or a swap, and exits with 1 if another has begun to load.
 It looks again once the command has been applied, and then tells the other, which exits with 1 too. If it is killed between the two, an import that began in that moment is not told.
 
-Keeping track in every import was weighed. That takes 15 to 30 bytes for each key, turns a flush into a scan that readers see half done, and refuses the scripts of Redis 4. An import with a `--name` now has those costs.
+Keeping track in every import was weighed. That takes 15 to 30 bytes for each key, turns a flush into a scan, and refuses the scripts of Redis 4. An import with a `--name` now has those costs.
 
 ## Test
 
 `test_a_sources_flush_spares_the_keys_of_a_later_import` and `test_nor_those_of_an_earlier_one_that_had_none_yet`.
+
+## What the fix broke
+
+Another tester (a model) saw a named import's flush of 10,000 keys in part, since its deletions went in batches. They are now one transaction, also for a shard or with `--replace`, and hold up other writes as any large write does.
+With 300,000 keys that passed the cluster's limits, so it went in parts, with a warning. Release 0.5.0 passed such a flush on whole, but deleted others' keys, which is worse. `test_a_sources_flush_is_one_write_also_with_a_name` shows the fix.

@@ -222,12 +222,50 @@ def test_an_import_shows_no_value_that_the_source_never_had(make_cluster, redis_
             if source.pipeline([("INCR", "gold"), ("PERSIST", "gold")]) != [101, 1]:
                 pytest.skip("the machine is too slow: the key has expired in the source too")
             wait_until(lambda: not cluster.client()("EXISTS", "gold"))
+            time.sleep(0.5)  # the import's forecast of an expiry is a few milliseconds late
             importer.resume()
             cut_over(importer)
         await_output(changes, '"101"')
     for line in lines_of(changes):
         values = [command[3] for command in line["commands"] if command[1:3] == ["SET", "gold"]]
         assert values[-1:] != ["1"], line
+
+
+@pytest.mark.parametrize("removal", ["ZREM scores a", "ZREMRANGEBYLEX scores [a [a"])
+def test_nor_when_it_cannot_wait_for_the_expired_keys_value(make_cluster, redis_server, tmp_path, removal):
+    cluster, source = make_cluster(logs=1, nodes=1), redis_server.client()
+    with feed(cluster, tmp_path, "feed") as changes, start_following(redis_server, cluster, tmp_path) as importer:
+        await_output(changes, "printing")
+        await_output(importer, "following")
+        run(source, f"ZADD scores 0 a 0 old; PEXPIRE scores 1500; {removal}; WAIT 1 500")
+        importer.pause()
+        if source.pipeline([("ZADD", "scores", 0, "new"), ("PERSIST", "scores")]) != [1, 1]:
+            pytest.skip("the machine is too slow: the key has expired in the source too")
+        source("SET", "more than is held back", "x" * 300_000)
+        wait_until(lambda: not cluster.client()("EXISTS", "scores"))
+        time.sleep(0.5)  # the import's forecast of an expiry is a few milliseconds late
+        importer.resume()
+        cut_over(importer)
+        cluster.client()("SET", "end", 1)
+        await_output(changes, '"end"')
+    assert cluster.client()("ZRANGE", "scores", 0, -1) == [b"new", b"old"]
+    for write in (str(line["commands"]) for line in lines_of(changes)):
+        assert "'new'" not in write or "'old'" in write
+
+
+def test_a_sources_flush_is_one_write_also_with_a_name(make_cluster, redis_server, tmp_path):
+    cluster, source = make_cluster(logs=1, nodes=1), redis_server.client()
+    source("MSET", *range(6000))
+    with start_following(redis_server, cluster, tmp_path, "--name", "shop") as importer:
+        await_output(importer, "following")
+        with feed(cluster, tmp_path, "feed") as changes:
+            await_output(changes, "printing")
+            source("FLUSHALL")
+            cut_over(importer)
+            cluster.client()("SET", "end", 1)
+            await_output(changes, '"end"')
+    assert len([line for line in lines_of(changes) if not line.get("more")]) == 2
+    assert cluster.client()("DBSIZE") == 1
 
 
 def test_a_name_is_emptied_that_only_the_source_could_rename(redis_server, client, following):

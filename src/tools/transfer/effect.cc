@@ -18,7 +18,9 @@ bool is_unconditional_set(resp::Args args) {
          (args.size() == 5 && std::ranges::any_of(kDeadlines, [&](View word) { return is_word(args[3], word); }));
 }
 
-bool sets_deadline(View name) { return name.find("expire") != View::npos || name.ends_with("ex"); }
+bool sets_deadline(View name) {
+  return name.find("expire") != View::npos || name.ends_with("setex") || name.ends_with("getex");
+}
 
 SourceKeys::Traits traits_given(View name, resp::Args args) {
   if (name == "restore") return SourceKeys::kTimed | SourceKeys::kTimedFields;

@@ -276,6 +276,9 @@ class Mirror {
       const auto probed = written && !emptying_.empty() ? emptying_.find(Name(database, key)) : emptying_.end();
       if (probed != emptying_.end()) probed->second.is_current = false;
     }
+    // Should the hold end early, the key then stays missing, and shows nothing that was built on its absence.
+    if (!effect.blind && effect.keys.size() == 1 && effect.keys[0].written && has_expired(effect.keys[0]))
+      return hold(effect.keys[0]);
     if (!effect.blind) prepare(effect);
     if (name == "zremrangebylex") probe_scores(args[1]);
     const bool may_drop_entry = name == "xclaim" && source_.keeps_deleted_entries_pending();
@@ -313,6 +316,10 @@ class Mirror {
     }
   }
 
+  bool has_expired(const Effect::Key& key) const {
+    return keys_.deadline_of(key.database, key.name) < uploader_.cluster_time();
+  }
+
   // Sees to it that the command meets what it met on the source, or else that this is noticed.
   void prepare(const Effect& effect) {
     for (const auto& [database, key, written] : effect.keys) {
@@ -326,7 +333,7 @@ class Mirror {
         continue;
       }
       // The probe would tell only when readers have seen what the command made of nothing.
-      if (keys_.deadline_of(database, key) < uploader_.cluster_time()) hold_written(effect);
+      if (has_expired({database, key})) hold_written(effect);
       if (traits != SourceKeys::kHeld) precede(std::array{View("EXISTS"), key}, true);
       if ((traits & SourceKeys::kTimedFields) == 0 || effect.fields.empty()) continue;
       const IntegerText count(std::ssize(effect.fields));
@@ -379,12 +386,14 @@ class Mirror {
 
   void flush(int first, int end, resp::Args args) {
     note_touching_all();
+    uploader_.begin_whole();
     if (!keys_.shared()) uploader_.add(first, args);
     for (int database = first; database < end; ++database) {
       if (keys_.shared()) uploader_.delete_keys(database, [&](View key) { return keys_.holds(database, key); });
       keys_.clear(database);
       left_out_[database].clear();
     }
+    if (!in_transaction_) uploader_.end_whole();
   }
 
   void swap_databases(resp::Args args) {
