@@ -25,3 +25,8 @@ It was not built into the export. A script can fail half way and keep its writes
 Guarding against that needs a new state in the bookmark, and the standby needs room for the list. That was too much to put into the release untested, against a fault that heals unless the first region is lost in that second. It is the way to go on.
 
 No fix is possible for a receiver whose limits forbid so large a write, as an import's cluster may. That is what `test_a_standby_gets_a_large_write_whole` and `test_an_import_keeps_a_large_transaction_whole` show, which are expected to fail.
+
+## A second look
+
+Setting the bookmark as the script's last act would keep a half-run script from passing for a whole one. But the standby would then have some of the write under the old bookmark, and the next attempt would run those commands again, which doubles an `RPUSH`.
+So the script's first act must mark the bookmark as torn, and a run that finds that mark must send all of the write's keys again. The list also needs room in a standby that [may have none](full-standby-has-no-room-to-stage.md). This is by reading, and was not built.

@@ -67,7 +67,7 @@ These earlier sightings, which were never explained, **did not reproduce** on 0.
 ## Tools
 
 - An export that is upgraded in the middle of a write asks for 0.5.0, which may be unable to follow an upgraded cluster.
-- A full standby may have no room for a key that is staged again after a kill.
+- In the Python wrapper, a long read whose node dies after 30 s may give up though other nodes serve.
 - *Seen once:* `changes --memory 64mb` peaked at 117 MB, and took 87 s in place of 21, on a larger node's scripts. It also makes a checkpoint for each entry that restores a trimmed stream with pending entries.
 - *0.5.0:* `import --follow` has 256 KB in flight, so between regions it takes under 2 MB/s.
 - *0.5.0:* `redis-cli --functions-rdb` looks refused.

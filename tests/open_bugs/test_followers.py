@@ -1,5 +1,6 @@
 """The change feed and exports resume where they can, and show nothing wrong."""
 
+import random
 import subprocess
 import time
 from contextlib import suppress
@@ -12,7 +13,7 @@ from harness import PROGRAM, ROOT, Process, RedisServer, lockstep, wait_until
 from harness.counting import Counting
 from harness.releases import release
 from importing import addresses
-from test_export_faults import LOSE_REPLY, PASS, Gate
+from test_export_faults import LOSE_REPLY, PASS, Gate, write
 
 from . import expect, open_bug
 from .clients import ask, insist, settle
@@ -27,6 +28,33 @@ def test_a_standby_keeps_a_key_that_never_expired(make_cluster, tmp_path):
         assert insist(cluster.nodes[0], "PERSIST", "session")
         time.sleep(4)
         expect(insist(standby, "EXISTS", "session"), "it is gone")
+
+
+@open_bug("An export ends if it must send a large key again to a standby that is full")
+def test_a_full_standby_has_room_for_a_key_that_is_sent_again(make_cluster, tmp_path):
+    cluster, standby = (make_cluster(logs=1, nodes=1, node_flags=["--disk", "256mb"]) for _ in range(2))
+    client, target = cluster.client(), standby.client()
+    with exporter(cluster, addresses(standby), tmp_path) as export:
+        await_output(export, "following")
+        for field in range(40):
+            write(client, "HSET", "album", field, random.randbytes(1 << 20))
+        write(client, "SET", "picture:0", random.randbytes(1 << 20))
+        pictures = 1
+        while "OOM" not in str(reply := client.ask("COPY", "picture:0", f"picture:{pictures}", "REPLACE")):
+            pictures += reply == 1
+        write(client, "HPEXPIRE", "album", 3000, "FIELDS", 1, 0)
+        wait_until(lambda: target("HPTTL", "album", "FIELDS", 1, 0)[0] > 0)
+        export.pause()
+        write(client, "HPERSIST", "album", "FIELDS", 1, 0)
+        wait_until(lambda: target("HLEN", "album") == 39)
+        export.resume()
+        wait_until(lambda: target.ask("HLEN", "album") == 40 or not export.running)
+        has_gone_on = export.running
+        assert has_gone_on or "OOM" in export.output()
+    write(client, "DEL", *(f"picture:{number}" for number in range(pictures)))
+    with exporter(cluster, addresses(standby), tmp_path, "again"):
+        wait_until(lambda: target.ask("HLEN", "album") == 40)
+    expect(has_gone_on, "it ended with OOM")
 
 
 @open_bug("`changes --from` refuses a position that the log still has, if its directory first ran later")
