@@ -12,6 +12,6 @@ A second tester (a model) found that one follower without nodes undid this, as i
 
 To put every call on trial would be simpler, but a new leader that is far from its followers would then seem uncalled, and hand over.
 
-**What is left.** `status` says nothing of the replica that is behind the hole.
+**What is left.** If only a minority of the nodes send large writes, the leader hears most, and stays. Those nodes are then cut off for good (`Reach.KnownFaultItStaysIfOnlyOneNodeSendsLargePackets`). Handing over for one node would let any node's own bad link move the lead round and round. `status` says nothing of the replica that is behind the hole.
 
 **Test.** `Reach.SoDoesOneThatOnlySmallPacketsReach`, with three replicas and with five.

@@ -8,9 +8,12 @@ namespace lockstep::io {
 Bytes boot_id();
 
 // A number that stays the same for a directory on one machine, whatever it holds, and that a copy of it does not have.
-// A clone of the whole machine or volume differs only in its boot or device, so it shows only in a number that ends
-// with the boot.
+// A clone of the whole machine differs only in being another boot, so it shows only in a number that ends with that.
 Result<uint64_t> directory_id(View directory, bool ends_with_boot);
+
+// One that ends with the boot, and also tells a volume from its snapshot on the same machine. So processes with the
+// same number take the same lock.
+Result<uint64_t> lock_id(View directory);
 
 // One that also stays the same when the disk moves to another machine. Only a clone of the whole disk shares it.
 Result<uint64_t> directory_birth(View directory);

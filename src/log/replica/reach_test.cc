@@ -1,4 +1,5 @@
 // Stories of members that are far away, gone, or can be reached in one direction only.
+#include "testing/known_fault.h"
 #include "testing/log_story.h"
 
 namespace lockstep::log {
@@ -398,6 +399,16 @@ TEST_P(Reach, SoDoesOneThatOnlySmallPacketsReach) {
     ASSERT_TRUE(cluster().poll_until([&] { return cluster().leader().value_or(blocked) != blocked; }, 12s));
     EXPECT_TRUE(cluster().settles_within(3s));
   }
+}
+
+TEST_P(Reach, KnownFaultItStaysIfOnlyOneNodeSendsLargePackets) {
+  begin();
+  world().run_for(2s);
+  const size_t blocked = leader();
+  world().network().drop_large_packets(replica(blocked).name());
+  cluster().node(0)->write(8 * kKiB);
+  const bool hands_over = cluster().poll_until([&] { return cluster().leader().value_or(blocked) != blocked; }, 15s);
+  EXPECT_KNOWN_FAULT(!hands_over && !cluster().node(0)->serving(), "the leader hears most nodes");
 }
 
 TEST_P(Reach, AFollowerThatNobodyCanCallDisturbsNothing) {

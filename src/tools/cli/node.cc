@@ -65,7 +65,7 @@ class Node final : public Verb {
     RETURN_IF_ERROR(complete_options());
     RETURN_IF_ERROR(check_use(process_.env().disk, options_.directory, Use::kNode));
     RETURN_IF_ERROR(process_.env().disk.make_directory(options_.directory));
-    const Result<uint64_t> directory_id = io::directory_id(options_.directory, /*ends_with_boot=*/true);
+    const Result<uint64_t> directory_id = io::lock_id(options_.directory);
     RETURN_IF_ERROR(directory_id.status());
     options_.directory_id = *directory_id;
     const Result<uint64_t> directory_birth = io::directory_birth(options_.directory);
