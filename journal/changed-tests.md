@@ -89,7 +89,7 @@ Of these we read the removed and renamed ones, and every change from c2c07291 to
 
 By: another review (a model), which wrote none of the changes, nor the first review's.
 
-It covers the tests that the first review put back (28aa7219), and every removed or altered line from 4accea99 to 79277185, commit by commit.
+It covers the tests that the first review put back (28aa7219), and every removed or altered line from 4accea99 to c79f91bf, commit by commit.
 
 ### Weaker, and put back
 
@@ -129,3 +129,6 @@ It covers the tests that the first review put back (28aa7219), and every removed
 | `node_test.cc`: a digest that gives way | The same eighths, now of the disk's room alone. One more case must not end the digest |
 | `slow_cores_test.cc`: a write behind a heavy one's first attempt | Changed for a fix that was undone. It has its first 100 ms again |
 | `recovery_test.cc`, `reach_test.cc`, `hot_keys_test.cc` | One more assertion or case each |
+| `small_disk_test.cc`: a disk that is smaller than the data | A known fault became an ordinary test, with the same disk and writes |
+| `chart/__main__.py`, `chart/pods.py` | The chart has no hook now, so a pod's own exit status is checked in its place. Clients write while it scales down |
+| `open_bugs/test_split_writes.py`, `open_bugs/test_followers.py` | New tests, and imports for them |
