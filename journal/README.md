@@ -802,3 +802,5 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [A write waits behind a range read that follows a pop: still open](write-waits-behind-a-range-read.md)
 - [Writes are in doubt behind a heavy write's first attempt](writes-behind-a-slow-first-attempt.md)
 - [`XADD` held five copies of a large entry](xadd-copies-its-entry-five-times.md)
+- [A full disk ended its node, again at each start](full-disk-ends-a-node.md)
+- [A full standby has no room for a key that is sent again: still open](full-standby-has-no-room-to-stage.md)
