@@ -253,6 +253,24 @@ def test_nor_when_it_cannot_wait_for_the_expired_keys_value(make_cluster, redis_
         assert "'new'" not in write or "'old'" in write
 
 
+def test_a_deadline_that_arrives_after_it_has_passed_loses_no_key(make_cluster, redis_server, tmp_path):
+    cluster, source = make_cluster(logs=1, nodes=1), redis_server.client()
+    source("SET", "gold", 100)
+    with start_following(redis_server, cluster, tmp_path, "--replace") as importer:
+        await_output(importer, "following")
+        wait_until(lambda: source("WAIT", 1, 500))
+        importer.pause()
+        # So much lies between them that the first is answered before the second is read.
+        filler = [("SET", "filler", "x" * 300_000)] * 4
+        source("PEXPIRE", "gold", 1500)
+        if source.pipeline([*filler, ("PERSIST", "gold")])[-1] != 1:
+            pytest.skip("the machine is too slow: the key has expired in the source too")
+        time.sleep(1.6)
+        importer.resume()
+        cut_over(importer)
+    assert cluster.client()("GET", "gold") == b"100"
+
+
 def test_a_sources_flush_is_one_write_also_with_a_name(make_cluster, redis_server, tmp_path):
     cluster, source = make_cluster(logs=1, nodes=1), redis_server.client()
     source("MSET", *range(6000))

@@ -286,7 +286,9 @@ class Mirror {
     note(effect);
     if (effect.is_unsure) hold_written(effect);
     const bool may_empty = !effect.blind && (!command->has(commands::kGrows) || effect.keys.size() > 1);
-    if (keys_.shared() && may_empty) probe_for_emptied(effect);
+    // A deadline that has passed here removes the key too, but the source may still have that, and put it off.
+    const bool may_expire = (effect.gives & SourceKeys::kTimed) != 0;
+    if (keys_.shared() && may_empty && !may_expire) probe_for_emptied(effect);
   }
 
   // A source sends no DEL for a collection that it has emptied, but others may use the name from then on.
