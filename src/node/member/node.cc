@@ -171,7 +171,7 @@ void Node::join() {
                               .memory_bytes = options_.memory_bytes,
                               .directory_id = options_.directory_id,
                               .origin = origin_,
-                              .rejoins = expelled_at_.has_value()};
+                              .rejoins = has_joined_ || expelled_at_.has_value()};
   if (usable()) options.bookmark = copy_->machine().state().roster.bookmark();
   const bool as_restored = usable() && applied() > 0 && options.bookmark.stamp.position == 0;
   if (as_restored) options.restored_as = std::exchange(options.cluster, 0);
@@ -183,6 +183,7 @@ void Node::join() {
 void Node::on_joined(ClusterId cluster, feed::Incarnation incarnation) {
   log_info("joined cluster {:016x} at position {}, with a copy as of position {}", cluster, incarnation, applied());
   has_restarted_ = cluster_ != 0;
+  has_joined_ = true;
   if (std::exchange(cluster_, cluster) != cluster) recovery_.save();
   endpoint_.set_cluster(cluster);
   incarnation_ = incarnation;

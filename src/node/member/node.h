@@ -234,6 +234,7 @@ class Node final : public machine::Backend,
   std::optional<Instant> expelled_at_;
   feed::Incarnation incarnation_ = 0;  // 0 until joined
   bool has_restarted_ = false;
+  bool has_joined_ = false;  // ever, in this process
   Instant late_write_at_ = Instant::min();
   std::unique_ptr<feed::LogClient> log_;
   std::optional<machine::Outbox> outbox_;

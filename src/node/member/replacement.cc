@@ -151,6 +151,7 @@ void Node::apply_tail() {
 
 void Node::drain_tail() {
   if (tail_ && !tail_->status().ok() && recovery_.phase() != Recovery::Phase::kInstalling) {
+    if (!copy_ && absl::IsResourceExhausted(tail_->status())) return on_disk_error(tail_->status());
     log_warning("could not keep the log's tail: {}", message_of(tail_->status()));
     return recovery_.read_log_again();
   }

@@ -195,6 +195,36 @@ TEST_F(SmallDiskJoins, ANewOneWaitsForRoomToStartAndToCopyAPeer) {
   EXPECT_TRUE(world.run_until([&] { return cluster.healthy(); }, 15s));
 }
 
+TEST_F(SmallDiskJoins, OneThatIsRemovedWhileItWaitsForRoomEnds) {
+  sim::add_node(cluster, 256 * kMiB);
+  sim::Member& member = sim::add_node(cluster, 256 * kMiB);
+  ASSERT_TRUE(world.run_until([&] { return cluster.healthy(); }, 15s));
+  member.machine.disk().set_capacity(0);
+  ASSERT_EQ(ask({"SET", "more", Bytes(100'000, 'v')}), "OK");
+  ASSERT_TRUE(world.run_until([&] { return member.node()->incarnation() == 0; }, 15s));
+  cluster.admin().command(log::RemoveNode{member.node_options.self.peer_address}, [](View) {}, [](const Status&) {});
+  EXPECT_TRUE(world.run_until([&] { return !member.machine.running(); }, 15s));
+  EXPECT_THAT(member.last_words, ::testing::HasSubstr("removed"));
+}
+
+TEST_F(SmallDiskJoins, OneWithNoRoomForTheLogsTailLeavesTheLogToo) {
+  sim::add_node(cluster, 256 * kMiB);
+  sim::Member& member = sim::add_node(cluster, 256 * kMiB);
+  ASSERT_TRUE(world.run_until([&] { return cluster.healthy(); }, 15s));
+  member.crash(false);
+  ASSERT_TRUE(write_to_the_log(8 * kMiB));
+  for (const char* peer : {"node1", "node2"}) world.network().cut(member.machine.name(), peer);
+  member.machine.disk().set_capacity(0);
+  member.start();
+  ASSERT_TRUE(world.run_until([&] { return member.node()->incarnation() != 0 && !member.node()->machine(); }, 5s));
+  const feed::Incarnation first = member.node()->incarnation();
+  ASSERT_TRUE(write_to_the_log(8 * kMiB));
+  EXPECT_NE(member.node()->incarnation(), first);
+  world.network().heal();
+  member.machine.disk().set_capacity(UINT64_MAX);
+  EXPECT_TRUE(world.run_until([&] { return cluster.healthy(); }, 15s));
+}
+
 TEST_F(SmallDiskJoins, OneWhoseDataTakesOverHalfOfItsRealDiskCatchesUp) {
   constexpr uint64_t kRealBytes = 24 * kMiB;
   sim::Member& member = sim::add_node(cluster, 256 * kMiB);
