@@ -16,4 +16,4 @@ Found by: reviews of [the earlier fixes](replacing-a-key-passes-a-waiter.md), an
 
 **Tests.** `ThreeNodes.AWaiterGetsAnElementHoweverItComes`, `EveryKindOfStreamReaderGetsAnEntryThatIsRemovedAtOnce`, `ATrackingReaderGetsADeletedEntryAndIsThenToldToForgetIt` and `AWaiterDoesNotSlowAPipelineThatPushesToItsKeyAndTakesNothing`.
 
-**What is left.** A script behind a script, which was [fixed later](script-behind-a-script-passes-a-waiter.md), and a second guess among commands that arrive together.
+**What is left.** A script behind a script, whose [fix was undone](script-behind-a-script-passes-a-waiter.md), and a second guess among commands that arrive together.

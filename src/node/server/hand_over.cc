@@ -97,7 +97,7 @@ Endangered endangered_by(const Call& call) {
       if ((!is_pushed && !counts_hidden) || !call.clients.waiters.may_be_awaited(hash)) return;
       const Takes takes = takes_elements(call, step, index);
       if (takes == Takes::kSurely) (is_pushed ? found.surely : found.by_guess) |= Waiters::bit_of(hash);
-      if (takes == Takes::kPerhaps && may_guess) found.by_guess |= Waiters::bit_of(hash);
+      if (takes == Takes::kPerhaps && is_pushed && may_guess) found.by_guess |= Waiters::bit_of(hash);
     });
   };
   if (!call.session.in_multi()) {
@@ -129,8 +129,7 @@ std::optional<Wait> wait_for_own_push(Call& call) {
   Connection& connection = call.connection;
   OwnPushes& pushes = call.session.pushes;
   Endangered endangered = endangered_by(call);
-  const bool has_push_ahead = connection.in_flight() > 0 || connection.input_offset() < pushes.pipelined_until;
-  if (!has_push_ahead && connection.first_try()) endangered.by_guess = 0;
+  if (connection.in_flight() == 0 && connection.first_try()) endangered.by_guess = 0;  // no push is ahead of it
   const uint64_t bits = endangered.surely | endangered.by_guess;
   if (connection.in_flight() > 0) {
     if (bits != 0 || pushes.keys.size() >= kNotedPushesMax) return Wait::kReplies;
@@ -144,7 +143,6 @@ std::optional<Wait> wait_for_own_push(Call& call) {
     pushes.are_hidden = false;
   }
   note_push(call);
-  pushes.pipelined_until = connection.received_bytes();
   return std::nullopt;
 }
 

@@ -3,7 +3,8 @@
 // that push's reply.
 //
 // What a script or a transaction adds, and what a script takes, is only a *guess*. A producer's pipeline must not take
-// rounds of the log for each of those. So of all the commands that have arrived together only one waits for a guess.
+// rounds of the log for each of those. So of all the commands that have arrived together only one waits for a guess,
+// and none waits if both the push and the taking are guesses.
 #pragma once
 
 #include "node/server/routes.h"

@@ -14,10 +14,9 @@ enum class ReplyMode : uint8_t { kOn, kOff, kSkipNext, kSkipping };
 
 // What a connection's writes in flight may bring to waiters: see hand_over.h.
 struct OwnPushes {
-  std::vector<uint64_t> keys;    // sorted hashes of the awaited keys that its commands add to
-  bool are_hidden = false;       // there is a script or the like, which may add to any key
-  uint64_t pipelined_until = 0;  // what had been received when its last command began
-  uint64_t guessed_until = 0;    // an offset in its input, up to which no more commands wait for a mere guess
+  std::vector<uint64_t> keys;  // sorted hashes of the awaited keys that its commands add to
+  bool are_hidden = false;     // there is a script or the like, which may add to any key
+  uint64_t guessed_until = 0;  // an offset in its input, up to which no more commands wait for a mere guess
 };
 
 struct Session {
