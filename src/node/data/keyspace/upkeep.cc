@@ -48,6 +48,7 @@ std::optional<UnixMs> next_sweep(const Catalog& catalog) {
 }
 
 bool changed_since(Context& context, const Watch& watch) {
+  if (watch.version == Watch::kOfOtherHistory) return true;
   return Database(context, watch.database).changed_since(watch.key, watch.version, watch.time);
 }
 

@@ -18,6 +18,9 @@ bool sweep_pass(Context& context, uint32_t pass);
 std::optional<UnixMs> next_sweep(const Catalog& catalog);
 
 struct Watch {
+  // In place of a version from before a restore or a rebuild. Its key counts as changed. Only from behaviour 5.
+  static constexpr Version kOfOtherHistory = UINT64_MAX;
+
   int database = 0;
   View key;
   Version version = 0;  // the last operation applied when WATCH ran

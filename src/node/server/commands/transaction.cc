@@ -158,11 +158,13 @@ Flow run_watched(Call& call, const machine::Request& request, const Intent& inte
   return answer ? call.forward(*answer) : Flow::kLater;
 }
 
-// A point of another history may lie past changes that came after it. So it counts as before everything.
+// A point of another history may lie past changes that came after it. So its keys count as changed. Before
+// behaviour 5 the log cannot say that, and they are watched from the beginning of time.
 std::vector<keyspace::Watch> watches_of(const Transaction& transaction, const Home& home) {
   std::vector<keyspace::Watch> watches = transaction.watches();
   if (transaction.history && *transaction.history != home.history()) {
-    for (keyspace::Watch& watch : watches) watch = {watch.database, watch.key, 0, 0};
+    const keyspace::Version version = home.behaviour() >= 5 ? keyspace::Watch::kOfOtherHistory : 0;
+    for (keyspace::Watch& watch : watches) watch = {watch.database, watch.key, version, 0};
   }
   return watches;
 }

@@ -668,6 +668,8 @@ TEST_F(Pipelines, APointFromBeforeARestoreOrARebuildCountsAsChanged) {
     is_restore ? ++front_.cluster : ++front_.epoch;
     client_("SET other 1");
     EXPECT_THAT(client_(transaction + "EXEC"), ::testing::EndsWith("nil"));
+    EXPECT_THAT(client_(fmt::format("LOCKSTEP REWATCH {} absent; MULTI; INCR n; EXEC", point)),
+                ::testing::EndsWith("nil"));
     EXPECT_EQ(client_("UNWATCH; " + numbered), reply);
   }
 }
