@@ -440,7 +440,6 @@ void Clients::sweep() {
 void Clients::drain(Task done) {
   threads.fetch_all();
   liveness.leave();
-  sentinel_events.on_stop();
   listeners_.clear();
   draining_since_ = winding_down_since_ = loop.now();
   drained_ = std::move(done);
@@ -452,8 +451,7 @@ bool Clients::awaits_pipelines() const { return draining() && coarse_now() - *dr
 
 void Clients::continue_draining() {
   const auto is_awaited = [](const auto& entry) { return entry.second.is_amid_pipeline(); };
-  if (!refusing_all_ && awaits_pipelines() && (pause.holds_hosts() || std::ranges::any_of(connections_, is_awaited)))
-    winding_down_since_ = coarse_now();
+  if (!refusing_all_ && std::ranges::any_of(connections_, is_awaited)) winding_down_since_ = coarse_now();
   const Duration elapsed = coarse_now() - winding_down_since_;
   refusing_all_ = elapsed >= kDrainServing;
   for (auto& [id, connection] : connections_) {

@@ -22,8 +22,7 @@ class Pause {
 
   bool active() const { return writes_until_ != kNever; }
   bool lasts_long() const { return writes_until_ > loop_.now() + kShortMax; }  // from now on
-  bool holds_hosts() const { return !hosts_until_.empty(); }
-  bool holds_any() const { return active() || holds_hosts(); }
+  bool holds_any() const { return active() || !hosts_until_.empty(); }
   bool holds(const Call& call) const { return holds_any() && covers(call); }
 
  private:

@@ -71,7 +71,7 @@ std::optional<Refusal> Pipeline::read_refusal() {
 }
 
 bool Pipeline::can_be_held() {
-  if (hung_up() || (clients_.draining() && clients_.pause.active())) refuse_received();
+  if (hung_up() || clients_.draining()) refuse_received();
   return !refusals_.covering(inbox_.offset());
 }
 

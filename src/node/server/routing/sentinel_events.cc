@@ -79,10 +79,10 @@ void SentinelEvents::settle(View host, const MasterName& name, Naming& naming) {
   const std::optional<Locator::Location> old = std::exchange(naming.location, found->front());
   if (!old || old->address.text() == naming.location->address.text()) return;
   std::erase_if(naming.formers, [&](const Locator::Location& former) { return former.node == naming.location->node; });
-  const bool is_up = clients_.liveness.is_up(old->node);
-  if (is_up) naming.formers.push_back(*old);
-  // One that is down may be stopping, and still serve its busy connections. An older one would then refuse them.
-  if (is_up || clients_.backend.behaviour() >= 5) clients_.announcer.post(Handover{old->node, Bytes(host)});
+  if (clients_.liveness.is_up(old->node)) {
+    clients_.announcer.post(Handover{old->node, Bytes(host)});
+    naming.formers.push_back(*old);
+  }
   Switch change{Bytes(host), name, *old, *naming.location, clients_.loop.now() + kNewsDelay};
   // News that has been overtaken, as by a quick restart, would send clients to a node that is no longer named.
   const auto overtaken =
@@ -96,13 +96,6 @@ void SentinelEvents::settle(View host, const MasterName& name, Naming& naming) {
 
 void SentinelEvents::on_handover(const Handover& handover) {
   if (handover.node == clients_.backend.incarnation()) clients_.pause.begin_for(handover.host, kWritesHeld);
-}
-
-// Its subscribers are about to be closed, and will ask another sentinel.
-void SentinelEvents::on_stop() {
-  for (const auto& [host, audience] : audiences_) {
-    if (!audience.subscribers.empty()) clients_.pause.begin_for(host, kWritesHeld);
-  }
 }
 
 // A Sentinel would also publish +slave. At that node-redis leaves a live node, too slowly for its writes to be held.

@@ -25,7 +25,6 @@ class SentinelEvents {
   // A subscriber does not say which master name it follows. So it hears of those that its address has asked for here.
   void on_named(View host, const MasterName& name, const Locator::Location& location);
   void on_handover(const Handover& handover);
-  void on_stop();
   void on_progress();
 
  private:
