@@ -67,7 +67,6 @@ These earlier sightings, which were never explained, **did not reproduce** on 0.
 ## Tools
 
 - An export that is upgraded in the middle of a write asks for 0.5.0, which may be unable to follow an upgraded cluster.
-- *Seen once:* Valkey 9.1 had an empty hash under a name where a following import's cluster kept an old string. Perhaps `COPY ... REPLACE` of such a hash does nothing here and raises no doubt, since `Pieces::send_piece` deletes it without marking the key as timed.
 - In the Python wrapper, a long read whose node dies after 30 s may give up though other nodes serve.
 - *Seen once:* `changes --memory 64mb` peaked at 117 MB, and took 87 s in place of 21, on a larger node's scripts. It also makes a checkpoint for each entry that restores a trimmed stream with pending entries.
 - *0.5.0:* `import --follow` has 256 KB in flight, so between regions it takes under 2 MB/s.

@@ -106,6 +106,26 @@ def test_a_hash_keeps_its_own_deadline_past_deadlines_on_fields(redis_server, sh
     assert held(shared_cluster) == contents(source)
 
 
+def test_a_copy_of_a_hash_that_deadlines_on_fields_have_emptied(redis_server, shared_cluster, following):
+    source = redis_server.client()
+    needs_deadlines_on_fields(source)
+
+    def has_copied_an_empty_hash():
+        source("HSETEX", "offers", "PX", 5, "FIELDS", 1, "sword", 100)
+        time.sleep(0.007)
+        source("COPY", "offers", "staged", "REPLACE")
+        return source("EXISTS", "staged") == 1 and source("HLEN", "staged") == 0
+
+    source("SET", "live", "old")
+    with following(redis_server) as importer:
+        if not any(has_copied_an_empty_hash() for _ in range(50)):
+            pytest.skip("this server makes no empty hashes")
+        time.sleep(0.5)  # for the import to fetch that key
+        source("COPY", "staged", "live", "REPLACE")
+        cut_over(importer)
+    assert shared_cluster.client(strict=True)("EXISTS", "live") == 0
+
+
 # A letter in angle brackets stands for one of a few keys of a type, and <n> for a small number.
 WRITES = (
     f"SET <s> <n>; SET <s> <n> XX; SET <s> <n> NX; SET <s> <n> KEEPTTL; SET <s> <n> PX {SOON_MS}; INCR <s>;"

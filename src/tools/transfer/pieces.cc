@@ -169,7 +169,11 @@ void Pieces::send_piece() {
   const Bytes payload = writer_.take_payload();
   if (elements_ == 0 && timed_ && now_) return;
   // Valkey can have an empty hash, if it was copied when its fields had expired. Old releases of Redis saved others.
-  if (elements_ == 0 && type_ != rdb::Type::kStream) return send({"DEL", key_.name});
+  if (elements_ == 0 && type_ != rdb::Type::kStream) {
+    // Like one that has expired here, the key is missing though the source has it.
+    if (noted_ != nullptr) noted_->add(static_cast<int>(key_.database), key_.name, SourceKeys::kTimed);
+    return send({"DEL", key_.name});
+  }
   if (std::exchange(first_piece_, false)) {
     send({"RESTORE", key_.name, deadline.view(), payload, "REPLACE", "ABSTTL"}, elements_);
   } else {
