@@ -20,4 +20,6 @@ One that stops has declared itself down, and yet serves connections that are not
 We mended the last two in simulated time, by counting a gap from the hold's end, and by closing without a reply at a hang-up. The first has no such fix. A longer hold is another guess at how slow a library is, and only moves the moment at which it doubles.
 Closing in place of letting the writes go would double the first part of any pipeline that the hold had cut. Neither was built.
 
+With the hold undone, node-redis 5 on that full link again doubled 20 to 34 writes, in 3 stops of 3.
+
 **Tests.** `Locator.KnownFaultOneThatStopsDoesNot` is expected to fail. `ANodeThatStopsDoesNotCloseASubscribersSlowPipeline` and `ANodeThatStopsAnswersASubscribersWritesThoughItFinishesSending` keep the last two cases.
