@@ -254,6 +254,7 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [Readers saw what an import's late write had made of an expired key](import-foresees-an-expiry.md)
 - [`--flush` deleted an unrecorded shard of any size, if the cluster had one key in the file's slots](shard-guard-goes-by-common-slots.md)
 - [One source's flush deleted the keys of another import, which claimed success](sources-flush-empties-another-import.md)
+- [A lagging import lost a key whose deadline had been put off, and claimed success](import-takes-an-expiry-for-an-emptying.md)
 
 ### Client libraries and cluster mode
 
@@ -804,3 +805,5 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [`XADD` held five copies of a large entry](xadd-copies-its-entry-five-times.md)
 - [A full disk ended its node, again at each start](full-disk-ends-a-node.md)
 - [A full standby has no room for a key that is sent again: still open](full-standby-has-no-room-to-stage.md)
+- [A following import kept an old value where the source had an empty hash](empty-hash-keeps-an-old-value.md)
+- [A node with a full disk joined again after its removal, and spun on its tail](full-node-ignores-its-removal.md)

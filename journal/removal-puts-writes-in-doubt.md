@@ -17,3 +17,6 @@ We scaled from seven nodes to two, and with a replica down to three and to two, 
 **What is left.** By hand, `remove-node` would have to ask the node to drain first. That takes two new messages, since a node must not stop for a removal that the leader then refuses. Answering the dropped writes with a refusal would need proof that the node has applied all up to its removal, and a mistake there doubles writes. Neither was built, so shortly before the release. No write is lost or doubled.
 
 **Tests.** `test_pods_form_a_cluster_that_survives_new_addresses_and_scaling` scales down beside 16 writers, and got `INDOUBT` with the hook. `test_a_node_that_is_removed_answers_its_writes_first` is expected to fail.
+
+**A fault of the chart's fix.** A tester (a model) scaled from five nodes to two while one of the two restarted. The three had stopped, so their removals were refused, and each gave up after 11 s. They stayed a majority, and writes stopped once the log was full.
+A pod now goes on trying for most of its grace period. The chart's test has that step. Scaling to one node removes none, and the manual says to look.

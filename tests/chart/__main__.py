@@ -2,6 +2,7 @@
 
 import json
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
@@ -52,10 +53,10 @@ def write_until_closed(client: "redis.Redis[bytes]") -> None:
             client.incr("visits")
 
 
-def members() -> list[str]:
+def members(zones: int = 3) -> list[str]:
     status = pods[LOGS[0]].execute("lockstep", "status", "--json", "--config", "/etc/lockstep/config/lockstep.conf")
     nodes = json.loads(status.stdout)["nodes"]
-    assert {node["zone"] for node in nodes} == {"zone0", "zone1", "zone2"}
+    assert {node["zone"] for node in nodes} == {f"zone{number}" for number in range(zones)}
     return sorted(node["address"].partition(".")[0] for node in nodes)
 
 
@@ -93,3 +94,15 @@ release.scale_nodes(5)
 start(NODES[:5] + LOGS)
 await_ready()
 assert (ask("INCR", "n"), members()) == (4, NODES[:5])
+
+print("Scaling to two, while one of those is away.")
+release.scale_nodes(2)
+with ThreadPoolExecutor(1) as leavers:
+    terminate(NODES[1:2])
+    leaving = leavers.submit(terminate, NODES[2:5])
+    time.sleep(13)
+    start(NODES[1:2])
+    leaving.result()
+await_ready()
+assert ask("INCR", "n") == 5
+assert members(zones=2) == NODES[:2]

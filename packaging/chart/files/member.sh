@@ -29,10 +29,11 @@ supervise_node() {  # COMMAND...
   wait "$node" || status=$?  # a signal ends the wait too
   [ -n "$stopping" ] || exit "$status"
   if is_scaled_away; then
+    give_up_at=$(($(date +%s) + 105))
     # One that hangs must be removed too, within the pod's grace period.
     for _ in $(seq 250); do kill -0 "$node" 2>/dev/null && sleep 0.2 || break; done
-    # Nodes that stop together still count as running for 2 s, and the removal may be refused meanwhile.
-    for _ in 1 2 3; do remove_node && break || sleep 3; done
+    # The removal is refused while fewer than two others run, as when one of those restarts.
+    until remove_node || [ "$wanted" -lt 2 ] || [ "$(date +%s)" -ge "$give_up_at" ]; do sleep 3; done
   fi
   while kill -0 "$node" 2>/dev/null; do sleep 0.1 || true; done
   wait "$node"
