@@ -27,4 +27,4 @@ The test passes over scans of keys, whose listings the cache counts, and over co
 **Tests.** `UnchargedMemory` and `UnchargedMemoryOnData`. `SEED` and `TIMES` in the environment give other and more forms.
 
 **Charging no more than is held.** With the charge taken out, the test listed the commands that copy: those on hashes, sorted sets and places, those that parse a float, and those whose errors quote an option.
-`ECHO`, `PING`, `PFADD` and the lookups in sets and lists copy nothing, and now pay nothing. `PUBLISH` pays for the two copies that it holds. Any other still pays for three, though many hold one (`UnchargedMemory.NorIsItChargedForCopiesThatAreNotMade`).
+`ECHO`, `PING`, `PFADD` and the lookups in lists copy nothing, and now pay nothing. `PUBLISH` pays for the two copies that it holds. Any other still pays for three, though many hold one (`UnchargedMemory.NorIsItChargedForCopiesThatAreNotMade`).

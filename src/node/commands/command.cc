@@ -98,8 +98,8 @@ bool may_stay_in_a_cold_run(const Command& command) {
 // headroom for that with any value that can be stored, but a script can make a string as large as its work limit.
 void charge_for_huge(const Command& command, View argument, const keyspace::Context& context) {
   // These pay for what they store, or copy nothing. uncharged_memory_test.cc holds them to that.
-  constexpr auto kPayTheirWay = std::to_array<View>({"append", "echo", "lockstep|extend", "lpos", "lrem", "pfadd",
-                                                     "ping", "restore", "setrange", "sismember", "smismember", "srem"});
+  constexpr auto kPayTheirWay = std::to_array<View>(
+      {"append", "echo", "lockstep|extend", "lpos", "lrem", "pfadd", "ping", "restore", "setrange"});
   const uint64_t usual_max = keyspace::record_bytes_max(context.catalog.capacity.memory_bytes);
   if (context.catalog.behaviour < 5 || argument.size() <= std::min<uint64_t>(usual_max, cache::kValueBytesMax)) return;
   if (std::ranges::count(kPayTheirWay, command.name) > 0) return;

@@ -133,12 +133,24 @@ TEST_F(UnchargedMemory, OfOneHugeArgument) {
   });
 }
 
+TEST_F(UnchargedMemory, OfAHugeElementThatIsSoughtInALargeCollection) {
+  fill(5000, 10);
+  const Bytes huge(cache::kValueBytesMax + 1, '1');
+  for (const View name : {"SISMEMBER", "SMISMEMBER", "SREM"}) check(std::vector<View>{name, "set1", huge}, true);
+  check(std::vector<View>{"LPOS", "list1", huge}, true);
+  check(std::vector<View>{"LREM", "list1", "0", huge}, true);
+}
+
 TEST_F(UnchargedMemory, NorIsItChargedForCopiesThatAreNotMade) {
   redis.catalog.settings.work.bytes = 24 * kMiB;
   const Bytes huge(cache::kValueBytesMax + 1, '1');
   EXPECT_EQ(redis({"PFADD", "visitors", huge}), "1");
-  EXPECT_EQ(redis({"SISMEMBER", "set", huge}), "0");
+  EXPECT_EQ(redis({"LREM", "list", "0", huge}), "0");
   EXPECT_EQ(redis({"PUBLISH", "channel", huge}), "0");
+  for (const Words& call : {Words{"ECHO", huge}, Words{"PING", huge}, Words{"LPOS", "list", huge}}) {
+    redis(call);
+    EXPECT_LT(redis.peak_bytes(), 2 * huge.size()) << call[0];
+  }
 }
 
 // The entry as it is encoded, and the page that it is put in before and after that is split, or stored.
