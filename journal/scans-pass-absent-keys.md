@@ -21,4 +21,4 @@ Cells lie in order of their tags, so a scan now reads only those of occupied str
 
 **Finer marks did not help.** With 64 marks within each stretch, a scan of 1,000 live keys among 400,000 absent items looked at under 250 of those. But on a real, busy node the 2,000 scans still took 3.6 s against 0.7 s, and a bystander was refused twice. So the time probably goes to reading the cells, and the marks were taken out again.
 
-**Tests.** `UnchargedWork.OfScansAmongAMillionAbsentKeysHoldsUpNobody`, `Cost.OfAScanDoesNotGrowWithTheAbsentKeysInTheCache`, `Cost.OfAScanCountsTheKeysThatItsScriptHasErased` and `Vacancies.*`. In the first tester's case bystanders now wait 0.2 s.
+**Tests.** `UnchargedWork.KnownFaultScansStillTakeSeveralTimesAsLongAmongThem` shows what is left: 236 ms of processor time against 37. It does not show the refusals. The fixes have `UnchargedWork.OfScansAmongAMillionAbsentKeysHoldsUpNobody`, `Cost.OfAScanDoesNotGrowWithTheAbsentKeysInTheCache`, `Cost.OfAScanCountsTheKeysThatItsScriptHasErased` and `Vacancies.*`. In the first tester's case bystanders now wait 0.2 s.

@@ -166,16 +166,23 @@ class UnchargedWork : public Admitted {
     EXPECT_EQ(replies[tickets], "OK");
     return testing::processor_microseconds() - start;
   }
+
+  // How many times longer a bystander waits behind a script of scans, once a million keys have been deleted.
+  double slowdown_of_scans_by_deletions() {
+    const Bytes scans = "for user = 1, 300 do redis.call('KEYS', 'user:' .. user .. ':*') end";
+    bystanders_wait_behind("for i = 1, 1000 do redis.call('SET', 'live' .. i, 1) end");
+    const double usual = bystanders_wait_behind(scans);
+    for (int book = 0; book < 20; ++book)
+      bystanders_wait_behind(fmt::format("for page = 1, 50000 do redis.call('DEL', '{}:' .. page) end", book));
+    bystanders_wait_behind("redis.call('KEYS', '*')");
+    return bystanders_wait_behind(scans) / usual;
+  }
 };
 
-TEST_F(UnchargedWork, OfScansAmongAMillionAbsentKeysHoldsUpNobody) {
-  const Bytes scans = "for user = 1, 300 do redis.call('KEYS', 'user:' .. user .. ':*') end";
-  bystanders_wait_behind("for i = 1, 1000 do redis.call('SET', 'live' .. i, 1) end");
-  const double usual = bystanders_wait_behind(scans);
-  for (int book = 0; book < 20; ++book)
-    bystanders_wait_behind(fmt::format("for page = 1, 50000 do redis.call('DEL', '{}:' .. page) end", book));
-  bystanders_wait_behind("redis.call('KEYS', '*')");
-  EXPECT_LT(bystanders_wait_behind(scans), 30 * usual);  // each live key shares its stretch with 15 absent ones
+TEST_F(UnchargedWork, OfScansAmongAMillionAbsentKeysHoldsUpNobody) { EXPECT_LT(slowdown_of_scans_by_deletions(), 30); }
+
+TEST_F(UnchargedWork, KnownFaultScansStillTakeSeveralTimesAsLongAmongThem) {
+  EXPECT_KNOWN_FAULT(slowdown_of_scans_by_deletions() > 2, "each live key shares its stretch with 15 absent ones");
 }
 
 TEST_F(UnchargedWork, OfEndlessFlushesDoesNotGrowWithTheDatabasesInUse) {
