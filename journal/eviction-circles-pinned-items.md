@@ -11,3 +11,6 @@ It did that once over the write's pinned records, and once more over empty queue
 So a reply that falls due in that turn can still miss its deadline of 2 s. The cure is to install in slices, under a version that is published at the end.
 
 **Measured again** on a busy machine: as a script of a million keys ended, the longest read took 0.63 s. Slices have not been built. Between two of them the cache would be half changed, and plain reads, preflights, spills and checkpoints all take it for one version.
+
+**Prefetching.** In a profile of three such scripts, about half of that pause was two cache misses for each key: its cell in the index, as it is installed, and its pin, as that is released. Both loops now prefetch 8 to 16 keys ahead, which changes no state.
+With the two programs side by side on a busy machine, the longest wait for `INFO` and a `GET` fell from 418, 419 and 476 ms to 284, 314 and 257. The pause is still one turn, and grows with the keys.

@@ -39,10 +39,16 @@ void DeferredWrite::settle_changes(bool committed) {
 void DeferredWrite::install_all() {
   snapshot_->supersede();
   for (const Slot& slot : opened().slots()) cache().versions_.wake_for(slot.hash);
+  constexpr size_t kSlotsAhead = 8;
+  size_t place = 0;
   visit_changes([&](Change& change) {
     const Slot& slot = *change.slot;
     if (slot.item == slot.original) return;
     SpaceState& state = cache().space(slot.item->space);
+    // The node pauses for all of this, so the misses in the processor's cache must overlap.
+    while (&opened().slots()[place] != &slot) ++place;
+    state.table.fetch_cell_to_write(opened().hash_near(place + 2 * kSlotsAhead));
+    state.table.fetch_item(opened().hash_near(place + kSlotsAhead));
     if (Stub::is(*slot.item)) {
       cache().outdate(state, *slot.item);
       return drop_copy(*change.slot);

@@ -63,6 +63,8 @@ class ReadSet {
            std::views::transform([this](size_t place) -> Slot& { return at(place); });
   }
   size_t size() const { return size_; }
+  // Of the slot at that place in `slots`, or of the last one. For prefetching.
+  uint64_t hash_near(size_t place) const { return at(std::min(place, size_ - 1)).hash; }
 
  private:
   static constexpr size_t kSlotsPerBlock = 128;

@@ -83,7 +83,11 @@ void RetainedSnapshot::release(Slot& slot) {
 }
 
 void RetainedSnapshot::end(ReadSet& opened, uint64_t lookups) {
-  for (Slot& slot : opened.slots()) release(slot);
+  constexpr size_t kSlotsAhead = 16;
+  for (size_t place = 0; Slot & slot : opened.slots()) {
+    cache().pins_.prefetch(opened.hash_near(place++ + kSlotsAhead));
+    release(slot);
+  }
   if (--readers_ == 0 && revoked()) detach();
   Snapshot::end(opened, lookups);
 }
