@@ -18,7 +18,7 @@ A core whose other hardware thread is busy is about that slow.
 
 **A wrong guess.** With the new budget alone, heavy writes waited for good for a node 250 ms away, because the wait for its halt counted as time without waiting. It is now charged.
 
-**Not taken:** to let all writes wait for such a node, as 0.5.0 did. Among hundreds of nodes some one always lags. So a bulk load of cheap writes at full speed can still put out a slower node.
+**Not taken:** to let all writes wait for such a node, as 0.5.0 did. Among hundreds of nodes some one always lags. So a bulk load of cheap writes at full speed [can still put out a slower node](lone-pipeline-outruns-a-slower-node.md).
 
 **Cost.** Costly writes go at the pace of the slowest node, down to about half of the others' speed.
 

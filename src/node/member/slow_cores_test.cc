@@ -13,6 +13,12 @@ using Kind = sim::Answer::Kind;
 
 class SlowCores : public ::testing::Test {
  protected:
+  explicit SlowCores(uint64_t retain_bytes_min = 0)
+      : world(sim::first_seed([&](sim::Cluster& drawn) {
+          return drawn.nodes().size() == 3 &&
+                 drawn.replicas()[0].replica()->standing(false).retain_bytes >= retain_bytes_min;
+        })) {}
+
   void SetUp() override {
     set_least_severity(Severity::kFatal);
     ASSERT_TRUE(world.run_until([&] { return cluster.healthy(); }, 15s));
@@ -45,11 +51,17 @@ class SlowCores : public ::testing::Test {
   void await_answers() {  // each connection holds its node to the deadlines
     ASSERT_TRUE(world.run_until([&] { return std::ranges::all_of(connections, &sim::Connection::idle); }, 2min));
   }
-  // Whether the last node, at that speed, answers each write of a bystander in time and keeps its lease.
-  bool serves_through_a_costly_crowd(double speed) {
+  void slow_down_last_node(double speed, Duration look = 24us) {
     for (size_t node = 0; node < 3; ++node)
-      cluster.node(node).machine.loop().processor().set_costs({.look = 24us, .speed = node == 2 ? speed : 1});
+      cluster.node(node).machine.loop().processor().set_costs({.look = look, .speed = node == 2 ? speed : 1});
+  }
+  bool serves_through_a_costly_crowd(double speed) {
+    slow_down_last_node(speed);
     for (size_t client = 0; client < 12; ++client) send(client % 2, 100, 3000);
+    return last_node_serves_throughout();
+  }
+  // Whether it answers each write of a bystander in time and keeps its lease, until all that was sent is answered.
+  bool last_node_serves_throughout() {
     bool is_served = true;
     sim::Connection bystander(cluster, verdict, 2);
     while (!std::ranges::all_of(connections, &sim::Connection::idle) && is_served) {
@@ -60,7 +72,7 @@ class SlowCores : public ::testing::Test {
   }
 
   static constexpr int kLoopsPerUnit = 128;
-  sim::World world{sim::first_seed([](sim::Cluster& drawn) { return drawn.nodes().size() == 3; })};
+  sim::World world;
   sim::Verdict verdict{world};
   sim::Cluster cluster{world};
   std::deque<sim::Connection> connections;
@@ -162,6 +174,56 @@ TEST_F(SlowCores, KnownFaultOneAtHalfTheSpeedIsNotAlways) {
   const Duration began = world.now();
   if (!serves_through_a_costly_crowd(0.5)) GTEST_SKIP() << "known fault: it refuses its own client's writes";
   EXPECT_GT(world.now() - began, 8s);
+}
+
+TEST_F(SlowCores, KnownFaultALoneCostlyPipelineOutrunsOneSlightlySlowerNode) {
+  slow_down_last_node(0.7);
+  send(0, 1000, 3000);
+  EXPECT_KNOWN_FAULT(!last_node_serves_throughout(), "only a crowd waits for one node");
+}
+
+TEST_F(SlowCores, KnownFaultSoItDoesOnSlowerCores) {
+  slow_down_last_node(0.7, 48us);
+  send(0, 700, 3000);
+  EXPECT_KNOWN_FAULT(!last_node_serves_throughout(), "the slower node fails a write of its own client");
+}
+
+TEST_F(SlowCores, KnownFaultOneSlowNodeGetsTheCostlyWritesOfOthersRefused) {
+  const auto refusals_at = [&](double speed) {
+    slow_down_last_node(speed);
+    answers.clear();
+    for (size_t client = 0; client < 18; ++client) send(client % 2, 10, 6000);
+    await_answers();
+    return 180 - answers[Kind::kReply];
+  };
+  ASSERT_EQ(refusals_at(1), 0);
+  EXPECT_KNOWN_FAULT(refusals_at(0.3) > 0, "they wait for it until they are late");
+}
+
+// A short log would leave the slower node behind before its lag did.
+class SlowCoresWithALongLog : public SlowCores {
+ protected:
+  SlowCoresWithALongLog() : SlowCores(4 * kMiB) {}
+
+  // Like an MSET, each write does little work for its size. Unlike it, a script takes simulated time.
+  bool serves_through_a_bulk_load(double speed) {
+    constexpr int kUnits = 1000;
+    slow_down_last_node(speed, 140us);
+    const Bytes padding(32 * kUnits, 'v');
+    for (size_t node = 0; node < 2; ++node) {
+      sim::Connection& loader = connections.emplace_back(cluster, verdict, node);
+      for (int write = 0; write < 150; ++write) {
+        loader.send({"EVAL", "for i = 1, ARGV[1] do end", "0", std::to_string(kUnits * kLoopsPerUnit), padding},
+                    [](const sim::Answer& answer) { EXPECT_EQ(answer.kind, Kind::kReply); });
+      }
+    }
+    return last_node_serves_throughout();
+  }
+};
+
+TEST_F(SlowCoresWithALongLog, KnownFaultCheapWritesInBulkOutrunOneSlightlySlowerNode) {
+  ASSERT_TRUE(serves_through_a_bulk_load(1));
+  EXPECT_KNOWN_FAULT(!serves_through_a_bulk_load(0.7), "only costly writes wait for one node");
 }
 
 // Which of these crowds leaves it behind differs from seed to seed.
