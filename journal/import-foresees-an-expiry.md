@@ -19,7 +19,7 @@ The cost: 15 to 30 bytes for each key that is tracked, where it was 10 to 20. Wr
 
 ## What stays
 
-A key that expires between the forecast and the write, a few milliseconds later. A margin would cover that, but would fetch keys that need no fetch: with 20 ms, for one write in fifty to counters that last a second.
+A key that expires between the forecast and the write, a few milliseconds later (`test_nor_a_value_if_its_key_expires_just_before_the_write_arrives`, which is expected to fail). A margin would cover that, but would fetch keys that need no fetch: with 20 ms, for one write in fifty to counters that last a second.
 Deadlines of fields are not kept, as that would take memory for each field (`test_an_import_shows_no_field_that_the_source_never_had`, which is expected to fail). Redis before 7 sends some deadlines as durations, which give no forecast. And a hold still ends at 256 KB.
 
 ## Test

@@ -45,7 +45,7 @@ together, but each checkpoint's cache allowed it anew, 31 MB each. There a lone 
 **Cost.** The first byte comes later, and what is over about 6 MB is written to disk and read back. An overtaken read costs a checkpoint, a 32nd of the cache and four threads, and finds everything cold. A reply with no room is made
 up to three times. On a disk that is over about two fifths full of data it is refused, where it used to be sent.
 
-**What no fix can remove.** A node cannot keep a reply for ever. A client that all but stops reading is closed once others need what it holds: its turn, its share of the spool, or the disk that new data has filled meanwhile.
+**What no fix can remove.** A node cannot keep a reply for ever. A client that all but stops reading is closed once others need what it holds: its turn, its share of the spool, or the disk that new data has filled meanwhile (`Limits.KnownFaultAClientThatStopsReadingALongReplyIsClosed`).
 
 ## When the node replaces its copy
 

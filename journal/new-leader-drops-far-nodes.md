@@ -17,7 +17,8 @@ In simulation at 350 ms, six orders took up to 46 terms. The 500 ms now begin ag
 ## What is left
 
 A change of leader takes a write about eight round trips, and a lease is 1.85 s. With a secret, six clean restarts gave 16 errors at 0.2 s between zones, and 288 at 0.25 s.
-`Zones.KnownFaultFurtherApartTheLeadersRestartCutsNodesOff` shows it. Two more changes were built and taken out. The times are means of four seeds, summed over three nodes and six faults.
+`Zones.KnownFaultFurtherApartTheLeadersRestartCutsNodesOff` shows it. At 0.3 s, three changes of the secret gave 699 `CLUSTERDOWN` and 14 `INDOUBT` (`test_it_does_so_further_apart_too`, one run).
+Two more changes were built and taken out. The times are means of four seeds, summed over three nodes and six faults.
 
 | tried | result | why it went |
 | --- | --- | --- |

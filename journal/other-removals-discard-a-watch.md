@@ -14,4 +14,4 @@
 
 A flush drops its keys without reading them, and on the plain port nothing notes whether a key was there at its `WATCH`. Sparing the transaction would take both, and a mistake in either loses an update, where the fault costs a retry. That was not built.
 
-**Tests.** `WatchOfAnAbsentKey.*`. Its `KnownFaultItFailsIfMoreAreRemovedThanItsNodeLists` and `test_flushing_other_keys_does_not_touch_a_watched_one` are expected to fail.
+**Tests.** `WatchOfAnAbsentKey.*`. Its `KnownFaultItFailsIfMoreAreRemovedThanItsNodeLists`, `KnownFaultOrIfHundredsAreRemovedOnItsWayToTheLog` and `test_flushing_other_keys_does_not_touch_a_watched_one` are expected to fail.

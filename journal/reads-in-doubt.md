@@ -33,6 +33,8 @@ Reads behind `RENAME`, a script or a pop had been passed by trust, which grew wi
 
 The price is that a connection which trims and pages through one list by turns takes a round for each pair. If a collection knew its longest element, that read would have a bound.
 
+Another client's write can still make such a read huge. `ThreeNodes.KnownFaultAReadBetweenWritesIsInDoubtIfAnotherClientHasMadeItHuge` is expected to fail.
+
 The first version kept a write back for a strict read that needed that very write as its point, and both waited until they were refused.
 
 ## Loaders on starved cores

@@ -17,4 +17,4 @@ This costs a scan of the cluster before such a flush. An unrecorded shard is sti
 
 ## Test
 
-`test_a_large_file_does_not_flush_a_shard_that_no_import_has_recorded`.
+`test_a_large_file_does_not_flush_a_shard_that_no_import_has_recorded`. `test_a_flush_spares_a_shard_that_another_program_wrote` is expected to fail, for a tiny shard, few hash tags and scattered slots.

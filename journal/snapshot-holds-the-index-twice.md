@@ -26,4 +26,4 @@ Only making holders give way would be simpler, but then a copy of a full cluster
 In a cluster whose index is nearly full, a copy slows the writes, and a slow digest, dump or long read can end with an error.
 
 Slowing the writes for a digest, as for a copy, was weighed later. A full index has no room to share out, so that would stop them for as long as the digest reads. The cure is a snapshot that scans without its tables' indexes, which was not built.
-`Digests.KnownFaultOneIsRefusedIfKeysAreOverwrittenWhileTheIndexIsFull` shows the error. See also [a later attempt](digest-gives-way-too-soon.md).
+`Digests.KnownFaultOneIsRefusedIfKeysAreOverwrittenWhileTheIndexIsFull` shows the error, and `FullIndex.KnownFault*` those of a dump and a long read. See also [a later attempt](digest-gives-way-too-soon.md).

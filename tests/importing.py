@@ -1,11 +1,12 @@
 """Running `lockstep import`, and looking at what it has left."""
 
 import signal
+import subprocess
 from pathlib import Path
-from typing import Any
+from typing import Any, Iterable
 
 from datasets import contents
-from harness import PROGRAM, Client, Cluster, Process, RedisServer
+from harness import PROGRAM, Client, Cluster, Process, RedisServer, lockstep
 
 
 def addresses(cluster: Cluster) -> str:
@@ -14,6 +15,15 @@ def addresses(cluster: Cluster) -> str:
 
 def held(cluster: Cluster) -> dict[Any, Any]:
     return contents(next(node for node in cluster.nodes if node.running).client(strict=True))
+
+
+def import_keys(
+    cluster: Cluster, tmp_path: Path, keys: Iterable[str], *flags: str, properties: bytes = b"", deadline: bytes = b""
+) -> subprocess.CompletedProcess[str]:
+    """Imports a file with these keys, which says no more of its source than the `properties`."""
+    records = b"".join(deadline + b"\0%c%s\1x" % (len(key), key.encode()) for key in keys)
+    (tmp_path / "keys.rdb").write_bytes(b"REDIS0011" + properties + b"\xfe\0" + records + b"\xff" + bytes(8))
+    return lockstep("import", "--from", tmp_path / "keys.rdb", "--to", addresses(cluster), *flags)
 
 
 def start_following(redis_server: RedisServer, cluster: Cluster, tmp_path: Path, *flags: str) -> Process:

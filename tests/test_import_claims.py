@@ -3,13 +3,14 @@
 import random
 import subprocess
 from binascii import crc_hqx
+from functools import partial
 
 import pytest
 
 from datasets import contents
 from harness import PROGRAM, Process, RedisServer, free_port, lockstep, wait_until
 from harness.releases import release
-from importing import addresses, cut_over, held, start_following
+from importing import addresses, cut_over, held, import_keys, start_following
 
 
 @pytest.fixture
@@ -19,14 +20,7 @@ def cluster(make_cluster):
 
 @pytest.fixture
 def imported(cluster, tmp_path):
-    """Imports a file with these keys, which says no more of its source than the `properties`."""
-
-    def run(keys, *flags, properties=b"", deadline=b""):
-        records = b"".join(deadline + b"\0%c%s\1x" % (len(key), key.encode()) for key in keys)
-        (tmp_path / "keys.rdb").write_bytes(b"REDIS0011" + properties + b"\xfe\0" + records + b"\xff" + bytes(8))
-        return lockstep("import", "--from", tmp_path / "keys.rdb", "--to", addresses(cluster), *flags)
-
-    return run
+    return partial(import_keys, cluster, tmp_path)
 
 
 @pytest.mark.parametrize("name", [[], ["--name", "game"]])

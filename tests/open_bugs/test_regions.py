@@ -8,13 +8,14 @@ import pytest
 
 from harness import lockstep, wait_until
 
+from . import expect, open_bug
 from .clients import bystanders
 from .distance import Distance
 
 
 @pytest.fixture
-def distance():
-    with closing(Distance(round_trip_s=0.15)) as made:
+def distance(request):
+    with closing(Distance(round_trip_s=getattr(request, "param", 0.15))) as made:
         yield made
 
 
@@ -71,13 +72,27 @@ def test_the_lead_moves_unnoticed(scattered):
     assert not clients.errors, clients
 
 
-@pytest.mark.unsteady
-def test_the_secret_changes_unnoticed(scattered, secret_file):
-    with bystanders(scattered.nodes) as clients:
+def errors_as_the_secret_changes(cluster, secret_file):
+    with bystanders(cluster.nodes) as clients:
         for _ in range(3):
             old, new = secret_file.read_text().strip(), secrets.token_hex()
             for lines in ([old, new], [new, old], [new]):
                 write_secrets(secret_file, *lines)
                 time.sleep(3)
             time.sleep(3)
+    return clients.errors
+
+
+@pytest.mark.unsteady
+def test_the_secret_changes_unnoticed(scattered, secret_file):
+    assert not errors_as_the_secret_changes(scattered, secret_file)
+
+
+@open_bug("Between very far zones, a change of the secret gives clients errors", rare=True)
+@pytest.mark.parametrize("distance", [0.3], indirect=True)
+def test_it_does_so_further_apart_too(scattered, secret_file):
+    with bystanders(scattered.nodes) as clients:
+        time.sleep(10)
     assert not clients.errors, clients
+    errors = errors_as_the_secret_changes(scattered, secret_file)
+    expect(not errors, errors)

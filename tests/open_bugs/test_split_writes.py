@@ -3,8 +3,9 @@
 import pytest
 
 from exporting import await_output, exporter, feed, finish, lines_of
-from harness import ROOT, RedisServer, wait_until
+from harness import PROGRAM, ROOT, Process, RedisServer, wait_until
 from importing import addresses, cut_over, start_following
+from test_export_faults import PASS, Gate
 
 from . import expect, open_bug
 from .clients import insist
@@ -51,6 +52,24 @@ def test_an_import_keeps_a_large_transaction_whole(make_cluster, redis_server, t
     cluster = make_cluster(logs=1, nodes=1)
     insist(cluster.nodes[0], "CONFIG", "SET", "work-limit-units", 5000)
     follow_import([*MANY, ("SET", "last", 1)], cluster, redis_server, tmp_path)
+
+
+@open_bug("Readers see a part of a source's flush that is past the cluster's limits, if the import has a name")
+def test_nor_a_flush_of_its_own_keys(make_cluster, redis_server, tmp_path):
+    cluster, source = make_cluster(logs=1, nodes=1), redis_server.client()
+    insist(cluster.nodes[0], "CONFIG", "SET", "work-limit-units", 5000)
+    source.pipeline(MANY)
+    with start_following(redis_server, cluster, tmp_path, "--name", "shop") as importer:
+        await_output(importer, "following")
+        with feed(cluster, tmp_path, "feed") as changes:
+            await_output(changes, "printing")
+            source("FLUSHALL")
+            cut_over(importer)
+            insist(cluster.nodes[0], "SET", "end", 1)
+            await_output(changes, '"end"')
+            parts = len([line for line in lines_of(changes) if not line.get("more")]) - 1
+    assert insist(cluster.nodes[0], "DBSIZE") == 1
+    expect(parts == 1, f"it has arrived in {parts} parts")
 
 
 @open_bug("Readers see a wrong value after SORT ... STORE while an import is far behind")
@@ -117,3 +136,31 @@ def test_an_import_shows_no_field_that_the_source_never_had(make_cluster, tmp_pa
         await_output(changes, '"gems","6"')
         late = next(line for line in changes.output().splitlines() if '"gems","6"' in line)
     expect('"gold","100"' in late, late)
+
+
+@open_bug("Readers see a wrong value until an import has fetched a key that expired while a write was on its way")
+def test_nor_a_value_if_its_key_expires_just_before_the_write_arrives(make_cluster, redis_server, tmp_path):
+    cluster, source = make_cluster(logs=1, nodes=1), redis_server.client()
+    gate = Gate(cluster.nodes[0].port)
+
+    def delay_past_the_deadline(requests):
+        if b"INCR" in requests:
+            wait_until(lambda: not insist(cluster.nodes[0], "EXISTS", "gold"))
+        return PASS
+
+    gate.judge = delay_past_the_deadline
+    source("CONFIG", "SET", "repl-diskless-sync-delay", 0)
+    command = [PROGRAM, "import", "--from", redis_server.address, "--to", gate.address, "--follow"]
+    with (
+        feed(cluster, tmp_path, "feed") as changes,
+        Process([*command, "--scratch-dir", tmp_path], tmp_path / "import.log") as importer,
+    ):
+        await_output(changes, "printing")
+        await_output(importer, "following")
+        source("SET", "gold", 100, "PX", 2000)
+        wait_until(lambda: insist(cluster.nodes[0], "EXISTS", "gold"))
+        assert source.pipeline([("INCR", "gold"), ("PERSIST", "gold")]) == [101, 1]
+        cut_over(importer)
+        await_output(changes, '"101"')
+        values = [[c[3] for c in line["commands"] if c[1:3] == ["SET", "gold"]][-1:] for line in lines_of(changes)]
+    expect(["1"] not in values, values)

@@ -333,7 +333,8 @@ class WatchOfAnAbsentKey : public Admitted {
   void await_reply() {
     EXPECT_TRUE(world.run_until([&] { return replies.contains(tickets); }, 10s));
   }
-  bool holds_through(const std::vector<Words>& writes) {
+  // `just_ahead` is on its way to the log when the transaction is sent.
+  bool holds_through(const std::vector<Words>& writes, const Words& just_ahead = {}) {
     world.run_for(100ms);
     const Checkpoint& state = rig.machine->state();
     const keyspace::Watch watch{0, "absent", state.version, state.time};
@@ -341,6 +342,7 @@ class WatchOfAnAbsentKey : public Admitted {
       send({write});
       await_reply();
     }
+    if (!just_ahead.empty()) send({just_ahead});
     testing::Parsed parsed({{"SET", "other", "1"}}, true);
     parsed.request.watches = {&watch, 1};
     parsed.request.connection = ++tickets;
@@ -372,6 +374,21 @@ TEST_F(WatchOfAnAbsentKey, FailsHoweverItsKeyHasComeAndGone) {
 TEST_F(WatchOfAnAbsentKey, KnownFaultItFailsIfMoreAreRemovedThanItsNodeLists) {
   rig.machine->ground().cache.set_budget(8 * kMiB);
   EXPECT_KNOWN_FAULT(!holds_through({removals, removals}), "the table of removals cannot rule its key out");
+}
+
+TEST_F(WatchOfAnAbsentKey, KnownFaultOrIfHundredsAreRemovedOnItsWayToTheLog) {
+  bool holds = true;
+  for (int round = 0; round < 100 && holds; ++round) {
+    Words set_all{"MSET"};
+    Words erase_all{"DEL"};
+    for (int key = 0; key < 500; ++key) {
+      erase_all.push_back(fmt::format("{}:{}", round, key));
+      set_all.insert(set_all.end(), {erase_all.back(), "1"});
+    }
+    ASSERT_TRUE(holds_through({set_all, erase_all}));
+    holds = holds_through({set_all}, erase_all);
+  }
+  EXPECT_KNOWN_FAULT(!holds, "one of them shares its slot in the table of removals");
 }
 
 // A job that outlasts its deadline, and that the cache cannot keep from one try to the next.

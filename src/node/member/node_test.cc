@@ -342,6 +342,29 @@ TEST_F(ThreeNodes, OneGoesOnAnsweringWhereverInItsCatchUpItsDiskHangs) {
   EXPECT_TRUE(heals());
 }
 
+TEST_F(ThreeNodes, KnownFaultAReadBetweenWritesIsInDoubtIfAnotherClientHasMadeItHuge) {
+  for (int batch = 0; batch < 200; ++batch) {
+    ask(0, {"EVAL", "for i = 1, 100 do redis.call('SADD', 'next', ARGV[1] .. ':' .. i .. ('v'):rep(1000)) end", "0",
+            std::to_string(batch)});
+  }
+  ASSERT_EQ(ask(0, {"SET", "views", "0"}), "OK");
+  sim::Connection other(cluster, verdict, 0);
+  sim::Connection client(cluster, verdict, 0);
+  std::vector<sim::Answer> answers;
+  world.run_for(100ms);
+  for (sim::Member& replica : cluster.replicas()) replica.pause();
+  other.send({"RENAME", "next", "today"});
+  world.run_for(50ms);
+  for (const sim::Words& words : {sim::Words{"INCR", "views"}, {"SMEMBERS", "today"}, {"INCR", "views"}})
+    client.send(words, [&](const sim::Answer& answer) { answers.push_back(answer); });
+  world.run_for(50ms);
+  for (sim::Member& replica : cluster.replicas()) replica.resume();
+  ASSERT_TRUE(world.run_until([&] { return client.idle(); }, 60s));
+  ASSERT_TRUE(answers[0].is(resp::Type::kInteger) && answers[2].is(resp::Type::kInteger));
+  EXPECT_KNOWN_FAULT(answers[1].value.text.starts_with("INDOUBT"),
+                     "its reply has no room, and the write behind it cannot be called back");
+}
+
 // With no spool, so that the reply leaves as it is made. Its client stands still after the first bytes.
 class ThreeNodesAndAHugeReply : public ThreeNodes {
  protected:
@@ -513,6 +536,19 @@ TEST_F(TwoZones, OneThatReturnsBesideANewNeighbourHardlyWaitsForAHungDonorElsewh
 TEST_F(TwoZones, OneWhoseOnlyNeighbourHangsTurnsToAnotherZoneInTime) {
   cluster.node(1).machine.disk().hang(true);
   EXPECT_TRUE(returns_within(6s));
+}
+
+TEST_F(TwoZones, KnownFaultOneWhoseOnlyNeighbourCrawlsWaitsForIt) {
+  world.chaos().force("a small copy is shared", 1);
+  write_noise(8 * kMiB);
+  world.network().timing().window_bytes = 64 * kKiB;
+  sim::Member& member = cluster.node(0);
+  member.start();
+  ASSERT_TRUE(world.run_until([&] { return member.figure("snapshot_bytes_received") > 0; }, 5s));
+  world.network().set_delay("node1", "node0", {200ms, 200ms});
+  const bool is_late = !world.run_until([&] { return member.figure("snapshots_installed") == 1; }, 15s);
+  ASSERT_EQ(cluster.node(2).figure("snapshot_bytes_sent"), 0);
+  EXPECT_KNOWN_FAULT(is_late, "a donor of another zone is not asked while that one sends anything");
 }
 
 TEST_F(ThreeNodes, OneKeepsAFetchedCopyThoughTheEntriesBeforeItAreTrimmed) {

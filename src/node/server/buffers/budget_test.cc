@@ -565,6 +565,26 @@ TEST(Limits, KnownFaultAWriterThatNeverReadsKeepsItsShareOfTheSpool) {
   EXPECT_KNOWN_FAULT(is_refused(3), "the replies to its writes may not be thrown away");
 }
 
+TEST(Limits, KnownFaultAClientThatStopsReadingALongReplyIsClosed) {
+  testing::Front front(1, {.buffer_bytes = kBudgetBytes, .spool_bytes = 2 * kMiB});
+  front.world.network().timing().window_bytes = 64 * kKiB;
+  const Bytes large(kLargeBytes, 'v');
+  front.data({"SET", "big", large});
+  const auto all_get_it = [&](size_t count) {
+    std::vector<Client*> readers;
+    while (readers.size() < count) {
+      readers.emplace_back(&front.connect())->stop_reading();
+      readers.back()->send("GET big");
+    }
+    front.world.run_for(4s);
+    for (Client* reader : readers) reader->stop_reading(false);
+    front.world.run_for(4s);
+    return std::ranges::none_of(readers, [](Client* reader) { return reader->closed && reader->replies.empty(); });
+  };
+  ASSERT_TRUE(all_get_it(1));
+  EXPECT_KNOWN_FAULT(!all_get_it(6), "others need its memory, and the spool has no room for its reply");
+}
+
 TEST(Limits, ShortRepliesToWritersThatNeverReadDoNotAddUpPastTheBudget) {
   constexpr size_t kWriters = 30;
   testing::Front front(1, {.buffer_bytes = kBudgetBytes, .spool_bytes = 0});

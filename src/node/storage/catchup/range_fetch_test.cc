@@ -209,6 +209,22 @@ TEST_F(CatchUp, KnownFaultASmallCopyStaysWithADonorThatCrawls) {
   EXPECT_KNOWN_FAULT(!world.run_until([&] { return outcome.has_value(); }, 15s), "no other has shown its speed");
 }
 
+TEST_F(CatchUp, KnownFaultSoDoesADifferenceThatOnlyItCanGive) {
+  world.chaos().force("a small copy is shared", 1);
+  all_apply();
+  write(kKeys, 2, 1000);
+  donors_apply();
+  for (Peer* other : {&donors[1], &donors[2]}) other->driver->store().forget_before({other->applied, other->term});
+  log.emplace_back();
+  donors_apply();
+  start();
+  ASSERT_TRUE(run_until_received(1));
+  donors[0].machine.disk().timing().read = {2s, 2s};
+  const bool is_late = !world.run_until([&] { return outcome.has_value(); }, 15s);
+  ASSERT_EQ(donors[1].donor->bytes_sent() + donors[2].donor->bytes_sent(), 0);
+  EXPECT_KNOWN_FAULT(is_late, "the others are given no range, so they cannot show their speed");
+}
+
 TEST_F(CatchUp, WithNoDonorLeftItFails) {
   donors_apply();
   start();
