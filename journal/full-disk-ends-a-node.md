@@ -18,3 +18,6 @@ A lack of memory or of file descriptors in the store has the same error code, an
 
 **Tests.** `SmallDiskJoins.OneWhoseDiskIsSmallerThanTheDataStaysOutOfServiceUntilThereIsRoom`, which replaces a known fault, and `ANewOneWaitsForRoomToStartAndToCopyAPeer`.
 As real processes, one of three nodes had 24 MB for 50 MB of data. It ended within 2 s before the fix. After it, it stayed up for 20 s, and served by itself once the data had been flushed.
+
+**Two faults of this fix,** which a tester (a model) found on real processes. Each try fetched a copy that could not fit, and braked the healthy nodes' writes for it, for 4 s at 100 Mbit/s. A node on trial now brakes nobody, so under very heavy writes it may need a restart to get in. And it kept its subscribers, which heard nothing. It now closes them.
+The tests are `ItsTriesDoNotBrakeTheOthersWrites` and `OneThatWaitsForRoomClosesItsSubscribers`. Its tries still load the donors, and `status` does not name the disk.

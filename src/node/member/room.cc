@@ -49,7 +49,7 @@ void Node::fit_disk() {
   const std::shared_ptr<machine::Dump> dump = dump_.lock();
   if (copy_ && (copy_->donor().is_giving() || (dump && dump->holds_snapshot()) || long_reads_->holds_checkpoints())) {
     brake(usage->room_bytes, copy_->donor().chunks_sent() + (dump ? dump->steps() : 0) + long_reads_->frozen_steps());
-  } else if (!copy_ && usage && tail_) {
+  } else if (!copy_ && usage && tail_ && room_ == Room::kEnough) {  // a copy that may not fit is not worth a wait
     brake(tail_->room_bytes(), seeker_->chunks_received());
   } else {
     brake_.release();
@@ -71,6 +71,7 @@ void Node::on_disk_error(const Status& cause) {
 
 void Node::await_room() {
   long_reads_->give_up_checkpoints();
+  if (submitter_ != nullptr) submitter_->on_gap();  // its subscribers would hear nothing until a person comes
   next_trial_ = env_.loop.alarm([this] {
     disk_room_.measure_again([this] {
       if (on_left_) return;

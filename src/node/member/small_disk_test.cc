@@ -181,6 +181,34 @@ TEST_F(SmallDiskJoins, OneWhoseDiskIsSmallerThanTheDataStaysOutOfServiceUntilThe
   EXPECT_TRUE(world.run_until([&] { return cluster.healthy(); }, 15s));
 }
 
+TEST_F(SmallDiskJoins, OneThatWaitsForRoomClosesItsSubscribers) {
+  sim::Member& member = sim::add_node(cluster, 256 * kMiB);
+  ASSERT_TRUE(world.run_until([&] { return cluster.healthy(); }, 15s));
+  sim::Connection subscriber(cluster, verdict, cluster.nodes().size() - 1);
+  subscriber.may_be_closed = [] { return true; };
+  subscriber.send({"SUBSCRIBE", "news"});
+  member.machine.disk().set_capacity(kMiB);
+  for (int key = 0; key < 8; ++key) ask({"SET", std::to_string(key), testing::random_bytes(world.rng(), 256 * kKiB)});
+  EXPECT_TRUE(world.run_until([&] { return subscriber.closed(); }, 15s));
+}
+
+TEST_F(SmallDiskJoins, ItsTriesDoNotBrakeTheOthersWrites) {
+  for (int key = 0; key < 80; ++key) ask({"SET", std::to_string(key), testing::random_bytes(world.rng(), 256 * kKiB)});
+  ASSERT_TRUE(write_to_the_log(8 * kMiB));
+  sim::Member& member = sim::add_node(cluster, 256 * kMiB);
+  member.lose_disk(false);
+  member.node_options.room_for = [](View) { return 16 * kMiB; };
+  member.machine.disk().set_capacity(16 * kMiB);
+  member.machine.disk().timing().write = {20ms, 20ms};
+  member.start();
+  world.run_for(10s);
+  const uint64_t brakings = member.figure("write_brakings");
+  const uint64_t fetched = member.figure("snapshot_bytes_received");
+  ASSERT_TRUE(write_to_the_log(kMoreThanTheLogHolds));
+  ASSERT_GT(member.figure("snapshot_bytes_received"), fetched);
+  EXPECT_EQ(member.figure("write_brakings"), brakings);
+}
+
 TEST_F(SmallDiskJoins, ANewOneWaitsForRoomToStartAndToCopyAPeer) {
   ASSERT_TRUE(write_to_the_log(8 * kMiB));
   sim::Member& member = sim::add_node(cluster, 256 * kMiB);
