@@ -35,3 +35,5 @@ A late write to one key is now not sent at all, like a command that cannot be ru
 The tester also found that `ZREMRANGEBYLEX` was taken to set a deadline, as its name ends like `SETEX`, so the forecast was lost. `test_nor_when_it_cannot_wait_for_the_expired_keys_value` shows both.
 
 That test at first failed with Valkey as the source, where it resumed the import just after the expiry, which is the gap under "What stays". Both tests now wait half a second first.
+
+**A wrong forecast tore transactions.** A tester (a model) emptied a hash before its deadline, and filled it again later in a transaction. The import took the key for expired, and left that write to a fetch, so 98% of reads saw the rest of the transaction without it. No write of a transaction is left out now (`test_a_transaction_stays_whole_that_fills_a_key_which_once_had_a_deadline`).

@@ -291,6 +291,24 @@ def test_a_deadline_that_arrives_after_it_has_passed_loses_no_key(make_cluster, 
     assert cluster.client()("GET", "gold") == b"100"
 
 
+def test_a_transaction_stays_whole_that_fills_a_key_which_once_had_a_deadline(make_cluster, redis_server, tmp_path):
+    cluster, source = make_cluster(logs=1, nodes=1), redis_server.client()
+    with feed(cluster, tmp_path, "feed") as changes, start_following(redis_server, cluster, tmp_path) as importer:
+        await_output(changes, "printing")
+        await_output(importer, "following")
+        run(source, "MULTI; HSET cart shield 1; PEXPIRE cart 100; HDEL cart shield; EXEC; WAIT 1 500")
+        time.sleep(0.5)
+        importer.pause()
+        run(source, "MULTI; DECR gold; HSET cart sword 1; EXEC")
+        source("SET", "more than is held back", "x" * 300_000)
+        importer.resume()
+        cut_over(importer)
+        cluster.client()("SET", "end", 1)
+        await_output(changes, '"end"')
+    (purchase,) = [write for line in lines_of(changes) if "'gold'" in (write := str(line["commands"]))]
+    assert "'sword'" in purchase
+
+
 def test_a_sources_flush_is_one_write_also_with_a_name(make_cluster, redis_server, tmp_path):
     cluster, source = make_cluster(logs=1, nodes=1), redis_server.client()
     source("MSET", *range(6000))

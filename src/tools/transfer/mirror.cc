@@ -277,7 +277,9 @@ class Mirror {
       if (probed != emptying_.end()) probed->second.is_current = false;
     }
     // Should the hold end early, the key then stays missing, and shows nothing that was built on its absence.
-    if (!effect.blind && effect.keys.size() == 1 && effect.keys[0].written && has_expired(effect.keys[0]))
+    // The forecast can be wrong, so no transaction is torn for it.
+    if (!in_transaction_ && !effect.blind && effect.keys.size() == 1 && effect.keys[0].written &&
+        has_expired(effect.keys[0]))
       return hold(effect.keys[0]);
     if (!effect.blind) prepare(effect);
     if (name == "zremrangebylex") probe_scores(args[1]);
