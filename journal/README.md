@@ -624,6 +624,7 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [A large read starved beside writers that never read](large-read-starves-behind-the-spool.md)
 - [Why a node cannot always keep a library from sending a pipeline twice](no-end-of-a-pipeline-can-be-seen.md)
 - [A script behind a script took a waiter's element](script-behind-a-script-passes-a-waiter.md)
+- [One costly pipeline, or a bulk load, outruns a node at 0.7 of the speed](lone-pipeline-outruns-a-slower-node.md)
 
 ### Copies, disks and catching up
 
@@ -807,3 +808,5 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [A full standby has no room for a key that is sent again: still open](full-standby-has-no-room-to-stage.md)
 - [A following import kept an old value where the source had an empty hash](empty-hash-keeps-an-old-value.md)
 - [A node with a full disk joined again after its removal, and spun on its tail](full-node-ignores-its-removal.md)
+- [A lookup of a huge member in a large set killed every node](set-lookup-copies-a-huge-member.md)
+- [A node at 0.3 of the speed gets the others' costly writes refused](slow-node-gets-others-refused.md)

@@ -23,8 +23,7 @@ Keeping track in every import was weighed. That takes 15 to 30 bytes for each ke
 
 ## What the fix broke
 
-Another tester (a model) saw a named import's flush of 10,000 keys in part, since its deletions went in batches. They are now one transaction, also for a shard or with `--replace`, and hold up other writes as any large write does.
-With 300,000 keys that passed the cluster's limits, so it went in parts, with a warning. Release 0.5.0 passed such a flush on whole, but deleted others' keys, which is worse. `test_a_sources_flush_is_one_write_also_with_a_name` shows the fix, and `test_nor_a_flush_of_its_own_keys`, which is expected to fail, what stays.
+Another tester (a model) saw a named import's flush of 10,000 keys in part, since its deletions go in batches, as they do for a shard or with `--replace`. Release 0.5.0 passed such a flush on whole, but deleted others' keys, which is worse.
 
-**What a whole flush costs.** A tester of that change (a model) flushed 300,000 keys of 1 KB under `--replace`, on a busy machine. It took 13.7 s in place of 2.5, and another client waited up to 1.6 s and got `TRYAGAIN` twice. It came in parts all the same, since it passed the cluster's limits.
-Parting every flush from 20,000 keys on would spare that, but readers would then see parts of flushes that the cluster can take whole. We kept the right answer.
+We made the deletions one transaction, and a third tester (a model) found that worse. A flush of 300,000 keys took 13.7 s in place of 2.5, held up another client for 1.6 s, and came in parts all the same. One of 20,000 cold keys on a slow disk got `TRYAGAIN` until the import ended, in three runs of three.
+So that was undone. `test_a_sources_flush_is_one_write_also_with_a_name` is expected to fail.

@@ -309,21 +309,6 @@ def test_a_transaction_stays_whole_that_fills_a_key_which_once_had_a_deadline(ma
     assert "'sword'" in purchase
 
 
-def test_a_sources_flush_is_one_write_also_with_a_name(make_cluster, redis_server, tmp_path):
-    cluster, source = make_cluster(logs=1, nodes=1), redis_server.client()
-    source("MSET", *range(6000))
-    with start_following(redis_server, cluster, tmp_path, "--name", "shop") as importer:
-        await_output(importer, "following")
-        with feed(cluster, tmp_path, "feed") as changes:
-            await_output(changes, "printing")
-            source("FLUSHALL")
-            cut_over(importer)
-            cluster.client()("SET", "end", 1)
-            await_output(changes, '"end"')
-    assert len([line for line in lines_of(changes) if not line.get("more")]) == 2
-    assert cluster.client()("DBSIZE") == 1
-
-
 def test_a_name_is_emptied_that_only_the_source_could_rename(redis_server, client, following):
     source = redis_server.client()
     run(client, "SADD foreign 1")

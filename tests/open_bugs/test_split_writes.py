@@ -164,3 +164,20 @@ def test_nor_a_value_if_its_key_expires_just_before_the_write_arrives(make_clust
         await_output(changes, '"101"')
         values = [[c[3] for c in line["commands"] if c[1:3] == ["SET", "gold"]][-1:] for line in lines_of(changes)]
     expect(["1"] not in values, values)
+
+
+@open_bug("An import that shares its cluster applies a flush as batches of deletions", steady=True)
+def test_a_sources_flush_is_one_write_also_with_a_name(make_cluster, redis_server, tmp_path):
+    cluster, source = make_cluster(logs=1, nodes=1), redis_server.client()
+    source("MSET", *range(6000))
+    with start_following(redis_server, cluster, tmp_path, "--name", "shop") as importer:
+        await_output(importer, "following")
+        with feed(cluster, tmp_path, "feed") as changes:
+            await_output(changes, "printing")
+            source("FLUSHALL")
+            cut_over(importer)
+            cluster.client()("SET", "end", 1)
+            await_output(changes, '"end"')
+    assert cluster.client()("DBSIZE") == 1
+    writes = [line for line in lines_of(changes) if not line.get("more")]
+    expect(len(writes) == 2, f"{len(writes) - 1} writes")

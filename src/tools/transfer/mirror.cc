@@ -390,14 +390,12 @@ class Mirror {
 
   void flush(int first, int end, resp::Args args) {
     note_touching_all();
-    uploader_.begin_whole();
     if (!keys_.shared()) uploader_.add(first, args);
     for (int database = first; database < end; ++database) {
       if (keys_.shared()) uploader_.delete_keys(database, [&](View key) { return keys_.holds(database, key); });
       keys_.clear(database);
       left_out_[database].clear();
     }
-    if (!in_transaction_) uploader_.end_whole();
   }
 
   void swap_databases(resp::Args args) {
