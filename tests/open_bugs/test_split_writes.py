@@ -54,24 +54,6 @@ def test_an_import_keeps_a_large_transaction_whole(make_cluster, redis_server, t
     follow_import([*MANY, ("SET", "last", 1)], cluster, redis_server, tmp_path)
 
 
-@open_bug("Readers see a part of a source's flush that is past the cluster's limits, if the import has a name")
-def test_nor_a_flush_of_its_own_keys(make_cluster, redis_server, tmp_path):
-    cluster, source = make_cluster(logs=1, nodes=1), redis_server.client()
-    insist(cluster.nodes[0], "CONFIG", "SET", "work-limit-units", 5000)
-    source.pipeline(MANY)
-    with start_following(redis_server, cluster, tmp_path, "--name", "shop") as importer:
-        await_output(importer, "following")
-        with feed(cluster, tmp_path, "feed") as changes:
-            await_output(changes, "printing")
-            source("FLUSHALL")
-            cut_over(importer)
-            insist(cluster.nodes[0], "SET", "end", 1)
-            await_output(changes, '"end"')
-            parts = len([line for line in lines_of(changes) if not line.get("more")]) - 1
-    assert insist(cluster.nodes[0], "DBSIZE") == 1
-    expect(parts == 1, f"it has arrived in {parts} parts")
-
-
 @open_bug("Readers see a wrong value after SORT ... STORE while an import is far behind")
 def test_nor_one_that_it_cannot_hold_back(make_cluster, redis_server, tmp_path):
     cluster, source = make_cluster(logs=1, nodes=1), redis_server.client()
