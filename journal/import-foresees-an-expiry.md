@@ -37,3 +37,4 @@ The tester also found that `ZREMRANGEBYLEX` was taken to set a deadline, as its 
 That test at first failed with Valkey as the source, where it resumed the import just after the expiry, which is the gap under "What stays". Both tests now wait half a second first.
 
 **A wrong forecast tore transactions.** A tester (a model) emptied a hash before its deadline, and filled it again later in a transaction. The import took the key for expired, and left that write to a fetch, so 98% of reads saw the rest of the transaction without it. No write of a transaction is left out now (`test_a_transaction_stays_whole_that_fills_a_key_which_once_had_a_deadline`).
+So such a write can again show a wrong value if the hold ends early, as 41 of 1,089 did under steady late writes (`test_nor_what_a_transaction_builds_on_an_expired_key`, expected to fail).

@@ -1,5 +1,7 @@
 """Exports and imports pass each transaction on as one write. The receiver's change feed shows what its writes were."""
 
+import time
+
 import pytest
 
 from exporting import await_output, exporter, feed, finish, lines_of
@@ -163,3 +165,22 @@ def test_a_sources_flush_is_one_write_also_with_a_name(make_cluster, redis_serve
     assert cluster.client()("DBSIZE") == 1
     writes = [line for line in lines_of(changes) if not line.get("more")]
     expect(len(writes) == 2, f"{len(writes) - 1} writes")
+
+
+@open_bug("Readers see a wrong value if a transaction writes to an expired key, and an import cannot hold it back")
+def test_nor_what_a_transaction_builds_on_an_expired_key(make_cluster, redis_server, tmp_path):
+    cluster, source = make_cluster(logs=1, nodes=1), redis_server.client()
+    with feed(cluster, tmp_path, "feed") as changes, start_following(redis_server, cluster, tmp_path) as importer:
+        await_output(changes, "printing")
+        await_output(importer, "following")
+        source.pipeline([("SET", "gold", 100, "PX", 2000), ("WAIT", 1, 500)])
+        importer.pause()
+        assert source.pipeline([("MULTI",), ("INCR", "gold"), ("PERSIST", "gold"), ("EXEC",)])[-1] == [101, 1]
+        source("SET", "more than is held back", "x" * 300_000)
+        wait_until(lambda: not insist(cluster.nodes[0], "EXISTS", "gold"))
+        time.sleep(0.5)  # so that the import knows of the expiry
+        importer.resume()
+        cut_over(importer)
+        await_output(changes, '"101"')
+        values = [[c[3] for c in line["commands"] if c[1:3] == ["SET", "gold"]][-1:] for line in lines_of(changes)]
+    expect(["1"] not in values, values)
