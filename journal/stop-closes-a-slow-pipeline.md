@@ -23,3 +23,4 @@ Found by: an engineer (a model), by reading. A simulated test showed it.
 **Cost.** A slow pipeline delays a stop by up to 8 s. A client that sends a pipeline about once a second leaves a cut-off node some seconds later.
 
 **What is left.** Packets that end with whole commands are the same bytes as a shared connection, which has to leave a node that stops or is cut off. Two tests of that are expected to fail, and [no rule can tell them apart](no-end-of-a-pipeline-can-be-seen.md). The node now [serves what it waits for](stop-refuses-a-client-that-fills-its-link.md).
+Four more tests, `Stop.KnownFaultItClosesASlowPipelineThatPausesBetweenTwoCommands` and those after it, show a close after a pause, after 8 s, and on a fast link.

@@ -349,6 +349,50 @@ TEST_F(Stop, DoesNotCloseAPipelineWhosePacketsAllEndWithACommand) {
   EXPECT_KNOWN_FAULT(client_.closed, "a node that stops takes these for separate requests");
 }
 
+TEST_F(Stop, KnownFaultItClosesASlowPipelineThatPausesBetweenTwoCommands) {
+  send_for(100ms, slow_link());
+  stop();
+  send_for(1s, slow_link());
+  ASSERT_FALSE(client_.closed);
+  front_.world.run_for(60ms);
+  EXPECT_KNOWN_FAULT(client_.closed, "that looks like its end");
+}
+
+TEST_F(Stop, KnownFaultOrThatPausesForLongInTheMiddleOfOne) {
+  const std::vector<Bytes> packets = slow_link();
+  const auto outlasts = [&](Duration pause) {
+    send_for(1ms, {packets.begin(), packets.end() - 1});
+    front_.world.run_for(pause);
+    send_for(1ms, {packets.back()});
+    return !client_.closed;
+  };
+  send_for(100ms, packets);
+  stop();
+  ASSERT_TRUE(outlasts(200ms));
+  EXPECT_KNOWN_FAULT(!outlasts(300ms), "its link no longer looks slow");
+}
+
+TEST_F(Stop, KnownFaultOrThatLastsForEightSeconds) {
+  send_for(100ms, slow_link());
+  stop();
+  send_for(7s, slow_link());
+  ASSERT_FALSE(client_.closed);
+  send_for(2s, slow_link());
+  EXPECT_KNOWN_FAULT(client_.closed, "a stop has to end");
+}
+
+TEST_F(Stop, KnownFaultOrOneOnAFastLink) {
+  const Bytes pipeline = increments(1000);
+  for (size_t start = 0; start < pipeline.size() && !client_.closed; start += 50) {
+    if (start == 1000) stop();
+    client_.send_raw(View(pipeline).substr(start, 50));
+    front_.world.run_for(300us);
+  }
+  ASSERT_FALSE(client_.replies.empty());
+  EXPECT_KNOWN_FAULT(client_.closed && client_.replies.size() < 1000,
+                     "only packets that are a millisecond apart are evidence of a pipeline");
+}
+
 TEST_F(LostLog, DoesNotCloseAPipelineWithAPacketForEachCommandInALongOutage) {
   send_for(100ms, {kIncrement});
   set_cut_off(true);
