@@ -132,3 +132,32 @@ It covers the tests that the first review put back (28aa7219), and every removed
 | `small_disk_test.cc`: a disk that is smaller than the data | A known fault became an ordinary test, with the same disk and writes |
 | `chart/__main__.py`, `chart/pods.py` | The chart has no hook now, so a pod's own exit status is checked in its place. Clients write while it scales down |
 | `open_bugs/test_split_writes.py`, `open_bugs/test_followers.py` | New tests, and imports for them |
+
+## A third reading
+
+By: a third review (a model), which wrote none of the changes. It only read them, and ran none of these tests.
+
+It covers every removed or altered line from c79f91bf to 4f967e9d, where `dev/` has none, the second review's restorations (f16f53a7, d02f7264), and three earlier changes.
+
+### Weaker
+
+| Test | Verdict |
+| --- | --- |
+| `test_an_import_shows_no_value_that_the_source_never_had` in `test_following.py` | **Its timing was eased.** It waits 0.5 s after the expiry, since its sibling failed without that. The gap that this avoids is a real fault of a few milliseconds, so a forecast that came up to 0.5 s late would now pass. `test_nor_a_value_if_its_key_expires_just_before_the_write_arrives` shows the gap, as an expected failure outside CI. The assertion is unchanged |
+| `SlowCores.KnownFaultOneAtHalfTheSpeedIsNotAlways` in `slow_cores_test.cc` | It has the first form's speed, load, seed and 8 s. But it is skipped for any error, lost lease or answer of over 2 s, and passes without them, so **it guards nothing**. The ordinary test has 0.7 of the speed and 6 s, with the same checks |
+| `test_a_sources_flush_is_one_write_also_with_a_name`, from `test_following.py` to `open_bugs/test_split_writes.py` | An expected failure now, since its fix was undone. The story and bound are the same, and CI still runs it. `test_nor_a_flush_of_its_own_keys` is gone: it showed the same batches under a lower work limit |
+| `Locator.SoDoesOneThatStops` in `locator_test.cc` | A known fault now, since its fix was undone. It has lost the case of a sentinel on the stopping node. Two new tests check that such a node answers |
+| `AScriptBehindAScriptThatPushes...` in `waiters_test.cc` | A known fault again, line for line, since its fix was undone. The pushes by a transaction and by a blocking move are known issues that now have no test |
+| `NorIsItChargedForCopiesThatAreNotMade` in `uncharged_memory_test.cc` | It no longer demands that a huge `SISMEMBER` runs, since [that is charged again](set-lookup-copies-a-huge-member.md). It has four more commands, and a new test bounds the memory of that one |
+
+### As strict, or stricter
+
+| Test | Why |
+| --- | --- |
+| `SmallDiskJoins.ANewOneWaitsForRoom...` in `small_disk_test.cc` | Its disk went from 1 MiB to 128 KiB when it first failed. The test was wrong: its 8 MiB of log overwrite one key of 256 KiB, so the data fitted, and the node was right to serve. A smaller disk is the harder case. It does not check that a copy was begun, which `ItsTriesDoNotBrakeTheOthersWrites` does |
+| `chart/__main__.py`, `chart/pods.py` | Every pod must now exit with 0, and takes its processes with it. The earlier steps still demand three zones, and a new one two. The new writers fail at `INDOUBT`, but take `LOADING` for a close |
+| `test_log.py`, `test_upgrade.py`, `test_heavy_work.py`, `unsteady/test_costly_work.py`, `test_import_limits.py`, and the assertion in `test_following.py` | The second review's restorations only tighten |
+| `admission_test.cc`; the helpers in `slow_cores_test.cc` | Moved into helpers, with the same loads, seeds and bounds |
+| `digests_test.cc` | The same node, keys, disk and expected error, in a fixture. It must now end within 60 s, and its writer may connect again |
+| `importing.py`, `test_import_claims.py`, `open_bugs/test_regions.py` | Helpers were moved. The distance is still 0.15 s, unless a test asks for another |
+| `node_test.cc`, `small_disk_test.cc`, `budget_test.cc`, `pipeline_test.cc`, `refusals_test.cc`, `range_fetch_test.cc`, `open_bugs/test_shard_files.py` | Only additions |
