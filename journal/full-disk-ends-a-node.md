@@ -21,3 +21,6 @@ As real processes, one of three nodes had 24 MB for 50 MB of data. It ended with
 
 **Two faults of this fix,** which a tester (a model) found on real processes. Each try fetched a copy that could not fit, and braked the healthy nodes' writes for it, for 4 s at 100 Mbit/s. A node on trial now brakes nobody, so under very heavy writes it may need a restart to get in. And it kept its subscribers, which heard nothing. It now closes them.
 The tests are `ItsTriesDoNotBrakeTheOthersWrites` and `OneThatWaitsForRoomClosesItsSubscribers`. Its tries still load the donors, and `status` does not name the disk.
+
+**A third is open, with no test.** With one replica down, another's restart beside such a node left the log without a leader, in three runs of three. With that node killed, service was back within a second.
+By the tester's reading, each try takes a seat and leaves it without a farewell, so the node is never silent for long enough to be dropped, and the log waits for a start that nobody can speak for.
