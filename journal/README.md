@@ -804,9 +804,8 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [A write waits behind a range read that follows a pop: still open](write-waits-behind-a-range-read.md)
 - [Writes are in doubt behind a heavy write's first attempt](writes-behind-a-slow-first-attempt.md)
 - [`XADD` held five copies of a large entry](xadd-copies-its-entry-five-times.md)
-- [A full disk ended its node, again at each start](full-disk-ends-a-node.md)
+- [A full disk ends its node, and waiting for room was worse](full-disk-ends-a-node.md)
 - [A full standby has no room for a key that is sent again: still open](full-standby-has-no-room-to-stage.md)
 - [A following import kept an old value where the source had an empty hash](empty-hash-keeps-an-old-value.md)
-- [A node with a full disk joined again after its removal, and spun on its tail](full-node-ignores-its-removal.md)
 - [A lookup of a huge member in a large set killed every node](set-lookup-copies-a-huge-member.md)
 - [A node at 0.3 of the speed gets the others' costly writes refused](slow-node-gets-others-refused.md)

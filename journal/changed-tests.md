@@ -154,7 +154,6 @@ It covers every removed or altered line from c79f91bf to 4f967e9d, where `dev/` 
 
 | Test | Why |
 | --- | --- |
-| `SmallDiskJoins.ANewOneWaitsForRoom...` in `small_disk_test.cc` | Its disk went from 1 MiB to 128 KiB when it first failed. The test was wrong: its 8 MiB of log overwrite one key of 256 KiB, so the data fitted, and the node was right to serve. A smaller disk is the harder case. It does not check that a copy was begun, which `ItsTriesDoNotBrakeTheOthersWrites` does |
 | `chart/__main__.py`, `chart/pods.py` | Every pod must now exit with 0, and takes its processes with it. The earlier steps still demand three zones, and a new one two. The new writers fail at `INDOUBT`, but take `LOADING` for a close |
 | `test_log.py`, `test_upgrade.py`, `test_heavy_work.py`, `unsteady/test_costly_work.py`, `test_import_limits.py`, and the assertion in `test_following.py` | The second review's restorations only tighten |
 | `admission_test.cc`; the helpers in `slow_cores_test.cc` | Moved into helpers, with the same loads, seeds and bounds |

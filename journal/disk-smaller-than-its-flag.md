@@ -10,10 +10,6 @@ Found by: a search for [faults of a node's disk](failing-disks-under-a-node.md) 
 
 **Not taken.** Telling the cluster of the smaller disk, which would refuse the data that does not fit. One node that started while something else had filled its disk would then give every client `OOM`, and an upgrade could do that to a cluster that works.
 
-**What stays.** The cluster can take more data than such a disk holds. Its node then [waits for room](full-disk-ends-a-node.md).
+**What stays.** The cluster can take more data than such a disk holds. A disk that fills later ends its node once.
 
-**Still open, with no test and no fix tried.** A tester (a model) killed a node for 8 s that had served 135 MB on a disk of 200. It ran out of space as it replayed the log, from 105 MB of data up, or just after a fetch, with 135.
-In one run each with the wait for room, it did not serve in 30 s with 115 MB, and went in and out of service with 135.
-By reading, `DiskRoom::disregard` is called at the first sign of a full store, and lasts until the disk is really full. One might measure again after a fetch, and disregard the room only if the live data does not fit.
-
-**Test.** `SmallDiskJoins.OneWhoseDiskIsSmallerThanItSaysKeepsWithinThatWhileItsDataFits`, seen to fail.
+**Tests.** `SmallDiskJoins.OneWhoseDiskIsSmallerThanItSaysKeepsWithinThatWhileItsDataFits`, seen to fail, and `KnownFaultOneWhoseDiskIsSmallerThanTheDataEndsAtEachStart`.

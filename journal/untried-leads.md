@@ -30,13 +30,12 @@ A lead comes from reading the code unless it says *seen*. Those marked *0.5.0* w
 - No test pins behaviour 4's erasure of abandoned parts at another request's first part.
 - Very slow replica disks, which may pass for hung.
 - A node that has missed another's join drops that one's findings, so its audit can stay at one vote against one, and the nodes that see it outvoted do nothing. That came with [a copy that was taken back](given-up-copy-is-taken-back.md), which is fixed, but other forks may hide so too.
-- A node that has room again brakes nobody until it serves, so under very heavy writes it may not get in without a restart.
 - *Seen:* a long read goes on after its client has closed. Meanwhile the same read with a write behind it got `TRYAGAIN` in 11 tries of 14.
 - *Seen:* clients that do not read cut a bystander's writes to a third, probably by holding spared snapshots. A cold node that sent chains of scripts beside a hot one gave many `LOADING`s, on overloaded cores.
 - *Seen:* four gaps in service of 2.0 to 2.4 s, where disk faults overlapped cuts.
 - A node that is killed for memory names no operation to `--skip`. The test of uncharged memory leaves out scans of keys, the server's own commands and Lua's libraries.
 
-**Not tried** on the fixes: failed syncs on a real disk, kills in the size check, a full disk under the files `node` and `unchecked`, scans on snapshots, and `ONCE` with its share full.
+**Not tried** on the fixes: failed syncs on a real disk, kills in the size check, scans on snapshots, and `ONCE` with its share full.
 
 **Held:** 17 jobs with their work limits bisected beside 0.5.0 and 0.4.0. 142 trials of damage, old directories and kills in mid-copy. Following backups through lost replicas and upgrades. 9,483 writes with heavy jobs under 25 faults. On 0.5.0, 31,800 reads beside scripts that overflow to disk, and 41 odd Lua scripts. 1,640 operations with their work limits bisected, and 790,000 random commands with 62 fetches, beside 0.5.0 and 0.4.0. 11 faults of overflow files.
 

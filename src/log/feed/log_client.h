@@ -102,7 +102,7 @@ struct ClientOptions {
   uint64_t directory_id = 0;           // equal only for processes that cannot run at the same time
   ClusterId restored_as = 0;           // in place of `cluster`, for a restored copy that no node has used (lineage.h)
   std::shared_ptr<Origin> origin;      // of the node's directory. May be null
-  bool rejoins = false;                // this process was a member, and nobody has started it anew
+  bool rejoins = false;                // this process was expelled, and nobody has started it anew
 };
 
 std::unique_ptr<LogClient> make_log_client(io::Env& env, wire::Endpoint& endpoint, ClientOptions options,

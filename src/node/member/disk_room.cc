@@ -33,18 +33,6 @@ void DiskRoom::measure(const Bytes& store_directory) {
   next_look_->after(kBetweenLooks);
 }
 
-void DiskRoom::measure_again(Task done) {
-  if (!options_.room_for) return done();
-  if (!worker_) worker_ = loop_.worker("disk-room", io::Urgency::kBackground);
-  auto found = std::make_shared<uint64_t>();
-  worker_->run([this, found] { *found = look().value_or(options_.self.disk_bytes); },
-               [this, found, done = std::move(done)]() mutable {
-                 bytes_ = *found;
-                 if (is_short()) next_look_->after(kBetweenLooks);
-                 done();
-               });
-}
-
 void DiskRoom::look_again() {
   auto found = std::make_shared<uint64_t>();
   worker_->run([this, found] { *found = look().value_or(0); },

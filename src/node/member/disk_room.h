@@ -14,7 +14,6 @@ class DiskRoom {
   DiskRoom(io::Loop& loop, const Options& options);
 
   void measure(const Bytes& store_directory);  // at the start. It blocks. Later it looks only for more room
-  void measure_again(Task done);               // once the disk has been full
   uint64_t bytes() const { return bytes_; }
   bool is_short() const { return bytes_ < options_.self.disk_bytes; }
   void disregard() { bytes_ = options_.self.disk_bytes; }  // since the data needs more, and the disk may yet give it

@@ -15,11 +15,11 @@ class FileJobs {
   using Opened = Result<std::unique_ptr<store::Store>>;
 
   // `on_halt` is called if a store cannot write. It must see to it that the store is retired in that turn.
-  FileJobs(io::Env& env, Callback<void(const Status&)> on_halt)
+  FileJobs(io::Env& env, Task on_halt)
       : env_(env), on_halt_(std::move(on_halt)), worker_(env.loop.worker("file-jobs", io::Urgency::kPrompt)) {}
 
   std::shared_ptr<Gate> make_gate() {
-    return std::make_shared<Gate>(env_, [this](const Status& cause) { on_halt_(cause); });
+    return std::make_shared<Gate>(env_, [this] { on_halt_(); });
   }
   // Shuts the gate, and destroys `user`, which is built on it, once that takes no wait.
   void retire(std::shared_ptr<Gate> gate, std::shared_ptr<void> user);
@@ -41,7 +41,7 @@ class FileJobs {
   void start_waiting();
 
   io::Env& env_;
-  Callback<void(const Status&)> on_halt_;
+  Task on_halt_;
   uint64_t round_ = 0;
   std::list<Retired> retired_;
   std::deque<Task> waiting_;

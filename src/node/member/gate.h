@@ -9,15 +9,14 @@
 #include <set>
 
 #include "common/io/env.h"
-#include "node/storage/store/halting_loop.h"
 
 namespace lockstep::node {
 
 // It must outlive all that is built on it.
-class Gate final : private store::HaltingLoop, private io::Disk {
+class Gate final : private io::Loop, private io::Disk {
  public:
   // What is built on it cannot stop the loop, which may owe replies. `on_halt` is called instead.
-  Gate(io::Env& outer, Callback<void(const Status&)> on_halt)
+  Gate(io::Env& outer, Task on_halt)
       : outer_(outer), env_{*this, outer.network, *this, outer.chaos}, on_halt_(std::move(on_halt)) {}
 
   io::Env& env() { return env_; }
@@ -35,8 +34,7 @@ class Gate final : private store::HaltingLoop, private io::Disk {
   std::unique_ptr<io::Alarm> alarm(Task task) override;
   std::unique_ptr<io::Worker> worker(View name, io::Urgency urgency) override;
   void post(Task task) override { outer_.loop.post(std::move(task)); }
-  void stop(int /*status*/) override { halt(failure("it has stopped")); }
-  void halt(const Status& cause) override { on_halt_(cause); }
+  void stop(int /*status*/) override { on_halt_(); }
 
   Result<std::unique_ptr<io::File>> open(View path, io::Access access) override {
     return outer_.disk.open(path, access);
@@ -57,7 +55,7 @@ class Gate final : private store::HaltingLoop, private io::Disk {
 
   io::Env& outer_;
   io::Env env_;
-  Callback<void(const Status&)> on_halt_;
+  Task on_halt_;
   std::atomic<bool> shut_ = false;
   size_t under_way_ = 0;  // jobs and reads
   std::set<Worker*> workers_;

@@ -67,9 +67,7 @@ Status Node::start() {
   disk_room_.measure(store_options().directory);
   if (!recovery_.is_damaged()) {
     const auto gate = file_jobs_.make_gate();
-    const Status adopted = adopt_copy(gate, store::open(gate->env(), store_options()));
-    if (!absl::IsResourceExhausted(adopted)) RETURN_IF_ERROR(adopted);
-    if (!adopted.ok()) on_disk_error(adopted);
+    RETURN_IF_ERROR(adopt_copy(gate, store::open(gate->env(), store_options())));
   }
   endpoint_.serve(wire::Service::kSnapshot, [this](std::unique_ptr<wire::Link> link) {
     if (outbox_if_current() == nullptr || disputed()) return;
@@ -84,7 +82,7 @@ Status Node::start() {
     log::tell_room(std::move(link), {machine.cache().stored_bytes(), machine.applier().capacity_bytes()});
   });
   slowdown_requester_.begin(env_.loop.now());
-  if (room_ == Room::kEnough) join();
+  join();
   tick();
   return {};
 }
@@ -112,7 +110,7 @@ void Node::finish_stopping() {
 
 void Node::work_on_files(Callback<Status()> job, Task done) {
   file_jobs_.run(std::move(job), [this, done = std::move(done)](const Status& status) mutable {
-    status.ok() ? done() : on_disk_error(status);
+    status.ok() ? done() : on_fatal_(status);
   });
 }
 
@@ -120,7 +118,7 @@ void Node::open_copy(Task done) {
   const auto gate = file_jobs_.make_gate();
   file_jobs_.open_store(gate, store_options(), [this, gate, done = std::move(done)](FileJobs::Opened store) mutable {
     const Status adopted = adopt_copy(gate, std::move(store));
-    if (!adopted.ok()) return on_disk_error(adopted);
+    if (!adopted.ok()) return on_fatal_(adopted);
     // Also when it joins again, which may cut short the installing of a fetched copy.
     if (copy_ && submitter_ != nullptr && copy_->machine().state().version > observed_) submitter_->on_gap();
     done();
@@ -171,7 +169,7 @@ void Node::join() {
                               .memory_bytes = options_.memory_bytes,
                               .directory_id = options_.directory_id,
                               .origin = origin_,
-                              .rejoins = has_joined_ || expelled_at_.has_value()};
+                              .rejoins = expelled_at_.has_value()};
   if (usable()) options.bookmark = copy_->machine().state().roster.bookmark();
   const bool as_restored = usable() && applied() > 0 && options.bookmark.stamp.position == 0;
   if (as_restored) options.restored_as = std::exchange(options.cluster, 0);
@@ -183,7 +181,6 @@ void Node::join() {
 void Node::on_joined(ClusterId cluster, feed::Incarnation incarnation) {
   log_info("joined cluster {:016x} at position {}, with a copy as of position {}", cluster, incarnation, applied());
   has_restarted_ = cluster_ != 0;
-  has_joined_ = true;
   if (std::exchange(cluster_, cluster) != cluster) recovery_.save();
   endpoint_.set_cluster(cluster);
   incarnation_ = incarnation;
@@ -237,10 +234,6 @@ void Node::rejoin() {
   log_.reset();
   barriers_before_ = last_barrier_;
   if (on_left_) return on_left_();
-  room_ == Room::kAwaited ? await_room() : open_and_join();
-}
-
-void Node::open_and_join() {
   recovery_.is_damaged() ? join() : open_copy([this] { join(); });
 }
 
@@ -384,8 +377,7 @@ void Node::announce() {
   review_probation();
   const Position checkpointed = usable() ? copy_->machine().checkpointed() : 0;
   lease_.set_withheld(!log_ || !log_->may_serve_with(checkpointed) || !usable() || !copy_->is_introduced() ||
-                      disputed() || recovery_.is_chosen() || recovery_.awaits_chosen_copy() || probation_.is_on() ||
-                      room_ != Room::kEnough);
+                      disputed() || recovery_.is_chosen() || recovery_.awaits_chosen_copy() || probation_.is_on());
   share_copy();
   const feed::NodeState current = state();
   if (log_) {
@@ -416,7 +408,6 @@ void Node::tick() {
   update_unchecked_file();
   origin_->repeat_failed_writes();
   go_past_skip();
-  prove_room();
   if (!recovery_.gives_up_replay()) watch_replay();
   count_other_copies();
   if (usable()) copy_->machine().write_if_due();
@@ -434,7 +425,7 @@ void Node::ask_for_slowdown() {
   // A return may bring a lease for a moment, and so probation, before the node has closed in. It then goes on asking.
   if (!probation_.is_on() && (!copy_ || !lease_.hears_log(now))) slowdown_requester_.begin(now);
   const uint64_t steps = copy_ ? copy_->machine().state().version : seeker_ ? seeker_->chunks_received() : 0;
-  if (!slowdown_requester_.asks(now, steps) || !outbox_ || disputed() || room_ != Room::kEnough) return;
+  if (!slowdown_requester_.asks(now, steps) || !outbox_ || disputed()) return;
   ++counters_.slowdown_requests;
   outbox_->add_signal(machine::Kind::kStrain, SlowdownRequester::kRequest);
 }

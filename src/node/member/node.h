@@ -169,7 +169,6 @@ class Node final : public machine::Backend,
   void abandon_dump(View cause);
   void finish_stopping();
   void work_on_files(Callback<Status()> job, Task done);
-  void open_and_join();
   void join();
   void pace_entries();
   void apply(feed::Entry entry);
@@ -194,10 +193,6 @@ class Node final : public machine::Backend,
   // In room.cc.
   uint64_t tail_bytes_max() const;
   void fit_disk();
-  void on_halt(const Status& cause);  // of the store
-  void on_disk_error(const Status& cause);
-  void await_room();
-  void prove_room();
   void seek_later_state();
   Status check_size_for(View checkpoint);
   bool fits_beside_own_copy(View checkpoint) const;
@@ -234,14 +229,13 @@ class Node final : public machine::Backend,
   std::optional<Instant> expelled_at_;
   feed::Incarnation incarnation_ = 0;  // 0 until joined
   bool has_restarted_ = false;
-  bool has_joined_ = false;  // ever, in this process
   Instant late_write_at_ = Instant::min();
   std::unique_ptr<feed::LogClient> log_;
   std::optional<machine::Outbox> outbox_;
   Skipper skipper_{options_};  // before `copy_`, which refers to it
   const std::shared_ptr<store::Loans> loans_;
   const std::shared_ptr<machine::LongReads> long_reads_ = std::make_shared<machine::LongReads>(env_);
-  FileJobs file_jobs_{env_, [this](const Status& cause) { on_halt(cause); }};
+  FileJobs file_jobs_{env_, [this] { on_fatal_(failure("the store cannot write to its disk")); }};
   std::unique_ptr<Copy> copy_;
   HotKeys hot_keys_{env_, options_};  // after `copy_`, whose cache it uses
   std::weak_ptr<machine::Dump> dump_;
@@ -290,11 +284,6 @@ class Node final : public machine::Backend,
   size_t bytes_since_disk_fit_ = 0;
   uint64_t disk_in_use_ = 0;
   DiskRoom disk_room_{env_.loop, options_};
-  // After its disk has been full, a node leaves the log for a while, and then serves only once a checkpoint has fitted.
-  enum class Room : uint8_t { kEnough, kAwaited, kOnTrial };
-  Room room_ = Room::kEnough;
-  bool owes_identity_ = false;  // which could not be saved
-  std::unique_ptr<io::Alarm> next_trial_;
 
   struct Counters {  // for INFO
     uint64_t leases_lost = 0;

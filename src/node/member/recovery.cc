@@ -47,7 +47,6 @@ void Recovery::on_left() {
   stepper_->cancel();
   phase_ = Phase::kJoining;
   joined_at_ = 0;
-  attempt_.has_emptied_store = false;  // the disk may have more room by the next try
 }
 
 void Recovery::on_barrier(Position log_end) {

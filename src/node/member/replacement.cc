@@ -13,8 +13,7 @@ void Node::save_identity() {
   file_jobs_.run_at_once([&disk = env_.disk, written, identity,
                           directory = options_.directory] { *written = identity.write(disk, directory); },
                          [this, written, health = identity.health] {
-                           owes_identity_ = !written->ok();
-                           if (owes_identity_) return on_disk_error(*written);
+                           if (!written->ok()) return on_fatal_(*written);
                            saved_health_ = health;
                            announce();
                          });
@@ -151,7 +150,6 @@ void Node::apply_tail() {
 
 void Node::drain_tail() {
   if (tail_ && !tail_->status().ok() && recovery_.phase() != Recovery::Phase::kInstalling) {
-    if (!copy_ && absl::IsResourceExhausted(tail_->status())) return on_disk_error(tail_->status());
     log_warning("could not keep the log's tail: {}", message_of(tail_->status()));
     return recovery_.read_log_again();
   }

@@ -10,7 +10,6 @@ namespace lockstep::node {
 namespace {
 
 constexpr uint64_t kTailShareOfDisk = 8;
-constexpr Duration kBetweenTrials = 5s;  // of a disk that has been full
 
 }  // namespace
 
@@ -49,44 +48,11 @@ void Node::fit_disk() {
   const std::shared_ptr<machine::Dump> dump = dump_.lock();
   if (copy_ && (copy_->donor().is_giving() || (dump && dump->holds_snapshot()) || long_reads_->holds_checkpoints())) {
     brake(usage->room_bytes, copy_->donor().chunks_sent() + (dump ? dump->steps() : 0) + long_reads_->frozen_steps());
-  } else if (!copy_ && usage && tail_ && room_ == Room::kEnough) {  // a copy that may not fit is not worth a wait
+  } else if (!copy_ && usage && tail_) {
     brake(tail_->room_bytes(), seeker_->chunks_received());
   } else {
     brake_.release();
   }
-}
-
-void Node::on_halt(const Status& cause) {
-  on_disk_error(Status(cause.code(), fmt::format("the store cannot write to its disk: {}", message_of(cause))));
-}
-
-// The store is closed in this turn, and later opened at its last checkpoint, as by a restart.
-void Node::on_disk_error(const Status& cause) {
-  if (!absl::IsResourceExhausted(cause)) return on_fatal_(cause);
-  if (std::exchange(room_, Room::kAwaited) == Room::kAwaited) return;
-  log_error("this node is out of service until its disk has room, and tries again every {} s: {}", kBetweenTrials / 1s,
-            message_of(cause));
-  rejoiner_->this_turn();
-}
-
-void Node::await_room() {
-  long_reads_->give_up_checkpoints();
-  if (submitter_ != nullptr) submitter_->on_gap();  // its subscribers would hear nothing until a person comes
-  next_trial_ = env_.loop.alarm([this] {
-    disk_room_.measure_again([this] {
-      if (on_left_) return;
-      room_ = Room::kOnTrial;
-      if (owes_identity_) save_identity();
-      open_and_join();
-    });
-  });
-  next_trial_->after(kBetweenTrials);
-}
-
-void Node::prove_room() {
-  if (room_ != Room::kOnTrial || !usable() || incarnation_ == 0 || applied() < incarnation_) return;
-  if (copy_->machine().checkpointed() < incarnation_) return copy_->machine().checkpoint_soon();
-  room_ = Room::kEnough;
 }
 
 void Node::brake(uint64_t room_bytes, uint64_t steps) {
@@ -146,8 +112,8 @@ void Node::update_unchecked_file() {
         }
       },
       [this, owed, updated] {
-        has_unchecked_file_ = owed && updated->ok();
-        if (!updated->ok()) return on_disk_error(*updated);
+        if (!updated->ok()) return on_fatal_(*updated);
+        has_unchecked_file_ = owed;
         if (usable()) copy_->machine().applier().resume();
       });
 }

@@ -16,8 +16,7 @@ struct Loaded {
 Result<Loaded> load(io::Disk& disk, const Options& options);  // blocks
 std::unique_ptr<Store> open(io::Env& env, const Options& options, Loaded loaded);
 
-// After a failed write or sync nobody knows what the disk holds, so the process ends, unless `loop` is a
-// HaltingLoop.
+// After a failed write or sync nobody knows what the disk holds, so the process ends.
 void halt_for(io::Loop& loop, const Status& cause);
 
 }  // namespace lockstep::store

@@ -2,7 +2,6 @@
 #include <utility>
 
 #include "common/base/logging.h"
-#include "node/storage/store/halting_loop.h"
 #include "node/storage/store/lister.h"
 #include "node/storage/store/loans.h"
 #include "node/storage/store/manifest.h"
@@ -296,7 +295,6 @@ class RunStore final : public Store, PointReads::Owner, Merger::Owner {
 }  // namespace
 
 void halt_for(io::Loop& loop, const Status& cause) {
-  if (auto* halting = dynamic_cast<HaltingLoop*>(&loop)) return halting->halt(cause);
   log_error("stopping, because the store cannot write to its disk: {}", message_of(cause));
   loop.stop(1);
 }
