@@ -47,7 +47,7 @@ A lead comes from reading the code unless it says *seen*. Those marked *0.5.0* w
 - A stream group's readers may overstay their timeout without limit while their line is served.
 - Waiters that try together can be served out of order, if the first takes several elements and a push lands between the others' tries.
 - The prefixes `ONCE` and `STRICT` may clear `are_hidden` before their command is looked at, so that a pop behind a pushing script races the waiter's claim.
-- ioredis with `failoverDetector` only half-closes at a sentinel's news, so it may get `NOTRUN` for the writes that are held as a node returns.
+- ioredis with `failoverDetector` only half-closes at a sentinel's news, so it may get `NOTRUN` for the writes that are held as a node returns. *Seen once:* it doubled 23 writes at one of 36 clean stops, and at none of 29 on an earlier build.
 - *0.5.0:* `INFO keyspace`, `FLUSHALL` and scripts that are sent to all masters have no guard against two masters.
 - *0.5.0:* just after an outage of over 3 s, scripts may count no live subscribers.
 - *0.5.0:* a blocking pop's first try does not check whether its client has hung up.
