@@ -495,6 +495,7 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [A node of an older release leaves its old address counted when it moves (open)](older-node-moves-without-its-place.md)
 - [`recover` said that the cluster goes on, when its nodes had just died](recover-takes-dead-nodes-for-serving.md)
 - [Frozen nodes outvoted one that had run through the standstill](running-node-is-outvoted-on-the-time.md)
+- [A node joined a leader that a duplicate replica had deposed, and ended](node-joins-a-deposed-leader.md)
 
 ### Users and settings
 
