@@ -131,12 +131,47 @@ No further cost shows.
 
 ## 0.6.0 against 0.5.0
 
-0.5.0 is d6aa59b1, and the new program is 7ab64c6a. Some fixes came after it, and were not timed. Both are from `make build`, and ran by turns, 0.5.0 first, three times each, on one virtual machine with 32 AMD EPYC cores that ran nothing else.
+0.5.0 is d6aa59b1, and the new program is 2bcad5e2. What changed after it was not timed. Both are from `make build`, and ran by turns, 0.5.0 first, three times each, on one virtual machine with 32 AMD EPYC cores that ran nothing else.
 **Peak throughput was not measured:** both rows are one node of twelve, offered 50,000 operations a second.
 
 ```sh
 tools/headline.py --dir DIR --cores 0-31 twelve --rows p50,m50 --warm-up 18 --seconds 6
 ```
+
+| pooled | 0.5.0 | new |
+| --- | --- | --- |
+| thousands served a second | 49.8, 50.1, 50.1 | 49.9, 52.4, 55.8 |
+| read median, ms | 1.14, 0.615, 1.02 | 0.951, 46.1, 4.42 |
+| write median | 9.21, 6.78, 7.36 | 8.57, 84.0, 21.2 |
+| read p99 | **164, 9.60, 53.2** | **43.0, 2,949, 3,473** |
+| write p99 | **188, 22.3, 70.7** | **54.3, 2,982, 3,473** |
+| the node's cores | 1.91, 1.88, 1.88 | 1.89, 1.95, 1.95 |
+| µs of CPU an operation | 38.3, 37.5, 37.5 | 38.0, 37.1, 34.9 |
+| disk reads an operation | 0.46, 0.44, 0.45 | 0.45, 0.44, 0.42 |
+| peak memory, MB | 234, 233, 234 | 238, 232, 233 |
+
+| multiplexed | 0.5.0 | new |
+| --- | --- | --- |
+| thousands served a second | 50.0, 50.0, 50.0 | 50.0, 50.1, 49.9 |
+| read median, ms | 3.84, 3.87, 3.42 | 3.58, 3.46, 3.52 |
+| write median | 5.50, 5.50, 5.12 | 5.25, 5.12, 5.12 |
+| read p99 | 7.42, 7.81, 6.72 | 7.87, 6.66, 8.70 |
+| write p99 | 8.45, 8.83, 7.68 | 9.60, 7.49, 10.8 |
+| the node's cores | 1.42, 1.43, 1.38 | 1.42, 1.38, 1.38 |
+| µs of CPU an operation | 28.4, 28.7, 27.7 | 28.4, 27.6, 27.6 |
+| disk reads an operation | 0.42, 0.42, 0.41 | 0.41, 0.41, 0.41 |
+| peak memory, MB | 234, 233, 234 | 238, 232, 233 |
+
+No answer was wrong, and no operation failed. The median processor time of an operation went from 37.5 to 37.1 µs pooled, and from 28.4 to 27.6 multiplexed. The ranges overlap in both rows, so three runs establish neither a cost nor a gain.
+The whole command, with its loading of the data, took 6% more processor time by medians, within 0.5.0's range: 925, 818 and 837 s against 888, 884 and 871.
+
+The multiplexed row kept its limits in all six runs, and **the pooled row missed them in all six.** There both programs nearly fill the node's two cores, so that row can show little difference in processor time.
+**Two of the new pooled runs had a p99 of about 3 s, where 0.5.0's worst was 188 ms.** Both served more than was offered, so they were working off a backlog from the warm-up. The host took 1.1 and 2.1 s from those runs, and 0.6 to 0.9 s from the others.
+With the runs below, the pooled p99 was over 2.9 s in three of six new runs, and in none of six of 0.5.0, whose worst was 852 ms. That may be a cost of the fixes. The runs are too few to settle it, and we have not looked for a cause.
+
+### Earlier runs
+
+The same method, with 7ab64c6a as the new program.
 
 | pooled | 0.5.0 | new |
 | --- | --- | --- |
