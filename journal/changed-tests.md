@@ -9,11 +9,11 @@ A test may not be eased, and one that is replaced must be as strict. So we read 
 
 | Test | What had been eased | Now |
 | --- | --- | --- |
-| `Watches.AStallOfTheLogMakesNoHolderSilent` | A stall of 4 s under behaviour 5, not 100 | It failed. [The system is fixed](log-stall-silences-a-watchs-holder.md) |
+| `Watches.AStallOfTheLogMakesNoHolderSilent` | A stall of 4 s under behaviour 5, not 100 | It failed. [The system is fixed](bugs/log-stall-silences-a-watchs-holder.md) |
 | `Time.AMachineWithAReplicaAndEveryNodeHasOneVote` | With the third replica down, it brought that back before it asked for service. All cases got a second more | **It fails, where 0.5.0 served.** That is the price of [not taking a standstill for a jump](../docs/architecture/log.md#log-time). The strict form is `Time.KnownFaultItsJumpStopsWritesWhileTheThirdReplicaIsDown`. The other cases have their first time |
 | Three tests of `time_test.cc`: a leader's standstill beside a node's wrong wall clock, one follower against a standstill, and the order of writes that wait for a round | Deleted with the witness, though what they assert is still promised | They pass, under names without the witness |
 | `ARequestInParts.IsForgottenOnceItsNodeHasLeft...` | Replaced by a test of behaviour 5 alone, though behaviour 4 still runs the old code | It passes, beside the new one |
-| `test_just_under_the_limit...`, `test_a_large_board...`, and `outcome_in_time` in `busy_machine.py` | The first try no longer had to succeed on a machine that is not starved | They pass. The first [once failed in CI](lone-heavy-write-is-refused.md), for a cause that is fixed |
+| `test_just_under_the_limit...`, `test_a_large_board...`, and `outcome_in_time` in `busy_machine.py` | The first try no longer had to succeed on a machine that is not starved | They pass. The first [once failed in CI](bugs/lone-heavy-write-is-refused.md), for a cause that is fixed |
 | `test_large_writes_are_served_beside_loaders...` | Replaced by a simulated test with 300 writes for each loader, not 1,000 | It passed 7 runs of 7. The simulated one stays |
 | `SlowDisk.KnownFaultItDoesSoSoonerDuringADigest` | No longer compared a run with a digest and one without | From eight starts the digest made it sooner by -153, 345, 445, -318, -48, 99, -64 and -40 writes, so one pair is noise. `ADigestDoesNotMakeThatSoonerFromEveryStart` compares up to eight, and would see only a bias. The test that demands no `LOADING` at all stays, and fails |
 
@@ -21,12 +21,12 @@ A test may not be eased, and one that is replaced must be as strict. So we read 
 
 | Test | How the behaviour changed | The interface |
 | --- | --- | --- |
-| `Story.AWriteTakesFiveOrSixHops`, `Tree.AWriteClimbsInTwoHops...`; `Time.OnlyTheWritesFromTheLeadersMachineWaitForARound` is gone | [Every write waits for a round](witness-stands-still-with-the-leader.md). The bounds moved by exactly two hops | promises no latency |
+| `Story.AWriteTakesFiveOrSixHops`, `Tree.AWriteClimbsInTwoHops...`; `Time.OnlyTheWritesFromTheLeadersMachineWaitForARound` is gone | [Every write waits for a round](bugs/witness-stands-still-with-the-leader.md). The bounds moved by exactly two hops | promises no latency |
 | `link_test.cc`, `history/network.py`, the simulator's machine ids | Links no longer name machines. The check of dialects stays | says nothing |
 | `reach_test.cc`: three tests of clean stops are gone; `test_stopped_nodes_count_until_they_are_removed` | A stop is no longer told to the log, so it is a kill, which `AnAbsentMajorityIsDroppedOnlyByAnOperator` covers | demands it |
 | `reach_test.cc`: two tests of seats | A node moves with its directory. A new one no longer takes a silent one's place, as `Crew.NewNodesDoNotTakeThePlacesOfSilentOnes` checks | demands it |
 | `Watches.ASilentHolderLeavesThemBehind...` | Under behaviour 5 the 700 ms count only while a transaction waits, and otherwise it takes 5 s. A node that was away leaves its watches behind by itself. Behaviour 4 keeps its bounds | names no time |
-| `WatchLeftBehind.AFinishedOneEnds...` | A minute or a bare `WATCH` [no longer ends a finished watch](watches-end-on-evidence.md). Its room is bounded and tested | allows it |
+| `WatchLeftBehind.AFinishedOneEnds...` | A minute or a bare `WATCH` [no longer ends a finished watch](bugs/watches-end-on-evidence.md). Its room is bounded and tested | allows it |
 | `Redirection.AnAddressThatWasSentAway...` | One `MOVED` gets one refusal of a scan, not one on every new connection. Programs that share an address [are guarded less](../docs/known-issues.md#clients-in-cluster-mode-can-be-left-with-two-masters) than in 0.5.0 | wants each key once, and no needless refusal |
 | `test_an_import_that_others_leave_no_room...` | Its first story is now refused beforehand, which a new test checks. The others' keys come during the import, and the assertions are the same | says nothing |
 | `test_a_whole_servers_file_flushes_everything` | `--flush` refuses a file that may be a shard's after other shards' imports, so the test first makes the cluster forget those | says nothing |
@@ -78,11 +78,11 @@ Of these we read the removed and renamed ones, and every change from c2c07291 to
 | `Stop.DoesNotCloseASlowPipelineBetweenItsPackets`, `Stop.RunsAllOfASlowPipelineThatEndsSoon` | **Weaker,** since their fix was partly undone. Packets that end with whole commands are a known fault with a test, which stands for the second too. The count of replies had been dropped, and is back |
 | `test_nor_by_way_of_one_that_has_keys_of_its_own` | Of two opposite exports, the mistaken one now ends. Its check of the first copy has a test of its own |
 | `Threads.AWriteThatAThreadTookOn...`, `test_a_following_backup_outlasts_one_bad_read`, `lateness_test.cc`, `reply_clock_test.cc` | The same assertions |
-| `LostZone.AnOrderOutlastsACampaignThatCountsOnAHungNode` | Stricter, by [its author's runs](recover-gives-up-during-a-campaign.md), which we did not repeat |
+| `LostZone.AnOrderOutlastsACampaignThatCountsOnAHungNode` | Stricter, by [its author's runs](bugs/recover-gives-up-during-a-campaign.md), which we did not repeat |
 | `SizeCheck.ADiskIsTooSmallForRestoredData...`, `Resolving.TheLastAddressServes...` | They went with fixes that were undone |
 | `LostLog.DoesNotCloseAWatchingClientAtABlockingPop` | Reversed, as the interface demands. On the plain port that is a known fault |
 | `RebuildInAnUpgrade.GoesOnWithoutAnOlderMemberThatIsLost` | The cluster serves as before, but now keeps the old behaviour until `remove-node` |
-| Two tests of `recover` in `test_log.py` | They have their first story again, since the fix that spared it an order [was undone](restart-before-the-drop.md) |
+| Two tests of `recover` in `test_log.py` | They have their first story again, since the fix that spared it an order [was undone](bugs/restart-before-the-drop.md) |
 | Tests of open bugs that became ordinary ones, in `slow_cores_test.cc`, `locator_test.cc`, `lost_zone_test.cc`, `test_upgrade.py`, `test_import_claims.py`, `test_secrets_in_errors.py` and `tests/unsteady/` | As strict. One that cannot show a restarted replica's disk to be current is still expected to fail |
 
 ## A second reading
@@ -106,7 +106,7 @@ It covers the tests that the first review put back (28aa7219), and every removed
 | Test | Verdict |
 | --- | --- |
 | `lost_zone_test.cc`, `test_log.py`, `open_bugs/test_outages.py`, `log_cluster.h` | A replica's restart before the drop is an expected failure, in simulation and on real processes, since its fix was undone. The other stories are those of 0.5.0 again |
-| Two tests of dropped nodes in `lost_zone_test.cc` | They give `--absent-ended`, since [a refusal is no longer believed](refusal-passes-for-an-ended-node.md). Their bounds are the same, and the form without the flag runs on loopback in `test_log.py` |
+| Two tests of dropped nodes in `lost_zone_test.cc` | They give `--absent-ended`, since [a refusal is no longer believed](bugs/refusal-passes-for-an-ended-node.md). Their bounds are the same, and the form without the flag runs on loopback in `test_log.py` |
 | `node_test.cc`, `recovery_test.cc`: a disputed copy that is damaged; `admission_test.cc`: a resent job with a new argument | Their fixes were undone. The same stories are known faults, and `recovery_test.cc` has its earlier form |
 | `cache_test.cc`, `vacancies_test.cc` | Each had a test for one change that was undone, and 0.5.0 had neither |
 | `watch_keeper_test.cc` | We agree with the first review. After `QUIT` or a close the table must still be empty |
@@ -148,7 +148,7 @@ It covers every removed or altered line from c79f91bf to 4f967e9d, where `dev/` 
 | `test_a_sources_flush_is_one_write_also_with_a_name`, from `test_following.py` to `open_bugs/test_split_writes.py` | An expected failure now, since its fix was undone. The story and bound are the same, and CI still runs it. `test_nor_a_flush_of_its_own_keys` is gone: it showed the same batches under a lower work limit |
 | `Locator.SoDoesOneThatStops` in `locator_test.cc` | A known fault now, since its fix was undone. It has lost the case of a sentinel on the stopping node. Two new tests check that such a node answers |
 | `AScriptBehindAScriptThatPushes...` in `waiters_test.cc` | A known fault again, line for line, since its fix was undone. The pushes by a transaction and by a blocking move are known issues that now have no test |
-| `NorIsItChargedForCopiesThatAreNotMade` in `uncharged_memory_test.cc` | It no longer demands that a huge `SISMEMBER` runs, since [that is charged again](set-lookup-copies-a-huge-member.md). It has four more commands, and a new test bounds the memory of that one |
+| `NorIsItChargedForCopiesThatAreNotMade` in `uncharged_memory_test.cc` | It no longer demands that a huge `SISMEMBER` runs, since [that is charged again](bugs/set-lookup-copies-a-huge-member.md). It has four more commands, and a new test bounds the memory of that one |
 
 ### As strict, or stricter
 

@@ -16,7 +16,7 @@ from 127.0.0.1 and would go to one node. So the shipped file names strict ports,
 
 ## Own writes in cluster mode
 
-This was the rule of 0.3.0. [It missed writes](cluster-mode-misses-own-write.md), and is gone.
+This was the rule of 0.3.0. [It missed writes](bugs/cluster-mode-misses-own-write.md), and is gone.
 
 Waiting until all nodes in a map have applied what was acknowledged before it was asked for is not enough. A write sent by the
 old map can be acknowledged after the new map has arrived. So reads are strict for 7 s after a map is asked for: the time

@@ -36,7 +36,7 @@ Bounds are written as replicas/nodes/entries/restarts. Entries count all branche
 | 5 | as 4, and the replica counts again only once both others have committed its return | safe, but causes a new outage | 3/2/3/2 | 8,662,599 |
 | 6 | the candidate is trusted, and has the whole log of a replica that told it that it stops | broken in 7 | 3/2/3/2 | 549,905 |
 | 7 | as 6, and one serving member testifies that it knows of no later epoch | safe, but only for clean stops | 3/2/3/3 | 5,720,349 |
-| 8 | the restarted replica's [memento](former-set-takes-up-the-log.md) vouches for its disk | not modelled | | |
+| 8 | the restarted replica's [memento](bugs/former-set-takes-up-the-log.md) vouches for its disk | not modelled | | |
 | 9 | **its nodes were dropped, and a witness has seen that** | **safe; chosen** | see below | |
 
 The counterexamples follow. "Goes back" means a restart on a disk from before the story.

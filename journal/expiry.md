@@ -29,7 +29,7 @@ is a common way to renew.
 
 - The index cannot count the dead keys, since a due item may belong to a live one. DBSIZE looks at the due keys
   themselves, up to 2,048. Past that it
-  waits for sweeps ([at first](expired-key-is-listed-again.md), only after a second). Inside a transaction that writes it cannot wait, and looks at them all, within the work limit.
+  waits for sweeps ([at first](bugs/expired-key-is-listed-again.md), only after a second). Inside a transaction that writes it cannot wait, and looks at them all, within the work limit.
 - DEL of a key with a deadline reads its index page.
 - An overwrite needs the old header, to learn whether it has an item or pages. So SET of a cold key reads the disk.
 

@@ -1,6 +1,6 @@
 # An export renames `server` by Lua's rules of scope
 
-**The problem.** Redis has no global `server`. [Two](export-with-server-is-refused.md) [fixes](export-passes-the-limits-of-lua.md) guessed from neighbouring tokens whether renaming was safe, and otherwise defined a local.
+**The problem.** Redis has no global `server`. [Two](bugs/export-with-server-is-refused.md) [fixes](bugs/export-passes-the-limits-of-lua.md) guessed from neighbouring tokens whether renaming was safe, and otherwise defined a local.
 Redis refused the whole file if that was the 201st local or the 61st upvalue, and a function that found the name through `_G` or `loadstring` failed there.
 
 **What Redis allows.** We asked Debian's 7.0.15 and Valkey 9.1, and read Redis's `function_lua.c`. While a library loads, its only global is `redis`. Later the globals are read-only, and neither server has `setfenv` or `getfenv` any more.

@@ -428,12 +428,12 @@ Other work shared the disk. No write was lost and no answer was wrong, and ten m
 
 Neither record was kept, so neither cause can be proved.
 
-**The loop that stood for 1 s,** in a run full of recoveries. That build closed and opened its store on the loop, which [has been mended](node-waits-for-its-disk-on-the-loop.md). We added 150 ms to each of a node's syncs, made it copy a peer three times,
+**The loop that stood for 1 s,** in a run full of recoveries. That build closed and opened its store on the loop, which [has been mended](bugs/node-waits-for-its-disk-on-the-loop.md). We added 150 ms to each of a node's syncs, made it copy a peer three times,
 and asked it for `INFO` all the while. 0.3.0 left it unanswered for 0.31, 0.32 and 0.46 s, and this release never for over 0.01 s. So syncs of a third of a second would explain it, and the simulator now fails any loop that waits for its disk.
 A wait for a core, at that run's load of 80, would explain it too.
 
 **The wrong answer in 2 million.** Of its two possible causes, the error "this read was too slow" has gone, with [the reads that could get it](reads-between-writes.md). The other, two generators that overwrite each other's stamps, is no fault of the server.
-No run can tell them apart now, so it stays unexplained. The drift [of allowances](scan-past-the-limit-drifts.md) is no third cause: it needs a lowered work limit and a scan, and the benchmark sets no limit. Nothing like it came back in this search:
+No run can tell them apart now, so it stays unexplained. The drift [of allowances](bugs/scan-past-the-limit-drifts.md) is no third cause: it needs a lowered work limit and a scan, and the benchmark sets no limit. Nothing like it came back in this search:
 
 | run | compared | wrong |
 | --- | --- | --- |

@@ -1,8 +1,8 @@
 # A pipeline that makes headway runs whole
 
 **The problem.** A write's 2 s ran from when it was sent, so the end of any slow pipeline got `NOTRUN` on an idle cluster. A program that rebuilt a board of a million kept under a fifth of it.
-One exception, the [bulk load](bulk-load-is-answered-late.md), was guessed from the pace of the input and the fill of the socket. It did not reach [admission's queues](bulk-load-of-costly-writes-is-refused.md), and it
-[took short pipelines for long ones](short-pipeline-taken-for-a-bulk-load.md). The interface has changed: the time starts afresh with each reply that is no refusal, doubt, `OOM`, `STALESEQ`, `QUEUED` or `MULTI`'s `OK`.
+One exception, the [bulk load](bugs/bulk-load-is-answered-late.md), was guessed from the pace of the input and the fill of the socket. It did not reach [admission's queues](bugs/bulk-load-of-costly-writes-is-refused.md), and it
+[took short pipelines for long ones](bugs/short-pipeline-taken-for-a-bulk-load.md). The interface has changed: the time starts afresh with each reply that is no refusal, doubt, `OOM`, `STALESEQ`, `QUEUED` or `MULTI`'s `OK`.
 
 **What was built.** `ReplyClock` has the connection's last headway. Requests in the inbox, requests in flight and admission's queues all go by it. Gone are the guess at bulk loads, the margin for long queues,
 the early refusal of pipelines in a crowd, and the 250 ms after which a read counted as huge.
@@ -37,7 +37,7 @@ Three replicas and three nodes on four cores of a busy machine (load over 40), o
 ## Still open: crowds from several nodes
 
 In the last row, and with 60 such pipelines or scripts of 30 ms (24 and 55%), some connections get no reply for 0.7 to 1.1 s and are then refused, unrun. None was left in doubt. We printed the queues at each refusal.
-Mostly one node's requests had come too late for their allowance two or three times in a row, behind the other nodes' windows, and each such bounce costs two slow rounds. Its [margin](in-doubt-in-a-costly-crowd.md) had meanwhile grown to 0.6 to 0.8 s. The rest were held for a slower node.
+Mostly one node's requests had come too late for their allowance two or three times in a row, behind the other nodes' windows, and each such bounce costs two slow rounds. Its [margin](bugs/in-doubt-in-a-costly-crowd.md) had meanwhile grown to 0.6 to 0.8 s. The rest were held for a slower node.
 
 We guessed that the cause was a late bounce making its queue forget its cost. Share refused of the 16 pipelines, in two runs each:
 
@@ -48,7 +48,7 @@ We guessed that the cause was a late bounce making its queue forget its cost. Sh
 | and after a bounce a queue sends only one, until that has run | 25%, 16% |
 | and the margin counts three windows, not five | 31%, 2% |
 
-That is noise, so none was kept. What is missing is a fair share of the log's window among the nodes, which have no way to agree on one. [They have since been given one](costly-pipelines-share-the-window.md).
+That is noise, so none was kept. What is missing is a fair share of the log's window among the nodes, which have no way to agree on one. [They have since been given one](bugs/costly-pipelines-share-the-window.md).
 
 ## A pipeline that keeps bouncing
 
@@ -62,7 +62,7 @@ That happens only while no attempt of it is in the log, so it cannot take an ele
 
 ## Refusals under WATCH
 
-They [had their usual prefix](notrun-with-no-write-ahead.md), except for libraries that were known by name to share a connection and forget `UNWATCH`. With no names, there were two rules left. The usual prefix for all bars such a connection from
+They [had their usual prefix](bugs/notrun-with-no-write-ahead.md), except for libraries that were known by name to share a connection and forget `UNWATCH`. With no names, there were two rules left. The usual prefix for all bars such a connection from
 writing for 5 to 10 s after any fault, until timers guess that its watch is abandoned. `NOTRUN` for all bars nothing, invites no library to send `EXEC` elsewhere, and needs no timers. We chose that, although the interface describes `NOTRUN` only as coming behind a write.
 
 ## A wrong alarm

@@ -8,7 +8,7 @@
 | Save the values too | a clean restart | A second copy of data that could be stale. Not built |
 | **Save the names, and read the records as any cold read does** | a stop, a crash, a pause and a catch-up | Chosen: one mechanism, and it cannot give a wrong answer |
 
-The list has the main queue, and then the other records that have been used [more than once](hot-list-is-full-of-loaded-keys.md), newest first. It takes at most a 64th of the memory, and 64 MB, so a node of 256 GB gets back only its hottest few million records.
+The list has the main queue, and then the other records that have been used [more than once](bugs/hot-list-is-full-of-loaded-keys.md), newest first. It takes at most a 64th of the memory, and 64 MB, so a node of 256 GB gets back only its hottest few million records.
 It is written when the copy closes, and every minute in which the cache has had a thousand misses. Records are read 128 at a time, until the cache is nearly full.
 
 **Result.** With 10 MB of hot keys in 200 MB, a hot key took 31 to 46 bytes of disk reads after a restart or a pause, and a cold one 1,320.

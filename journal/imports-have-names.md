@@ -1,6 +1,6 @@
 # An import's ONCE ids come from its name
 
-**The problem.** [The first fence](interrupted-import-writes-late.md) took the ids from the source's address and replication id, or its file's path and first megabyte. But an import is mostly run again
+**The problem.** [The first fence](bugs/interrupted-import-writes-late.md) took the ids from the source's address and replication id, or its file's path and first megabyte. But an import is mostly run again
 *because* something changed: the source restarted, failed over, or was saved anew. Then there was no fence, and a late piece of the first run doubled the elements of a list. If the ids could not be
 taken over, the import only warned. Both stood in the known issues.
 

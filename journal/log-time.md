@@ -7,8 +7,8 @@ be at most 0.25 s early or 2 s late even after an outage, and a key once seen de
 
 ## Choices
 
-The nodes' voice, described here, has since been [taken out](one-wrong-clock-expires-keys.md), and [two clocks that disagree](two-clocks-that-disagree.md) now make writes wait.
-The node's wall clock has no part any more either: [every write waits for a round](frozen-leader-stamps-old-time.md).
+The nodes' voice, described here, has since been [taken out](bugs/one-wrong-clock-expires-keys.md), and [two clocks that disagree](bugs/two-clocks-that-disagree.md) now make writes wait.
+The node's wall clock has no part any more either: [every write waits for a round](bugs/frozen-leader-stamps-old-time.md).
 
 **No ticks.** The first design wrote an entry every so often to keep time moving. That costs an fsync on three disks and a
 wake on every node for ever, and positions would never stand still. Barriers carry the time instead, and a node that

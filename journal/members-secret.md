@@ -29,4 +29,4 @@ Any one-word line of the password file was an administrator's password, `[users]
 a word's shape can tell `users2024` from a password, so that mix is refused, though 0.2.0 allowed it. Allowing only one bare
 line would be as simple, but breaks the rotation of a bare password and of the secret. So several bare lines pass if none
 looks like text (`may_be_stray`). That is a guess, and it errs toward refusing, since `default admin` or `literal` before a
-line settles it. The guess let `users2024` through, and [was dropped](note-taken-for-a-password.md).
+line settles it. The guess let `users2024` through, and [was dropped](bugs/note-taken-for-a-password.md).

@@ -13,7 +13,7 @@ Two cases got past that: an expired input of `SUNIONSTORE`, and a write that mad
 whole source at the cut-over would find the second, but adds a minute of downtime at 40 million keys. Instead each round
 asks the source for the `PTTL` of the keys written in it, and doubts those that are gone or nearly so. That replaced the
 scan at the start. Results of commands with many inputs are always doubted; it costs a `DUMP` a round.
-That too missed cases, and [probes](import-drops-late-writes.md) have replaced it.
+That too missed cases, and [probes](bugs/import-drops-late-writes.md) have replaced it.
 
 ## Keys that were left out
 

@@ -62,4 +62,4 @@ A pipeline of reads that take over a millisecond each, by turns with writes, tak
 ## What is left
 
 A logged read that is on its way as the log stops shares the `INDOUBT` of the write behind it. No scheme that sends that write early can avoid it, but short pipelines now do.
-While nodes of 0.3.0 are members, [no read is logged](replies-during-an-upgrade.md).
+While nodes of 0.3.0 are members, [no read is logged](bugs/replies-during-an-upgrade.md).

@@ -1,6 +1,6 @@
 # A refused write keeps its draw
 
-**The problem.** A write [keeps its seed](costly-draws-are-drawn-again.md) through all its tries, but lost it when it was refused. Under overload costly work is refused first, so a client that sent it again drew until it drew something cheap.
+**The problem.** A write [keeps its seed](bugs/costly-draws-are-drawn-again.md) through all its tries, but lost it when it was refused. Under overload costly work is refused first, so a client that sent it again drew until it drew something cheap.
 On simulated time 200 clients each made one even draw whose win is costly, and sent it again until it was answered. 19 won.
 
 **Why the refusals themselves must be biased.** A script's cost shows only when it runs, and may depend on the draw in any way. Take N calls that arrive together, half of which prove so costly that only K fit in the 2 s within which each must be answered.

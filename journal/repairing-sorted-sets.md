@@ -1,6 +1,6 @@
 # Repairing the sorted sets that 0.3.0 damaged
 
-[The fault](zadd-batch-loses-members.md) leaves more than hidden members. Each later command that was misled adds its own damage:
+[The fault](bugs/zadd-batch-loses-members.md) leaves more than hidden members. Each later command that was misled adds its own damage:
 
 | state | how it comes about |
 | --- | --- |

@@ -1,11 +1,11 @@
 # Scaling down by a signal
 
-This lost data, and [has been taken out](clean-stops-shrink-the-cluster.md) with its tests.
+This lost data, and [has been taken out](bugs/clean-stops-shrink-the-cluster.md) with its tests.
 
 ## The problem
 
 An autoscaler takes seven nodes down to three by sending four of them `SIGTERM`. The log trims only once most nodes have checkpointed, so it filled, and all writes stopped until somebody ran `remove-node`.
-That wait is [on purpose](absent-majority-goes-in-steps.md): four silent nodes may be only cut off, and then a minority of the disks would have the only copies. But a node that was told to stop is not merely silent. Somebody has decided it, and the node can say so.
+That wait is [on purpose](bugs/absent-majority-goes-in-steps.md): four silent nodes may be only cut off, and then a minority of the disks would have the only copies. But a node that was told to stop is not merely silent. Somebody has decided it, and the node can say so.
 
 It cannot say whether it will be back, since a restart begins with the same signal.
 

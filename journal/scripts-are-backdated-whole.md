@@ -1,7 +1,7 @@
 # A script has one time: its entry's, or wholly its survey's
 
 **The problem.** A script for which all nodes hold still must take the way of its survey, and log time moves on between the two. 0.4.0 told it the survey's time by `TIME` and `XADD *`, and did all else at the entry's.
-So [`TIME` was behind the time by which keys expired](script-time-behind-expiry.md), and a script that [went by a `PTTL`](script-that-goes-by-a-time-to-live.md) never ran.
+So [`TIME` was behind the time by which keys expired](bugs/script-time-behind-expiry.md), and a script that [went by a `PTTL`](bugs/script-that-goes-by-a-time-to-live.md) never ran.
 
 **The choice.** From behaviour 4 all of a script goes by one time. The runner tries up to three ways, and undoes each that fails:
 

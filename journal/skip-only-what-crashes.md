@@ -3,8 +3,8 @@
 ## The problem
 
 `--skip` on a node took any operation. If some node had got past it, the writes behind it had been answered, and a replay on other data had to give each the fate that it had had. Twelve entries of this journal
-patch that: [fences](node-skip-loses-other-writes.md), [notices of refusals](skip-changes-which-writes-find-room.md), [of watches](skip-decides-watches-anew.md), [of functions](skipped-function-flush-repeats-calls.md). Three losses
-[remained](restore-skip-guesses-fates.md#what-stays), shown by expected failures: a pop that had found nothing took an element, a write in doubt that had bounced took effect, and a write that now passed the work limit was dropped in silence.
+patch that: [fences](bugs/node-skip-loses-other-writes.md), [notices of refusals](bugs/skip-changes-which-writes-find-room.md), [of watches](bugs/skip-decides-watches-anew.md), [of functions](bugs/skipped-function-flush-repeats-calls.md). Three losses
+[remained](bugs/restore-skip-guesses-fates.md#what-stays), shown by expected failures: a pop that had found nothing took an element, a write in doubt that had bounced took effect, and a write that now passed the work limit was dropped in silence.
 
 Every cluster paid for the patches. Each `OOM`, `NOSCRIPT`, failed watch and watch of a missing key took a second round of the log, every empty try of a blocking pop logged a notice, and a transaction that had run could get `INDOUBT`.
 
@@ -43,7 +43,7 @@ There that rule would leave the cluster down for good, with no node able to pass
 
 ## What a restore needs
 
-No notices. It [rehearses](restore-skip-guesses-fates.md) the true history, which shows each fate. They had mattered only if the operation crashed the restore as well, though the nodes had run it. A restore cannot tell that from a crash of all nodes, so it now
+No notices. It [rehearses](bugs/restore-skip-guesses-fates.md) the true history, which shows each fate. They had mattered only if the operation crashed the restore as well, though the nodes had run it. A restore cannot tell that from a crash of all nodes, so it now
 finishes, says that it does not know, and exits with 1. Before, it exited with 0 and guessed at pops.
 
 A restore named the writes that passed the work limit on the kept data. It was silent about their siblings: an `HSET` that now met the old sorted set and failed, a `SETNX` that no longer set. It now compares the duds of both passes, and names every write that had an effect and has none.

@@ -1,6 +1,6 @@
 # The slowest node keeps the sweeps, and DBSIZE stops waiting for them
 
-Two known issues were left of [a mass expiry on a cold node](mass-expiry-stops-a-cold-node.md).
+Two known issues were left of [a mass expiry on a cold node](bugs/mass-expiry-stops-a-cold-node.md).
 
 ## The lost lease
 

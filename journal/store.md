@@ -150,7 +150,7 @@ stood still for 5 s in every 20. One run each:
 | this release | all 40 million in 263 s, with 77 MB of store memory. The peak was 234 MB resident, and did not move after 8 million. The cgroup's was 228 MB |
 
 So the likely cause is the one that [memory.md](memory.md#bounds-that-do-not-depend-on-sampling) lists first: the whole cache could be changed records, which cannot leave, and writing each takes 40 bytes more. That was mended in 0.3.0,
-after the kill. The [index](index-outgrows-the-memory.md) fits less well, since that load replaced nothing. This shows that such a load killed an old build and does not kill this one. It does not prove what happened then.
+after the kill. The [index](bugs/index-outgrows-the-memory.md) fits less well, since that load replaced nothing. This shows that such a load killed an old build and does not kill this one. It does not prove what happened then.
 
 ## What a cold read costs
 

@@ -54,7 +54,7 @@ Asking `lockstep status` for the cause was tried first. With five times as many 
 The leader's output named all of 23 stalls, 12 of them with jumps of only a second.
 
 **Still open.** In one of eight of those runs, the writes of one pipelined connection got `INDOUBT` after 3.07 s. The leader had been paused, the log had moved briefly, and then the clocks disagreed.
-The connection had been [taken for a bulk load](short-pipeline-taken-for-a-bulk-load.md), so the history test can still fail by chance.
+The connection had been [taken for a bulk load](bugs/short-pipeline-taken-for-a-bulk-load.md), so the history test can still fail by chance.
 
 **Two failures at a load of 120,** while the whole suite shared its cores and disk with a search of seeds and the heaviest cases of storage. Neither is traced, and neither test was changed.
 `test_filling_and_rewriting_everything[16-2000]` got `INDOUBT`; its replica had taken 0.6 s to form. The history test at capacity had seven replies after about 2.1 s, before any fault, on a connection where they

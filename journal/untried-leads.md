@@ -5,8 +5,8 @@ A lead comes from reading the code unless it says *seen*. Those marked *0.5.0* w
 
 ## The log
 
-- Removing a node while another's move is pending may leave a phantom member (`discharge`). This was noted before [directories had labels](moves-leave-phantoms.md).
-- Nodes that were seeded from a clone of a whole disk share a label for good, so [one's old directory may evict another](old-directory-evicts-another-node.md).
+- Removing a node while another's move is pending may leave a phantom member (`discharge`). This was noted before [directories had labels](bugs/moves-leave-phantoms.md).
+- Nodes that were seeded from a clone of a whole disk share a label for good, so [one's old directory may evict another](bugs/old-directory-evicts-another-node.md).
 - `Reckoning::gap_` has no end of life while it is unjudged. Try a second fault after a clock jump that nobody reported on.
 - *Seen once:* a step of the round trip from 150 to 250 ms gave seconds of `CLUSTERDOWN`. At 380 ms a bounce would probably put a watched transaction in doubt.
 - The state's time can be 50 ms past its entry's, and exports and `restore` by time compare the two.
@@ -29,7 +29,7 @@ A lead comes from reading the code unless it says *seen*. Those marked *0.5.0* w
 - In a tie beside older nodes, those want `node` deleted and new ones want `chosen`. An older node never removes `chosen`, so that counts as a fresh choice at its upgrade.
 - No test pins behaviour 4's erasure of abandoned parts at another request's first part.
 - Very slow replica disks, which may pass for hung.
-- A node that has missed another's join drops that one's findings, so its audit can stay at one vote against one, and the nodes that see it outvoted do nothing. That came with [a copy that was taken back](given-up-copy-is-taken-back.md), which is fixed, but other forks may hide so too.
+- A node that has missed another's join drops that one's findings, so its audit can stay at one vote against one, and the nodes that see it outvoted do nothing. That came with [a copy that was taken back](bugs/given-up-copy-is-taken-back.md), which is fixed, but other forks may hide so too.
 - *Seen:* a long read goes on after its client has closed. Meanwhile the same read with a write behind it got `TRYAGAIN` in 11 tries of 14.
 - *Seen:* clients that do not read cut a bystander's writes to a third, probably by holding spared snapshots. A cold node that sent chains of scripts beside a hot one gave many `LOADING`s, on overloaded cores.
 - *Seen:* four gaps in service of 2.0 to 2.4 s, where disk faults overlapped cuts.
@@ -66,8 +66,8 @@ These earlier sightings, which were never explained, **did not reproduce** on 0.
 | looked for | tried |
 | --- | --- |
 | [a wrong answer in the benchmark, and an old inventory in its audit](fault-checks.md) | 3.75 million operations with 12 kills and pauses, and 813,000 reads verified. One machine, with none of the partitions and power losses that preceded the second |
-| [pushes that redis-py's asyncio client doubled](redis-py-resends-after-a-new-map.md) | 7.4.0, shared by 16 to 64 tasks, with 48 pauses, on the cluster, Sentinel and strict ports: 322,000 pushes |
-| [lost watched increments](watch-lost-at-a-new-deal.md) as nodes were added, and a missed own write | ioredis 5 and 6 in cluster mode, with 45 moves: 66,000 watched increments |
+| [pushes that redis-py's asyncio client doubled](bugs/redis-py-resends-after-a-new-map.md) | 7.4.0, shared by 16 to 64 tasks, with 48 pauses, on the cluster, Sentinel and strict ports: 322,000 pushes |
+| [lost watched increments](bugs/watch-lost-at-a-new-deal.md) as nodes were added, and a missed own write | ioredis 5 and 6 in cluster mode, with 45 moves: 66,000 watched increments |
 
 ## Tools
 

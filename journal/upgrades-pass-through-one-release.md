@@ -34,5 +34,5 @@ The time that 0.4.0 packs into an `Up` needs no code: it is the report of an inc
 `tests/test_upgrade.py` rolls from 0.4.0 in both orders under load, takes a node and a replica back, and tries each wrong mix with 0.3.0. The tests of directories that
 0.3.0 left crashing run its nodes behind replicas of 0.4.0, and stop all of them. 0.2.0 is no longer built; its sample still opens.
 
-[A rebuild in the middle of an upgrade](rebuild-upgrades-past-old-nodes.md) was weighed again, and stays as it is. A late node of 0.4.0 cannot be told from a lost one, and the operation that
+[A rebuild in the middle of an upgrade](bugs/rebuild-upgrades-past-old-nodes.md) was weighed again, and stays as it is. A late node of 0.4.0 cannot be told from a lost one, and the operation that
 has a node's memory counted is the one that switches. It loses nothing, and the manual now names it beside the other ways in which an absent node stops being a member.

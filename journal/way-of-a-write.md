@@ -22,7 +22,7 @@ The leader's sync already ran beside its sends, and a node already heard of the 
 
 ## A witness in place of the clock round
 
-[The round](frozen-leader-stamps-old-time.md) guards against a leader whose machine stood still with its clocks. One machine's clocks may be wrong, so of two machines' readings the later is safe.
+[The round](bugs/frozen-leader-stamps-old-time.md) guards against a leader whose machine stood still with its clocks. One machine's clocks may be wrong, so of two machines' readings the later is safe.
 A node now sends its reading with its proposals. If log time is within 75 ms of that and of the leader's own, they are stamped. Otherwise they wait for the round as before, so a fast clock costs only time. No node moves log time.
 
 | question | options |
@@ -88,4 +88,4 @@ When the leader and a client were killed at 50,000 a second, the others had no w
 - **A node stayed with a lagging follower for good.** Each answer erased the follower's warning, and both came every 100 ms. A warning now lasts 150 ms.
 - **A log on a 10 MB disk took a fifth less.** We blamed the padding, and then nodes that ask less often because their writes are done sooner. Neither cure helped, though we kept the second, since a
   writing node should notice a dead parent as soon as before. A trace showed that the first segment had all the room, and each checkpoint let in half of what was left. It is now an eighth.
-- **A node that copied a peer after a rebuild** did not [wait for older members](rebuild-upgrades-past-old-nodes.md). It does now, unless it has restarted.
+- **A node that copied a peer after a rebuild** did not [wait for older members](bugs/rebuild-upgrades-past-old-nodes.md). It does now, unless it has restarted.

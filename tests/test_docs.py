@@ -3,6 +3,8 @@
 import functools
 import re
 
+import pytest
+
 from harness import ROOT, lockstep
 
 MANUAL = sorted([*ROOT.glob("*.md"), *ROOT.glob("docs/**/*.md"), *ROOT.glob("clients/*.md")])
@@ -30,8 +32,9 @@ def test_every_link_leads_somewhere():
     assert broken == []
 
 
-def test_the_journal_has_every_file_in_its_index():
-    index = ROOT / "journal/README.md"
+@pytest.mark.parametrize("folder", ["journal", "journal/bugs"])
+def test_the_journal_has_every_file_in_its_index(folder):
+    index = ROOT / folder / "README.md"
     listed = {index.name, *re.findall(r"\]\((.*?)\)", index.read_text())}
     assert [page.name for page in index.parent.glob("*.md") if page.name not in listed] == []
 

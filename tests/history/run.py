@@ -104,12 +104,12 @@ def main() -> None:
     parser.add_argument("--nodes", type=int, default=3, help="over 16 makes relays")
     parser.add_argument("--node-flags", type=str.split, default="--cache 4mb")
     # Gains checks of OOM and of a full disk; not measured. Off, as many writes are then refused. Turn it on after a
-    # change to capacity (journal/full-history-run-was-not-full.md).
+    # change to capacity (journal/bugs/full-history-run-was-not-full.md).
     parser.add_argument("--full", action="store_true", help="keeps the cluster at its capacity; give a small --disk")
     parser.add_argument("--cgroup-mb", type=int, help="runs each node in a memory cgroup of this size")
     parser.add_argument("--cores", type=int, help="holds each node to this many, which decides what its threads do")
     # Gains checks of expiry beside a wrong clock; not measured. Off, as a jump can stop writes while a replica is down.
-    # Turn it on after a change to the log's time (journal/one-wrong-clock-expires-keys.md).
+    # Turn it on after a change to the log's time (journal/bugs/one-wrong-clock-expires-keys.md).
     parser.add_argument("--wrong-clock", action="store_true", help="one replica's clocks jump, all through the faults")
     parser.add_argument("--sync-ms", type=int, help="added to the replicas' syncs, so more reads lie between writes")
     parser.add_argument("--tls", action=argparse.BooleanOptionalAction, default=True, help="between the members")

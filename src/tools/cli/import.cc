@@ -19,10 +19,10 @@ class Import final : public Verb {
     flags.addresses("--to", options_.destination.nodes,
                     "Client addresses of the cluster; the others stand in for the first.");
     // Gains a move during which the source goes on taking writes; the pause saved was not measured. Off, as it never
-    // ends by itself. Turn it on for a live source (journal/import-drops-late-writes.md).
+    // ends by itself. Turn it on for a live source (journal/bugs/import-drops-late-writes.md).
     flags.toggle("--follow", options_.follow, "Then repeat the server's writes, until Ctrl-C.");
     // Gains the list of what would be refused, with no cluster. Off, as it imports nothing, and an import checks first
-    // anyway: 11 of its 38 s in one run (journal/import-fails-late-on-small-nodes.md). Turn it on to plan a move.
+    // anyway: 11 of its 38 s in one run (journal/bugs/import-fails-late-on-small-nodes.md). Turn it on to plan a move.
     flags.toggle("--check", options_.check_only, "Only read the source, and name what a cluster cannot take.");
     // These two gain an import into a cluster that has keys, which has no figure. Off, as a run by mistake would
     // destroy live data. Turn on --flush to start over, and --replace to add to other keys (journal/migration.md).

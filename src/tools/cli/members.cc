@@ -33,7 +33,7 @@ class RemoveNode final : public Verb {
                  "The node, as `lockstep status` lists it. If it is running, it stops.")
         .required();
     // Gains the removal of one of the last two nodes, which has no figure. Off, as one disk would then hold the only
-    // copy. Turn it on when a dead one holds the other up (journal/node-skip-loses-other-writes.md).
+    // copy. Turn it on when a dead one holds the other up (journal/bugs/node-skip-loses-other-writes.md).
     flags.toggle("--force", request_.force, "Even if fewer than two running nodes would be left with the data.");
     process_.declare(flags, Process::Role::kAdmin);
   }

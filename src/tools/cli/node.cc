@@ -31,7 +31,7 @@ class Node final : public Verb {
     flags.address("--peer-listen", peer_listen_, "For other members. It is also this node's identity.").required();
     // Gains strict reads by a change of address alone. Off, as it takes a port, and each read a barrier: pooled clients
     // get 82 to 94% of the plain rate (journal/cost-of-the-fixes.md). Turn it on for clients that must see every other
-    // node's writes, or on machines that may be frozen (journal/frozen-node-gives-stale-reads.md).
+    // node's writes, or on machines that may be frozen (journal/bugs/frozen-node-gives-stale-reads.md).
     flags.address("--strict-listen", serving_.listen.strict, "For clients whose every read is strict.");
     // These two let a client find a node, and another after a fault. Off, as each takes a port, and their clients read
     // strictly. Turn one on for libraries in that mode (journal/one-node-to-a-client.md).
@@ -39,7 +39,7 @@ class Node final : public Verb {
     flags.address("--cluster-listen", serving_.listen.cluster, "For clients in cluster mode.");
     flags.size("--memory", options_.memory_bytes, "Bounds the whole process.", keyspace::kMemoryBytesMin);
     // Gains cold reads on little data. Off, as it leaves memory unused; the loss was not measured. Turn it on only for
-    // trials (journal/backlog-is-read-one-record-at-a-time.md).
+    // trials (journal/bugs/backlog-is-read-one-record-at-a-time.md).
     flags.size("--cache", options_.cache_bytes_max, "Keeps the cache below this, to try cold reads on little data.",
                kMiB);
     flags.size("--disk", options_.self.disk_bytes, "Bounds all that it keeps in its directory.", 16 * kMiB);

@@ -37,9 +37,9 @@ void Process::declare(Flags& flags, Role role) {
   if (role == Role::kNode) {
     flags.path("--password-file", password_file_, "Holds the passwords that clients log in with.");
     // Gains private client traffic. Off, as it needs a certificate and clients that speak TLS, and a node of 256mb then
-    // takes only 4,096 connections (journal/tls-connections-pass-the-memory.md). With all security on, the highest rate
-    // was 1,456,000 a second, in one run with none to compare on those machines (journal/main-job.md). Turn it on when
-    // others can read the clients' network.
+    // takes only 4,096 connections (journal/bugs/tls-connections-pass-the-memory.md). With all security on, the highest
+    // rate was 1,456,000 a second, in one run with none to compare on those machines (journal/main-job.md). Turn it on
+    // when others can read the clients' network.
     flags.path("--tls-cert-file", certificate_file_, "Makes the client ports speak TLS, with this certificate (PEM).");
     flags.path("--tls-key-file", key_file_, "The certificate's private key (PEM).");
   }

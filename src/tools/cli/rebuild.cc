@@ -11,8 +11,8 @@ namespace {
 class Order : public Verb {
  public:
   void declare(Flags& flags) override {
-    // Gains the order itself (journal/former-set-takes-up-the-log.md). Off, as writes that only the lost replicas held
-    // may be given up. Turn it on after reading the report, when those replicas cannot be brought back.
+    // Gains the order itself (journal/bugs/former-set-takes-up-the-log.md). Off, as writes that only the lost replicas
+    // held may be given up. Turn it on after reading the report, when those replicas cannot be brought back.
     flags.toggle("--yes", confirmed_, "Do it. Without this, it only says what would be kept and what may be lost.");
     process_.declare(flags, Process::Role::kAdmin);
   }
@@ -47,8 +47,8 @@ class Order : public Verb {
 class Recover final : public Order {
  public:
   void declare(Flags& flags) override {
-    // Gains service from nodes that had been dropped (journal/recover-has-no-way-out.md). Off, as silence does not show
-    // that a node has ended. Turn it on once the absent machines are known to be off.
+    // Gains service from nodes that had been dropped (journal/bugs/recover-has-no-way-out.md). Off, as silence does not
+    // show that a node has ended. Turn it on once the absent machines are known to be off.
     flags.toggle("--absent-ended", absent_ended_,
                  "State that the data nodes which do not answer have ended, as when their machines are powered off. If "
                  "they are only paused or cut off, later writes can be lost.");

@@ -55,7 +55,7 @@ class Restore final : public Verb, private transfer::Guard {
                  into(options_.before, parse_before));
     // Gains a restore without some operations, which has no figure. Off, as a restore should keep every acknowledged
     // write. Turn it on for a mistaken command, or one that the nodes skipped
-    // (journal/restore-skip-loses-other-writes.md).
+    // (journal/bugs/restore-skip-loses-other-writes.md).
     declare_skip(flags, options_.skipped, "Operations to leave out, such as those that the nodes were told to skip.");
     flags.path("--rdb", options_.rdb_path, "Also write the result as an RDB file.");
     flags.size("--memory", options_.memory_bytes, "About how much to use.", 32 * kMiB);

@@ -105,13 +105,13 @@ constexpr size_t kSettingsBefore3 = 3;
 constexpr size_t kSettingsBefore4 = 4;
 constexpr auto kSettings = std::to_array<Setting>({
     // Gains a message for each change of a key; not measured. Off, as in Redis, since every node does that work for
-    // every write. Turn it on for applications that subscribe to them (journal/new-event-at-the-wrong-times.md).
+    // every write. Turn it on for applications that subscribe to them (journal/bugs/new-event-at-the-wrong-times.md).
     {"notify-keyspace-events", get_events, set_events},
     {"work-limit-units", [](const Settings& settings) { return std::to_string(settings.work.units); }, set_units},
     {"work-limit-bytes", [](const Settings& settings) { return std::to_string(settings.work.bytes); }, set_bytes},
     // `strict` gains a client its own writes through any node. Off until a client asks for the slot map, as each read
     // then passes a barrier: 82 to 94% of the plain rate, pooled (journal/cost-of-the-fixes.md). Turn it on by hand
-    // for other clients that spread over nodes (journal/cluster-mode-misses-own-write.md).
+    // for other clients that spread over nodes (journal/bugs/cluster-mode-misses-own-write.md).
     {"default-consistency", get_consistency, set_consistency},
     {"databases", [](const Settings& settings) { return std::to_string(settings.databases); }, set_databases},
 });
