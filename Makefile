@@ -109,7 +109,7 @@ endif
 
 # Earlier programs, as far as this checkout has their history. The last two run beside this one in a rolling upgrade,
 # and the other leaves stopped directories.
-RELEASES := 0.3.0=a25b17b 0.4.0=5ffb1b1 0.5.0=d6aa59b1
+RELEASES := 0.3.0=a25b17b 0.4.0=5ffb1b1 0.5.0=d6aa59b1 0.6.0=cd7822db
 releases: packages
 	$(call each,$(RELEASES)) -n 1 -P 3 scripts/build-release $$((($(JOBS) + 1) / 2))
 
