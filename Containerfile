@@ -1,4 +1,4 @@
-# podman build -t lockstep:0.6.0 .    or    docker build -f Containerfile -t lockstep:0.6.0 .
+# podman build -t lockstep:0.7.0 .    or    docker build -f Containerfile -t lockstep:0.7.0 .
 FROM debian:12-slim AS build
 RUN apt-get update && apt-get install -y --no-install-recommends make
 WORKDIR /source

@@ -1,5 +1,5 @@
 # Built from the Containerfile, and pushed to where your cluster pulls from.
-image: lockstep:0.6.0
+image: lockstep:0.7.0
 imagePullSecrets: []
 
 # A Secret with the keys `secret` and `passwords`. By default one is made, with random contents.

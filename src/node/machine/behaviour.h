@@ -9,7 +9,7 @@
 
 namespace lockstep::machine {
 
-constexpr uint32_t kBehaviourVersion = 5;
+constexpr uint32_t kBehaviourVersion = 6;
 
 // No client is served under an earlier version than that of release 0.4.0. Earlier ones only replay old logs.
 constexpr uint32_t kOldestServedBehaviour = 3;

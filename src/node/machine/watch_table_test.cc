@@ -82,7 +82,7 @@ class Watches : public ::testing::TestWithParam<uint32_t> {
 INSTANTIATE_TEST_SUITE_P(, Watches, ::testing::Range(4U, kBehaviourVersion + 1));
 
 class WatchesOfBehaviour5 : public Watches {};
-INSTANTIATE_TEST_SUITE_P(, WatchesOfBehaviour5, ::testing::Values(kBehaviourVersion));
+INSTANTIATE_TEST_SUITE_P(, WatchesOfBehaviour5, ::testing::Range(5U, kBehaviourVersion + 1));
 
 TEST_P(Watches, OneLeftBehindGuardsOnlyItsAddressAndItsKeysAndOnlyAfterAChange) {
   leave(watch({"gold", "price"}));
