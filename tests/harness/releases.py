@@ -7,6 +7,8 @@ import pytest
 from .cluster import Cluster, Member, Node
 from .process import ROOT, wait_until
 
+PREVIOUS = "0.6.0"  # the only one that runs beside this build
+PREVIOUS_BEHAVIOUR = 5
 PEERS = {"0.4.0": 3, "0.5.0": 4}  # those that may run beside this build, with their behaviour versions
 OLDEST_PEER = "0.4.0"
 OUTDATED = "0.3.0"
