@@ -19,3 +19,11 @@ pass that on to the text that they compile. `_G.unpack` and the like are left al
 A library that needs `setfenv` fails on today's Redis with or without that name.
 
 **Tests.** `test_redis_runs_an_exported_library_that_uses_server`, on Redis and Valkey: five of its nine cases fail on 0.4.0. `variables_fuzz` holds the parser to Lua's compiler, which emits one instruction for each use of a global. It found that Lua takes a zero byte for an exponent's `e`; by its source, for the second dot of `..` too.
+
+## Deleted in 0.7.0
+
+The rewritten library still answered otherwise on Redis: with 200 locals, `_G == _G` was false. Each of three fixes had made the rewriting larger and left a smaller hole, and a wrong answer in silence is worse than a refusal.
+So an export now passes the text on as it is, and the renaming, its Lua parser and their fuzzer are gone. Valkey and a standby never needed them. Redis refuses a library that uses `server` as it loads, and names the variable; the cure is to write `redis`, which all three servers know.
+A Redis to which 0.6.0 sent a rewritten library keeps that text until the library is loaded again, and a comparison at an export's end names it as different.
+
+**Tests.** `test_an_exported_library_keeps_its_text` and `test_a_library_that_the_target_cannot_load_ends_the_export`.

@@ -365,16 +365,18 @@ def test_a_script_that_is_loaded_in_a_standby_is_no_write(make_cluster, tmp_path
         assert "compared" not in export.output()
 
 
-def test_a_library_that_was_rewritten_for_redis_does_not_differ(make_cluster, tmp_path):
-    """Release 0.5.0 sent it so to every target."""
-    cluster, standby = make_cluster(logs=1, nodes=1), make_cluster(logs=1, nodes=1)
-    source = "#!lua name=game\nserver.register_function('f', function() return 1 end)"
+def test_a_library_that_the_target_cannot_load_ends_the_export(make_cluster, redis_server, tmp_path):
+    cluster, target = make_cluster(logs=1, nodes=1), redis_server.client()
+    source = b"#!lua name=game\nserver.register_function('f', function() return 1 end)"
     cluster.client()("FUNCTION", "LOAD", source)
-    with exporter(cluster, addresses(standby), tmp_path) as export:
+    with exporter(cluster, redis_server.address, tmp_path) as export:
+        if b"valkey_version" not in target("INFO", "server"):
+            assert export.wait(30) == 1 and "failed FUNCTION" in export.output() and "server" in export.output()
+            cluster.client()("FUNCTION", "LOAD", "REPLACE", source := source.replace(b"server", b"redis"))
+            export.start()
         await_output(export, "following")
-        standby.client()("FUNCTION", "LOAD", "REPLACE", source.replace("server", "redis"))
         finish(export)
-        assert "will be compared" in export.output()
+    assert [library[-1] for library in target("FUNCTION", "LIST", "WITHCODE")] == [source]
 
 
 @pytest.mark.parametrize("keeps_policy", [False, True])

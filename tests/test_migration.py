@@ -393,47 +393,10 @@ def test_a_long_bitmap_comes_in_and_goes_out(redis_server, target, client, tmp_p
         assert loaded.client()("GET", "seen") == source("GET", "seen")
 
 
-NAMES = [f"v{number}" for number in range(198)]
-
-
-def most_variables(names):
-    """With the function and `api` they make 200 locals, and the function has 60 upvalues."""
-    return f"local {','.join(names)} local function f() return server.log({','.join(names[:60])}) end"
-
-
-@pytest.mark.parametrize(
-    "more, price",
-    [
-        pytest.param("", "server.call('GET', 'gold')", id="plain"),
-        pytest.param("local redis = 'gold'", "server.call('GET', redis)", id="hides redis"),
-        pytest.param(most_variables(NAMES), "server.call('GET', 'gold')", id="most variables"),
-        pytest.param(most_variables(["redis", *NAMES[1:]]), "server.call('GET', 'gold')", id="both"),
-        pytest.param("local loadstring", "_G.server.call('GET', 'gold')", id="field of the globals"),
-        pytest.param("", "rawget(_G._G, 'ser' .. 'ver').call('GET', 'gold')", id="computed name"),
-        pytest.param("local globals_1", "_G == _G and ({[_G] = '7'})[_G._G]", id="globals compared"),
-        pytest.param(most_variables(NAMES), "_G.server.call('GET', 'gold')", id="globals and most variables"),
-        pytest.param("", "loadstring([[return server.call('GET', ...) -- end]])('gold')", id="loadstring"),
-        pytest.param("", """load(("return loadstring('return_server')"):gmatch('.'))() or '7'""", id="bad text"),
-        pytest.param("", "load(([[return _G.server.call('GET', 'gold')]]):gmatch('.'))()", id="load"),
-    ],
-)
-def test_redis_runs_an_exported_library_that_uses_server(target, client, tmp_path, more, price):
-    library = (
-        f"#!lua name=shop\n{more} server.register_function('price', function() return {price} end)"
-        + """
-        local api = server
-        api.register_function{function_name = 'tax', callback = function() return server.LOG_WARNING end}"""
-    )
+def test_an_exported_library_keeps_its_text(target, client, tmp_path):
+    library = b"#!lua name=shop\nredis.register_function('price', function() return server.call('GET', _G.KEY) end)"
     client("FUNCTION", "LOAD", library)
-    client("SET", "gold", 7)
-    assert client("FCALL", "price", 0) == b"7"
-    (tmp_path / "redis").mkdir()
-    lockstep("export", *target.admin_flags, "--to", tmp_path / "redis/dump.rdb", check=True)
-    server = RedisServer(tmp_path / "redis")  # which would itself wait a minute for an answer
-    with Process(server.command, tmp_path / "redis.log") as redis:
-        wait_until(lambda: "Ready to accept" in redis.output() or not redis.running)
-        assert "keys loaded: 1" in redis.output()
-        assert server.client().pipeline([("FCALL", "price", 0), ("FCALL", "tax", 0)]) == [b"7", 3]
-        (exported,) = server.client()("FUNCTION", "LIST", "WITHCODE")
-    client("FUNCTION", "LOAD", "REPLACE", exported[-1])
-    assert client("FCALL", "price", 0) == b"7"
+    (tmp_path / "out").mkdir()
+    lockstep("export", *target.admin_flags, "--to", tmp_path / "out/dump.rdb", check=True)
+    with RedisServer(tmp_path / "out") as loaded:
+        assert [found[-1] for found in loaded.client()("FUNCTION", "LIST", "WITHCODE")] == [library]

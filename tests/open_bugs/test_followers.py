@@ -135,20 +135,6 @@ def test_valkey_takes_a_stream_with_a_string_of_any_length(shared_cluster, clien
         expect(arrives(16_378), "it was refused, or Valkey has crashed")
 
 
-@open_bug(
-    "An exported library does something else on Redis if it has 200 locals and compares `_G` with itself", steady=True
-)
-def test_an_exported_library_has_one_table_of_globals(make_cluster, tmp_path):
-    cluster = make_cluster(logs=1, nodes=1)
-    library = "#!lua name=same\n" + "".join(f"local v{number} " for number in range(200))
-    library += "redis.register_function('same', function() return _G == _G and 1 or 0 end)"
-    insist(cluster.nodes[0], "FUNCTION", "LOAD", library)
-    assert insist(cluster.nodes[0], "FCALL", "same", 0) == 1
-    lockstep("export", *cluster.admin_flags, "--to", tmp_path / "dump.rdb", check=True)
-    with RedisServer(tmp_path) as server:
-        expect(server.client()("FCALL", "same", 0) == 1, "they differ")
-
-
 @open_bug("--flush with a file of Redis 7.2 deletes a small shard that an older release imported later", steady=True)
 def test_a_flush_spares_a_shard_that_an_older_release_has_since_imported_by_name(make_cluster, tmp_path):
     cluster = make_cluster(logs=1, nodes=1)

@@ -7,7 +7,6 @@
 #include "node/data/types/any.h"
 #include "node/data/values/values.h"
 #include "node/rdb/stored_stream.h"
-#include "node/script/for_redis.h"
 #include "node/script/libraries.h"
 
 namespace lockstep::rdb {
@@ -22,7 +21,7 @@ class Exporter {
     writer_.property("lockstep-slots", "all");  // so that an import does not take it for a shard's
     RETURN_IF_ERROR(scan(source_.catalog.functions, [&](View name, View value) {
       if (const auto library = script::Libraries::in_record(name, value))
-        writer_.library(script::source_for_redis(library->source));
+        writer_.library(library->source);
       return Status();
     }));
     for (uint64_t database = 0; database < source_.catalog.databases.size(); ++database) {

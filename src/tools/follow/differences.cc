@@ -2,7 +2,6 @@
 #include "tools/follow/differences.h"
 
 #include "common/base/numbers.h"
-#include "node/script/for_redis.h"
 #include "tools/follow/digest.h"
 #include "tools/follow/key_commands.h"
 #include "tools/follow/large_stream.h"
@@ -173,8 +172,7 @@ Differences compare_values(transfer::Errand& errand, Target& target, const Copy&
   const std::optional<std::set<Bytes>> libraries = target.libraries();
   spell_libraries(copy, [&](const std::vector<Effects::Command>& part, bool /*goes_on*/) {
     const Bytes& source = part[0].words.back();
-    // Redis gets a rewritten source, and so did every target from an export of release 0.5.0.
-    if (libraries && (libraries->contains(source) || libraries->contains(script::source_for_redis(source)))) return;
+    if (libraries && libraries->contains(source)) return;
     note(differences, View(source).substr(0, source.find('\n')), libraries ? Verdict::kChanged : Verdict::kUnread);
   });
   uint64_t keys = 0;

@@ -2,7 +2,6 @@
 
 #include "common/base/logging.h"
 #include "common/base/numbers.h"
-#include "node/script/for_redis.h"
 #include "tools/transfer/bookmark.h"
 #include "tools/transfer/effect.h"
 
@@ -25,8 +24,8 @@ constexpr size_t kOwnRename = SIZE_MAX - 1;
 
 class Transaction {
  public:
-  Transaction(View key, Bytes staging_key, const Staging& staging, bool for_redis, bool is_admitted)
-      : key_(key), staging_key_(std::move(staging_key)), staging_(staging), for_redis_(for_redis) {
+  Transaction(View key, Bytes staging_key, const Staging& staging, bool is_admitted)
+      : key_(key), staging_key_(std::move(staging_key)), staging_(staging) {
     encode_request({"MULTI"}, requests);
     if (is_admitted) add_own({"LOCKSTEP", "SET", "admitted", "yes"});
     rename_if_finished(0);
@@ -36,9 +35,6 @@ class Transaction {
     const std::vector<Bytes>& words = command.words;
     if (words[0] == "SWAPDB") add_own({"DEL", key_});  // or it would move too
     args_.assign(words.begin(), words.end());
-    Bytes library;
-    if (for_redis_ && words[0] == "FUNCTION" && words[1] == "LOAD")
-      args_.back() = library = script::source_for_redis(words.back());
     if (staging_.covers(place))
       commands::for_each_key(*commands::lookup(args_), args_, [&](size_t index) { args_[index] = staging_key_; });
     add(command.database, args_, place);
@@ -77,7 +73,6 @@ class Transaction {
   View key_;
   Bytes staging_key_;
   const Staging& staging_;
-  bool for_redis_;
   int selected_ = 0;
   int64_t writes_ = 0;
   std::vector<View> args_;
@@ -340,7 +335,7 @@ std::optional<Result<Target::Outcome>> Target::refusal_of(const Bytes& error) {
 }
 
 std::optional<Result<Target::Outcome>> Target::transact(Batch batch, const Staging& staging, const Bytes& bookmark) {
-  Transaction transaction(key_, staging_key(), staging, is_redis_, may_admit_ && has_been_full_);
+  Transaction transaction(key_, staging_key(), staging, may_admit_ && has_been_full_);
   watched_.reset();
   std::optional<std::vector<Bytes>> replies;
   size_t answered = 0;
@@ -400,7 +395,6 @@ bool Target::connect() {
     reconnect(failure("{} does not serve", address()));
     return false;
   }
-  is_redis_ = server != "lockstep" && server != "valkey";
   standby_id_ = server == "lockstep" ? transfer::info_field(info, "cluster_id") : View();
   if (!is_standby() && transfer::info_field(info, "cluster_enabled") == "1")
     fail("{} is in cluster mode. Give --to a server that is not", address());

@@ -78,7 +78,6 @@ class Target {
   uint64_t transactions_ = 0;
   std::optional<transfer::Client> client_;
   Bytes standby_id_;        // the target's own, if it is a Lockstep cluster
-  bool is_redis_ = false;   // whose scripts lack the name `server`
   bool may_admit_ = false;  // it knows LOCKSTEP SET admitted
   bool was_empty_ = false;
   bool has_been_full_ = false;
