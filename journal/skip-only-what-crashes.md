@@ -39,7 +39,8 @@ history is the same as if the node had crashed with the rest, and no machine is 
 
 We looked again for a rule that needs no second round. To refuse the skip once an operator has removed a member that had not announced is right here, and is the only rule that is.
 But `test_a_node_goes_on_once_a_dead_member_is_removed` has the same log: the operation, a member that falls silent, its removal, and the others' announcements. The survivor's writes show nothing either, since a node logs writes before it has applied what is ahead of them.
-There that rule would leave the cluster down for good, with no node able to pass the operation. The removal is the operator's word that the node has nothing to keep, so it stays the consent. `test_nor_if_it_had_no_time_to_leave_proof` shows the other side.
+There that rule would leave the cluster down for good, with no node able to pass the operation. So at first the removal stayed the consent. That was wrong: an operator removes a dead node to get the cluster going, and is never told what is at stake.
+Now the nodes refuse, name the positions, and go on once those are [given up by name](bugs/drop-counts-as-consent-to-skip.md#a-removal-is-no-consent-either).
 
 ## What a restore needs
 

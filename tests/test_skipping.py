@@ -11,7 +11,6 @@ from harness import PROGRAM, lockstep, wait_until
 from harness.counting import Counting
 from harness.poison import POISON, with_bug
 from harness.releases import OUTDATED, OLDEST_PEER, form_with_outdated_nodes, release, set_program
-from open_bugs import expect, open_bug
 
 COUNT = "return #redis.call('ZRANGE', KEYS[1], 0, -1)"
 
@@ -247,7 +246,6 @@ def test_removing_a_survivor_does_not_let_the_others_skip_what_it_has_answered(i
     assert is_refused(victim, "a node got past")
 
 
-@open_bug("What a survivor answered in its last 10 s leaves no proof, so the others skip past it", rare=True)
 def test_nor_if_it_had_no_time_to_leave_proof(incident):
     survivor, victim = incident.cluster.nodes
     spot = incident.crash(victim)
@@ -256,11 +254,25 @@ def test_nor_if_it_had_no_time_to_leave_proof(incident):
     remove(survivor, incident.cluster)
     skip(spot, victim)
     wait_until(lambda: not victim.running or victim.state() == "serving")
-    expect(not victim.running, "it serves without an operation that the survivor had run")
-    assert is_refused(victim, "a node got past")
+    assert not victim.running, "it serves without an operation that the survivor had run"
+    assert is_refused(victim, "add --give-up") or is_refused(victim, "a node got past")  # if an audit came by
+
+    survivor.start()
+    survivor.wait_for("serving")
+    assert survivor.client()("STRICT", "GET", "gold") == b"1"
 
 
-def test_a_node_goes_on_once_a_dead_member_is_removed(incident):
+def positions_to_give_up(node):
+    assert is_refused(node, "add --give-up")
+    return re.findall(r"--give-up (\S+)", node.output())[-1]
+
+
+def give_up(positions, node):
+    node.command += ["--give-up", positions]
+    node.start()
+
+
+def test_a_node_goes_on_once_a_dead_member_is_removed_and_its_positions_are_given_up(incident):
     """If that one returns and does not crash, it is stopped before it serves other data than the first."""
     first, dead = incident.cluster.nodes
     spot = incident.crash(first, dead)
@@ -268,6 +280,11 @@ def test_a_node_goes_on_once_a_dead_member_is_removed(incident):
     wait_until(lambda: f"or are removed: {dead.peer_address}" in first.output())
     assert first.state() == "catching_up"
     remove(dead, incident.cluster)
+    positions = positions_to_give_up(first)
+    assert positions.startswith(spot.split(".")[0] + "-") and f"{dead.peer_address} left" in first.output()
+    give_up("1-1000000", first)  # which names nothing
+    assert positions_to_give_up(first) == positions
+    give_up(positions, first)
     first.wait_for("serving")
     gold = count_and_earn(first.client())
 
@@ -325,6 +342,31 @@ def test_old_and_new_nodes_skip_together(make_cluster, tmp_path):
     counting.check(new.client(strict=True))
     incident.expect(5000, None)
     wait_for_audit(new)
+
+
+def test_an_old_node_waits_for_a_new_one_to_give_up_a_removed_member(make_cluster, tmp_path):
+    cluster = make_cluster(form=False, logs=1, nodes=3)
+    set_program(release("0.6.0"), *cluster.nodes)
+    cluster.form()
+    old, new, dead = cluster.nodes
+    set_program(PROGRAM, new)
+    skip(Incident(cluster, tmp_path / "backup").crash(old, new, dead), old, new)
+    wait_until(lambda: f"or are removed: {dead.peer_address}" in new.output())
+    remove(dead, cluster)
+    positions = positions_to_give_up(new)
+    wait_until(lambda: f"or are removed: {new.peer_address}\n" in old.output())
+    assert old.state() == "catching_up"
+    give_up(positions, new)
+    for node in (old, new):
+        node.wait_for("serving")
+    count_and_earn(old.client())
+    wait_for_audit(new)
+
+
+@pytest.mark.parametrize("positions", ["", "7", "7-", "-7", "9-7", "7-9-11", "7.0-9"])
+def test_positions_to_give_up_are_a_first_and_a_last(positions):
+    refused = lockstep("node", f"--give-up={positions}")
+    assert refused.returncode == 2 and "--give-up" in refused.stderr
 
 
 @pytest.mark.parametrize("version", [OLDEST_PEER, OUTDATED])

@@ -1,5 +1,7 @@
 #include "node/machine/skip_agreement.h"
 
+#include <fmt/ranges.h>
+
 #include "common/base/codec.h"
 #include "common/base/numbers.h"
 #include "log/raft/membership.h"
@@ -31,6 +33,8 @@ bool SkipAgreement::has_passed(const Checkpoint& state, OperationId skipped) {
   const auto is_it = [&](const auto& made) { return OperationId{made.position, made.index} == skipped; };
   return skipped.position <= state.position && std::ranges::none_of(state.catalog.since3.skips.made, is_it);
 }
+
+Bytes SkipAgreement::report_of(OperationId skipped) { return fmt::format("crashed {}", skipped); }
 
 Bytes SkipAgreement::announcement_of(OperationId skipped) { return fmt::format("skip {}", skipped); }
 
@@ -85,9 +89,11 @@ void SkipAgreement::read(const feed::Entry& entry, feed::Incarnation own) {
       if (shows_past(bytes, id, skip.version) || (is_place && operation.detail == survival_of(id)))
         skip.was_survived = true;
       if (is_place && operation.detail == announcement_of(id)) skip.announcers.insert(origin);
+      if (is_place && (operation.detail == report_of(id) || !skip.awaits(origin))) skip.reporters.insert(origin);
     }
   });
   for (auto& [id, skip] : skips_) {
+    if (skip.horizon == 0 && entry.position >= id.position) follow_reports(skip);
     if (skip.horizon != 0 || skip.announcers.empty() || !skip.absent.empty() || roster_.seats().empty()) continue;
     const auto is_awaited = [&](const auto& seat) { return skip.awaits(seat.first); };
     if (std::ranges::none_of(roster_.seats(), is_awaited)) skip.horizon = entry.position;
@@ -119,6 +125,26 @@ void SkipAgreement::follow_absences(const feed::Entry& entry) {
   }
 }
 
+void SkipAgreement::follow_reports(Skip& skip) const {
+  for (const auto& [member, seat] : roster_.seats()) {
+    if (skip.reporters.contains(member)) {
+      skip.unreported.erase(seat.member.peer_address);
+    } else {
+      skip.unreported[seat.member.peer_address] = read_to_;
+    }
+  }
+}
+
+// The others that have not reported are members no longer.
+std::set<Bytes> SkipAgreement::awaited_reports(const Skip& skip) const {
+  std::set<Bytes> addresses;
+  if (skip.horizon != 0) return addresses;
+  for (const auto& [address, last] : skip.unreported) {
+    if (last == read_to_ || skip.absent.contains(address)) addresses.insert(address);
+  }
+  return addresses;
+}
+
 // A horizon that came with the copy may still lie ahead.
 bool SkipAgreement::awaits_horizon() const {
   const auto is_ahead = [&](const auto& skip) { return skip.second.horizon == 0 || skip.second.horizon > read_to_; };
@@ -133,6 +159,8 @@ std::set<OperationId> SkipAgreement::skipped() const {
 
 std::vector<Bytes> SkipAgreement::awaited() const {
   std::set<Bytes> addresses;
+  for (const auto& [id, skip] : skips_) addresses.merge(awaited_reports(skip));
+  if (!addresses.empty()) return {addresses.begin(), addresses.end()};
   for (const auto& seat : roster_.seats()) {
     if (std::ranges::any_of(skips_, [&](const auto& skip) { return skip.second.awaits(seat.first); }))
       addresses.insert(seat.second.member.peer_address);
@@ -150,6 +178,31 @@ Status SkipAgreement::obstacle() const {
         id, kAdvice);
   }
   return {};
+}
+
+// It waits for the last report, since until then the positions can still change.
+Status SkipAgreement::check_given_up(const std::set<Span>& given_up) const {
+  for (const auto& [id, skip] : skips_) {
+    if (skip.is_confirmed || skip.unreported.empty() || !awaited_reports(skip).empty()) continue;
+    std::vector<View> removed;
+    Position last = 0;
+    for (const auto& [address, position] : skip.unreported) {
+      removed.emplace_back(address);
+      last = std::max(last, position);
+    }
+    if (given_up.contains({id.position, last})) continue;
+    return failure(
+        "{0} left the cluster without having crashed on operation {1}, and may have answered the writes at positions "
+        "{2} to {3}, which could do something else without it. Nothing was changed: start each such node on its "
+        "directory with the same --skip or, to give up what it answered, add --give-up {2}-{3} on every node",
+        fmt::join(removed, " and "), id, id.position, last);
+  }
+  return {};
+}
+
+bool SkipAgreement::may_announce(OperationId skipped) const {
+  const auto skip = skips_.find(skipped);
+  return skip != skips_.end() && skip->second.horizon == 0 && awaited_reports(skip->second).empty();
 }
 
 std::optional<OperationId> SkipAgreement::drop_untried(const std::set<OperationId>& crashed) {

@@ -1,9 +1,13 @@
 // Reads the log ahead of an operation that the nodes are told to skip, to learn whether they have agreed to.
 //
-// A process *announces* an operation once that has crashed it, and the operation's *horizon* is the first position at
-// which every member has. From behaviour 5 that includes those who were dropped meanwhile, since one of them may have
-// survived it. No node goes past the operation before the horizon is in the log, so no request between the two has been
-// answered. Each node that finds the horizon logs a *confirmation*, which stops any copy that has run the operation.
+// A process *reports* that an operation has crashed it, and *announces* it once every member has reported. The
+// operation's *horizon* is the first position at which every member has announced. From behaviour 5 that includes those
+// who were dropped meanwhile, since one of them may have survived it. No node goes past the operation before the
+// horizon is in the log, so no request between the two has been answered. Each node that finds the horizon logs a
+// *confirmation*, which stops any copy that has run the operation.
+//
+// A member that was removed before it had reported may have answered all that was logged until then. So a process
+// announces only if its operator has given up those positions. That delays a horizon, and changes none that a log has.
 //
 // Nodes of 0.4.0 announce any operation, and so may have answered those requests. That is why all are held to what
 // the log shows of their fates (first_run.h).
@@ -16,13 +20,17 @@
 
 namespace lockstep::machine {
 
+// Positions of the log, from the first to the last.
+using Span = std::pair<Position, Position>;
+
 class SkipAgreement final : public FirstRun {
  public:
   static Status check(const Checkpoint& state, const std::set<OperationId>& skipped);  // fails if the copy has run one
   // Whether the copy is past it, and not by way of its horizon. An older release may have skipped it.
   static bool has_passed(const Checkpoint& state, OperationId skipped);
   // The details of places, which every release ignores.
-  static Bytes announcement_of(OperationId skipped);
+  static Bytes report_of(OperationId skipped);
+  static Bytes announcement_of(OperationId skipped);  // which also counts as a report
   static Bytes confirmation_of(OperationId skipped);
   static Bytes survival_of(OperationId skipped);  // says that it did not crash a node that tried it
   static std::vector<OperationId> confirmed_in(const feed::Entry& entry);
@@ -36,10 +44,12 @@ class SkipAgreement final : public FirstRun {
   std::set<OperationId> skipped() const;
   bool is_reading() const { return reading_; }
   bool admits(Position position) const { return position < first_held_; }
-  std::vector<Bytes> awaited() const;  // the peer addresses of the members that have yet to announce
+  std::vector<Bytes> awaited() const;  // the peer addresses of the members that have yet to report, or else to announce
 
-  // These two are for when it has read up to this process's joining.
-  Status obstacle() const;  // a failure if the log shows that a node got past an operation that none has skipped
+  // These are for when it has read up to this process's joining. They leave out what a node has skipped already.
+  Status obstacle() const;  // a failure if the log shows that a node got past an operation
+  Status check_given_up(const std::set<Span>& given_up) const;  // a failure if a removed one may have, unless named
+  bool may_announce(OperationId skipped) const;                 // if neither fails
   // Gives up skipping those that have no horizon and have not `crashed` this process. Returns the first of them.
   std::optional<OperationId> drop_untried(const std::set<OperationId>& crashed);
 
@@ -53,13 +63,18 @@ class SkipAgreement final : public FirstRun {
     bool was_survived = false;      // by some node, as the log shows before the horizon
     bool is_confirmed = false;      // a node has skipped it
     ScriptCalls calls;
+    std::set<feed::Incarnation> reporters;
     std::set<feed::Incarnation> announcers;
+    // By peer address, the last position at which a process that had not reported was a member, if none has since.
+    std::map<Bytes, Position> unreported;
     std::set<Bytes> absent;  // the peer addresses of members that were dropped before they had announced it
 
     bool awaits(feed::Incarnation member) const { return horizon == 0 && !announcers.contains(member); }
   };
 
   void follow_absences(const feed::Entry& entry);  // before the roster has it
+  void follow_reports(Skip& skip) const;           // after it
+  std::set<Bytes> awaited_reports(const Skip& skip) const;
   bool awaits_horizon() const;
   Fate fate_of(OperationId operation_id, const Attempt& attempt) const override;
   void visit_calls(OperationId operation_id, Visitor<void(const ScriptCalls&)> visit) const override;

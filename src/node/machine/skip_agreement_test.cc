@@ -137,5 +137,47 @@ TEST_F(SkipAgreementTest, AMemberThatWasDroppedIsAwaitedUntilAnOperatorRemovesIt
   }
 }
 
+TEST_F(SkipAgreementTest, WhatARemovedMemberMayHaveAnsweredMustBeGivenUpUnlessItHadCrashed) {
+  const Bytes other_joins = serialize(raft::Control(raft::Join{.address = "b"}));
+  const Bytes removal = serialize(raft::Control(raft::Remove{"b", true}));
+  Bytes report;
+  encode_signal(Kind::kPlace, SkipAgreement::report_of(kSkipped), report);
+  log_[2].control = other_joins;
+  log_[5].proposals[0].payload = report;
+  log_.back().control = removal;
+  for (const bool had_crashed : {false, true}) {
+    if (had_crashed) log_[3].proposals = {{3, 1, report}};
+    SkipAgreement agreement(state_, {kSkipped});
+    for (const feed::Entry& entry : log_) {
+      agreement.read(entry, kAfter);
+      if (entry.position != 6) continue;
+      EXPECT_TRUE(agreement.check_given_up({}).ok());
+      EXPECT_EQ(agreement.may_announce(kSkipped), had_crashed);
+    }
+    EXPECT_TRUE(agreement.is_reading()) << "reports make no horizon";
+    EXPECT_EQ(agreement.check_given_up({}).ok(), had_crashed);
+    EXPECT_EQ(agreement.check_given_up({{2, 5}, {3, 6}, {1, 100}}).ok(), had_crashed);
+    EXPECT_TRUE(agreement.check_given_up({{2, 6}}).ok());
+    EXPECT_TRUE(agreement.may_announce(kSkipped));
+  }
+}
+
+// As nodes of 0.6.0 log it.
+TEST_F(SkipAgreementTest, AHorizonThatARemovalMadeStandsAndNeedsNoWordOnceItIsConfirmed) {
+  const Bytes other_joins = serialize(raft::Control(raft::Join{.address = "b"}));
+  const Bytes removal = serialize(raft::Control(raft::Remove{"b", true}));
+  Bytes confirmation;
+  encode_signal(Kind::kPlace, SkipAgreement::confirmation_of(kSkipped), confirmation);
+  log_[2].control = other_joins;
+  log_.back().control = removal;
+  SkipAgreement agreement(state_, {kSkipped});
+  for (const feed::Entry& entry : log_) agreement.read(entry, 9);
+  EXPECT_FALSE(agreement.check_given_up({}).ok());
+  agreement.read({.position = 8, .proposals = {{kAfter, 2, confirmation}}}, 9);
+  EXPECT_TRUE(agreement.check_given_up({}).ok());
+  static_cast<FirstRun&>(agreement).on_entry_applied(kSkipped.position, state_.catalog.since3.skips);
+  EXPECT_EQ(state_.catalog.since3.skips.made.at(0).horizon, 7);
+}
+
 }  // namespace
 }  // namespace lockstep::machine

@@ -12,6 +12,8 @@ namespace lockstep::node {
 struct SkipOptions {
   std::set<machine::OperationId> wanted;
   std::set<machine::OperationId> crashed;  // those of them that have crashed this node in a trial
+  std::set<std::pair<Position, Position>>
+      given_up;  // the first and last of positions that removed nodes may have answered
   // For whoever watches the process. The first is told whenever the operation on trial starts or stops running.
   std::function<void(machine::OperationId, bool running)> on_trial = [](machine::OperationId, bool) {};
   std::function<void()> on_nothing_to_try = [] {};

@@ -22,12 +22,14 @@ Status Skipper::prepare(machine::Machine& machine) {
 }
 
 Status Skipper::announce(machine::Outbox& outbox, feed::Incarnation incarnation) {
+  outbox_ = &outbox;
   incarnation_ = incarnation;
+  announced_.clear();
   for (const OperationId& id : options_.skips.wanted) {
     if (id.position >= incarnation_) return failure("the log has no operation {} to skip", id);
   }
   for (const OperationId& id : options_.skips.crashed)
-    outbox.add_signal(machine::Kind::kPlace, SkipAgreement::announcement_of(id));
+    outbox.add_signal(machine::Kind::kPlace, SkipAgreement::report_of(id));
   return {};
 }
 
@@ -56,10 +58,15 @@ Result<bool> Skipper::holds_back(const feed::Entry& entry, machine::Machine& mac
 // Once it has read all that was logged before it joined.
 Status Skipper::weigh() {
   RETURN_IF_ERROR(skip_agreement_->obstacle());
+  RETURN_IF_ERROR(skip_agreement_->check_given_up(options_.skips.given_up));
   if (!on_trial_) on_trial_ = skip_agreement_->drop_untried(options_.skips.crashed);
   if (!on_trial_) options_.skips.on_nothing_to_try();
+  for (const OperationId& id : options_.skips.crashed) {
+    if (skip_agreement_->may_announce(id) && announced_.insert(id).second)
+      outbox_->add_signal(machine::Kind::kPlace, SkipAgreement::announcement_of(id));
+  }
   std::vector<Bytes> awaited = skip_agreement_->awaited();
-  std::erase(awaited, options_.self.peer_address);  // its announcement is on its way
+  std::erase(awaited, options_.self.peer_address);  // its word is on its way
   if (awaited != std::exchange(awaited_, awaited) && !awaited.empty())
     log_warning("waiting until these nodes start with the same --skip, or are removed: {}", fmt::join(awaited, ", "));
   return {};

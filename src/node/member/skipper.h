@@ -15,7 +15,7 @@ class Skipper {
   explicit Skipper(const Options& options) : options_(options) {}
 
   Status prepare(machine::Machine& machine);                                // of a copy that has just been opened
-  Status announce(machine::Outbox& outbox, feed::Incarnation incarnation);  // once the node has joined
+  Status announce(machine::Outbox& outbox, feed::Incarnation incarnation);  // at each joining. It keeps the outbox
   bool is_needed() const { return skip_agreement_.has_value(); }
 
   // Whether the entry is not for the copy now, which has had all up to `received`. It will then be read again.
@@ -35,7 +35,9 @@ class Skipper {
   Status weigh();
 
   const Options& options_;
+  machine::Outbox* outbox_ = nullptr;
   feed::Incarnation incarnation_ = 0;
+  std::set<machine::OperationId> announced_;              // by this incarnation
   std::optional<machine::SkipAgreement> skip_agreement_;  // the copy's applier refers to it
   std::vector<Bytes> awaited_;                            // the nodes that have yet to agree, as last logged
   std::optional<machine::OperationId> on_trial_;

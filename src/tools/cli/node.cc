@@ -54,6 +54,10 @@ class Node final : public Verb {
     // no node serves until all have crashed on it. Turn it on only for the operation that such a crash names
     // (journal/skip-only-what-crashes.md).
     declare_skip(flags, options_.skips.wanted, "Operations that crash every node. Give every node the same list.");
+    // Gains a skip although a member is lost, which has no figure. Off, as writes that the member answered may then do
+    // something else. Turn it on only with the positions that the refusal of --skip names
+    // (journal/skip-only-what-crashes.md).
+    declare_give_up(flags, options_.skips);
     process_.declare(flags, Process::Role::kNode);
   }
 

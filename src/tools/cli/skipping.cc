@@ -43,6 +43,20 @@ void declare_skip(Flags& flags, std::set<machine::OperationId>& operation_ids, V
   flags.custom("--skip", "POSITION.INDEX,...", "", help, add).repeatable();
 }
 
+void declare_give_up(Flags& flags, node::SkipOptions& skips) {
+  const auto add = [&skips](View text) {
+    const std::pair<absl::string_view, absl::string_view> ends = absl::StrSplit(to_absl(text), absl::MaxSplits('-', 1));
+    Position first = 0;
+    Position last = 0;
+    if (!absl::SimpleAtoi(ends.first, &first) || !absl::SimpleAtoi(ends.second, &last) || first > last)
+      return failure("that is not FIRST-LAST, like 1042-1187");
+    skips.given_up.emplace(first, last);
+    return Status();
+  };
+  flags.custom("--give-up", "FIRST-LAST", "", "Lets --skip undo what a removed node answered at these positions.", add)
+      .repeatable();
+}
+
 void explain_crashes() {
   absl::FailureSignalHandlerOptions options;
   options.symbolize_stacktrace = true;

@@ -9,6 +9,7 @@ namespace lockstep::cli {
 Result<machine::OperationId> parse_operation_id(View text);  // POSITION.INDEX
 
 void declare_skip(Flags& flags, std::set<machine::OperationId>& operation_ids, View help);
+void declare_give_up(Flags& flags, node::SkipOptions& skips);
 void explain_crashes();
 
 // Before the process has threads. Runs the node in one child process after another, until none has an operation left
