@@ -26,7 +26,6 @@ A lead comes from reading the code unless it says *seen*. Those marked *0.5.0* w
 - *Seen* with the index 98% full (96 MB, 18 million keys) under overwrites: once a backup gave writers `TRYAGAIN`, and once an emptied node did not serve in 60 s. Audits may starve there, as `LOCKSTEP DIGEST` does.
 - A `Brake` with no room at its start holds all writes while the copy moves. A full index gives it none.
 - A restored node that is killed between a salvage and its first save may be refused by `Directory::examine`.
-- In a tie beside older nodes, those want `node` deleted and new ones want `chosen`. An older node never removes `chosen`, so that counts as a fresh choice at its upgrade.
 - No test pins behaviour 4's erasure of abandoned parts at another request's first part.
 - Very slow replica disks, which may pass for hung.
 - A node that has missed another's join drops that one's findings, so its audit can stay at one vote against one, and the nodes that see it outvoted do nothing. That came with [a copy that was taken back](bugs/given-up-copy-is-taken-back.md), which is fixed, but other forks may hide so too.

@@ -1,5 +1,7 @@
 """One node leaves out a write that another has acknowledged, and an audit finds that."""
 
+import re
+
 import pytest
 
 from harness import Cluster, wait_until
@@ -35,7 +37,12 @@ def test_of_two_nodes_the_right_one_keeps_its_copy_until_it_is_chosen(make_clust
     chosen = cluster.nodes[1 - wrong]
     for node in cluster.nodes:
         node.kill()
-    (chosen.directory / "chosen").touch()
+    tie = int(re.findall(r"echo (\d+) > DIR/chosen", chosen.output())[-1])
+    for stale in ("", "1\n"):  # as from an earlier tie
+        (chosen.directory / "chosen").write_text(stale)
+        chosen.start()
+        assert chosen.wait() == 1 and "to choose this copy, write" in chosen.output().splitlines()[-1]
+    (chosen.directory / "chosen").write_text(f"{tie}\n")
     cluster.nodes[wrong].roll_back(chosen.directory)
     for node in cluster.nodes:
         node.start()

@@ -27,5 +27,5 @@ def test_inspect_checks_a_copy_without_the_file_node_and_trusts_it_once_it_is_ch
     node.stop()
     (node.directory / "node").unlink()
     assert lockstep("inspect", "--dir", node.directory).returncode == 1
-    (node.directory / "chosen").touch()
+    (node.directory / "chosen").write_text("0\n")
     assert "checkpoint: position" in lockstep("inspect", "--dir", node.directory, check=True).stdout

@@ -15,3 +15,15 @@ Found by: a tester of disks (a model), once, on real processes.
 **Cost.** To choose on purpose a directory from before an earlier choice and a further tie, the file has to be made a second time.
 
 **Tests.** `TwoNodes.ASpareCopyOfAChosenDirectoryDoesNotSettleTheNextTie`, seen to fail. `ThreeNodes.CopiesOfAChosenDirectoryServeWithoutAFetchInWhateverOrderTheyStart` holds what must stay.
+
+## The file now names its tie
+
+The fix above needed another's choice in the log, ahead of the tie. A file that was never logged, or that came back into a directory later, still settled the next tie. So the option that was not taken has replaced it, and the note of where another's choice lay is gone.
+
+A chosen node trusts the log through the position in the file, where it had trusted it through its joining. That alone misses a directory whose checkpoint is past the later tie, as every disputed one is: it meets no tie. So a node saves the position at which it became disputed, and refuses a lower one.
+That is a file of its own, `tie`, since 0.6.0 takes a longer `node` for a newer format. Disputed nodes tie again at each audit. Only the first is saved, so that any position that the node has printed in this dispute will do, though the operator read it before the stop.
+A position that the log has not reached is refused, or one large number would settle all ties.
+
+**Left.** A file that is put into the directory of a running node stays until its next tie. If the node is killed between that audit's checkpoint and its verdict, the file counts.
+
+**Tests.** `TwoNodes.AChoiceThatWasNeverLoggedDoesNotSettleALaterTie`, `AChoiceThatDoesNotNameTheTieIsRefusedAndBothCopiesStay`, and `test_of_two_nodes_the_right_one_keeps_its_copy_until_it_is_chosen`.

@@ -32,6 +32,7 @@ class Auditor {
   // members' data: it has ended in a tie or, for a copy that has nothing to lose, with any member outvoted.
   std::optional<Position> on_finding(View finding);
 
+  Position position() const { return position_; }  // of the audit that is being judged
   uint64_t agreed() const { return agreed_; }
 
  private:

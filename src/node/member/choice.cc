@@ -3,8 +3,8 @@
 // A chosen node logs that before it serves. One that meets such a choice, or a tie, in what was logged before it joined
 // copies a peer. It makes no checkpoint past that place, so it meets it again after any restart.
 //
-// A choice settles one tie: a chosen node that meets another's choice, and then a further tie, meets that like any
-// other node. Otherwise it still logs its own, since the other may have been of a different copy.
+// A choice names the position of its tie, and a chosen node meets any later tie like any other node. If it meets only
+// another's choice it still logs its own, since the other may have been of a different copy.
 #include "common/base/logging.h"
 #include "node/member/node.h"
 #include "node/storage/store/inspect.h"
@@ -27,14 +27,21 @@ Status Node::accept_choice() {
     return failure("this copy cannot be chosen: {}. Delete {}/{}, and choose another", message_of(whole),
                    options_.directory, Identity::kChosenFileName);
   }
-  recovery_.on_chosen();
+  recovery_.on_chosen(tie_);
   return {};
 }
 
-void Node::prepare_choice() {
-  if (!recovery_.is_chosen()) return;
+Status Node::prepare_choice() {
+  if (!recovery_.is_chosen()) return {};
+  if (tie_ >= incarnation_) {  // it would settle ties that are yet to come
+    return failure(
+        "{}/{} names position {}, which the log has not reached. Nothing was changed: delete it or, to choose this "
+        "copy, write the position of the tie in it",
+        options_.directory, Identity::kChosenFileName, tie_);
+  }
   if (copy_) copy_->machine().store().forget_before({incarnation_});
   choice_logged_at_.reset();
+  return {};
 }
 
 void Node::on_choice(bool own) {
@@ -45,9 +52,7 @@ void Node::on_choice(bool own) {
     log_warning("another copy has been chosen since the tie, so this node gives up its own for that");
     copy_->machine().end_checkpoints();
     recovery_.on_tie_lost();
-  } else if (recovery_.is_chosen()) {
-    recovery_.on_choice_logged(position);
-  } else if (recovery_.is_news_of_divergence(position)) {
+  } else if (!recovery_.is_chosen() && recovery_.is_news_of_divergence(position)) {
     await_chosen_copy();
   }
   copy_->machine().store().forget_before({position});
@@ -66,7 +71,15 @@ void Node::settle_choice() {
 }
 
 void Node::on_divergence(Position position) {
-  if (recovery_.is_news_of_tie(position)) await_chosen_copy();
+  if (!recovery_.is_news_of_divergence(position)) return;
+  if (recovery_.is_chosen()) {
+    log_error(
+        "this copy was chosen after a tie at position {}, but there was another at {}, so it is chosen no longer. To "
+        "choose it again, stop all nodes and write the last position that the `diverged` nodes' logs give in {}/{}",
+        tie_, position, options_.directory, Identity::kChosenFileName);
+    recovery_.save();
+  }
+  await_chosen_copy();
 }
 
 void Node::await_chosen_copy() {

@@ -70,6 +70,7 @@ class Copy final : private machine::Machine::Listener {
   machine::Machine& machine() { return *machine_; }
   Digests& digests() { return *digests_; }
   catchup::Donor& donor() { return *donor_; }
+  Position judged_audit() const { return auditor_->position(); }
   uint64_t audits_agreed() const { return auditor_->agreed(); }
   void sweep_now_if_due() { sweeper_->sweep_now_if_due(); }
   // Whether the newest behaviour that all nodes know has been put in force, and this node's memory counted, since the

@@ -15,8 +15,10 @@ struct Identity {
   static constexpr View kUncheckedFileName = "unchecked";
   // In the store's directory, from the beginning of a restore until the store belongs to the new cluster.
   static constexpr View kRestoringFileName = "restoring";
-  // An operator makes it, with any contents. The node removes it once the log has the choice.
+  // An operator writes a tie's position in it. The node removes it once the log has the choice.
   static constexpr View kChosenFileName = "chosen";
+  // Holds `tie`. It stays when that is settled.
+  static constexpr View kTieFileName = "tie";
 
   // Kept on disk so that a restart does not serve what was found to be wrong.
   enum class Health : uint8_t {
@@ -31,6 +33,7 @@ struct Identity {
   ClusterId cluster = 0;
   Health health = Health::kSound;
   FIELDS(format, cluster, health)
+  Position tie = 0;  // the audit at which the copy last became disputed. `read` leaves it out
 
   static Health health_after(const Status& damage) {
     return absl::IsDataLoss(damage) ? Health::kUnreadable : Health::kDoubted;
@@ -47,6 +50,7 @@ struct Identity {
   }
   // It takes the place of a choice. After a crash between the two steps, the choice is only made once more.
   Status write(io::Disk& disk, View directory) const {
+    if (health == Health::kDisputed) RETURN_IF_ERROR(io::write_sealed(disk, directory, kTieFileName, serialize(tie)));
     RETURN_IF_ERROR(io::write_sealed(disk, directory, kFileName, serialize(*this)));
     const Status removed = disk.remove(fmt::format("{}/{}", directory, kChosenFileName));
     if (!removed.ok()) return absl::IsNotFound(removed) ? Status() : removed;

@@ -53,8 +53,9 @@ Result<Description> inspect(io::Disk& disk, View directory, bool each_file) {
   RETURN_IF_ERROR(found.status());
   const Identity& identity = found->identity;
   Description out{fmt::format("data node of cluster {:016x}\n", identity.cluster)};
-  if (found->is_chosen) {
-    out.text += "this copy has been chosen\n";
+  if (identity.tie != 0) out.text += fmt::format("last tie: position {}\n", identity.tie);
+  if (found->chosen_after) {
+    out.text += fmt::format("this copy has been chosen after the tie at position {}\n", *found->chosen_after);
   } else if (identity.health == Identity::Health::kDisputed) {
     note_damage(failure("the node's copy differs from another's, and no majority says which is right"), out);
   } else if (identity.health != Identity::Health::kSound) {

@@ -52,10 +52,11 @@ Status Node::start() {
   files_max_ = env_.disk.reserve_files(kStoreFilesMax);
   const Result<Directory> directory = Directory::examine(env_.disk, options_.directory);
   RETURN_IF_ERROR(directory.status());
-  if (directory->is_chosen) RETURN_IF_ERROR(accept_choice());
+  tie_ = directory->chosen_after.value_or(directory->identity.tie);
+  if (directory->chosen_after) RETURN_IF_ERROR(accept_choice());
   if (directory->has_foundling) RETURN_IF_ERROR(store::destroy(env_, store_options()));
   cluster_ = directory->identity.cluster;
-  saved_health_ = directory->is_chosen ? Identity::Health::kSound : directory->identity.health;
+  saved_health_ = directory->chosen_after ? Identity::Health::kSound : directory->identity.health;
   recovery_.on_started(saved_health_);
   origin_ = std::make_shared<feed::Origin>(env_.disk, options_.directory, options_.directory_birth, env_.loop.entropy(),
                                            [this](Task write) { file_jobs_.run_at_once(std::move(write), nullptr); });
@@ -187,7 +188,7 @@ void Node::on_joined(ClusterId cluster, feed::Incarnation incarnation) {
   recovery_.on_joined(incarnation);
   outbox_.emplace(env_.loop, *log_, incarnation);
   if (const Status announced = skipper_.announce(*outbox_, incarnation); !announced.ok()) return on_fatal_(announced);
-  prepare_choice();
+  if (const Status prepared = prepare_choice(); !prepared.ok()) return on_fatal_(prepared);
   work_on_files(
       [&disk = env_.disk, path = fmt::format("{}/{}", options_.directory, Identity::kRestoredFileName)] {
         disk.remove(path).IgnoreError();  // most have none

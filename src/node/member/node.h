@@ -186,7 +186,7 @@ class Node final : public machine::Backend,
   // In choice.cc.
   static bool has_choice(const feed::Entry& entry);
   Status accept_choice();
-  void prepare_choice();
+  Status prepare_choice();
   void settle_choice();
   void await_chosen_copy();
 
@@ -270,6 +270,7 @@ class Node final : public machine::Backend,
   SlowReplay slow_replay_{env_.loop, other_copies_, [this](auto others) { cut_replay_short(others); }};
   bool has_fetched_ = false;                  // or begun to, since it last was current
   cache::SpaceSize own_copy_size_;            // when it cut a replay short
+  Position tie_ = 0;                          // the last that this copy took part in, or was chosen after
   std::optional<Position> choice_logged_at_;  // the highest of all while it is on its way
   Brake brake_;
   Instant braked_at_;

@@ -109,10 +109,22 @@ class Nodes : public ::testing::Test {
     return disk;
   }
 
+  static void write_choice(sim::Disk& disk, View text) {
+    const auto file = disk.create("data/chosen", io::Access::kBuffered);
+    ASSERT_TRUE(file.ok() && (*file)->write(0, text).ok() && (*file)->sync().ok() && disk.sync_directory("data").ok());
+  }
+
+  Position last_tie() {
+    Position tie = 0;
+    for (sim::Member& member : cluster.nodes())
+      tie = std::max(tie, Directory::examine(member.machine.disk(), "data")->identity.tie);
+    return tie;
+  }
+
   void choose(size_t chosen) {
     sim::Disk& disk = cluster.node(chosen).machine.disk();
     cluster.node(chosen).crash(false);
-    ASSERT_TRUE(disk.create("data/chosen", io::Access::kBuffered).ok() && disk.sync_directory("data").ok());
+    write_choice(disk, fmt::format("{}\n", last_tie()));
     cluster.node(1 - chosen).lose_disk(false, disk.copy());
     for (sim::Member& member : cluster.nodes()) member.start();
   }
@@ -779,7 +791,7 @@ TEST_F(ThreeNodes, WhenAllAreOutvotedAnOperatorCanChooseOne) {
   for (sim::Member& member : cluster.nodes()) restart_as(member, Identity::Health::kOutvoted);
   ASSERT_FALSE(heals());
   cluster.node(0).crash(false);
-  ASSERT_TRUE(cluster.node(0).machine.disk().create("data/chosen", io::Access::kBuffered).ok());
+  write_choice(cluster.node(0).machine.disk(), "0");
   cluster.node(0).start();
   ASSERT_TRUE(heals());
   EXPECT_EQ(get(2, "gold"), "value");
@@ -821,7 +833,7 @@ TEST_F(ThreeNodes, ADamagedCopyCannotBeChosen) {
   for (const Bytes& path : disk.paths()) {
     if (path.ends_with(".table")) disk.flip_bit(path, 8);
   }
-  ASSERT_TRUE(disk.create("data/chosen", io::Access::kBuffered).ok());
+  write_choice(disk, "0");
   member.start();
   world.run_for(1s);
   EXPECT_THAT(member.last_words, ::testing::HasSubstr("cannot be chosen"));
@@ -1087,10 +1099,53 @@ TEST_F(TwoNodes, ASpareCopyOfAChosenDirectoryDoesNotSettleTheNextTie) {
   }
 }
 
+TEST_F(TwoNodes, AChoiceThatWasNeverLoggedDoesNotSettleALaterTie) {
+  const sim::DiskImage early = disk_after_a_stop(0);
+  const Position before = cluster.node(0).node()->applied();
+  make_miss_a_write(1);
+  world.run_for(10s);
+  sim::Member& member = cluster.node(0);
+  member.lose_disk(false, early);
+  write_choice(member.machine.disk(), std::to_string(before));
+  for (int start = 0; start < 2; ++start) {
+    member.crash(false);
+    member.start();
+    EXPECT_FALSE(world.run_until([&] { return member.node()->state() == feed::NodeState::kServing; }, 10s));
+    EXPECT_TRUE(Identity::read(cluster.node(1).machine.disk(), "data")->health == Identity::Health::kDisputed);
+  }
+}
+
+TEST_F(TwoNodes, AChoiceThatDoesNotNameTheTieIsRefusedAndBothCopiesStay) {
+  make_miss_a_write(1);
+  world.run_for(10s);
+  const Position tie = last_tie();
+  sim::Member& member = cluster.node(1);
+  const std::pair<Bytes, Bytes> mistakes[] = {{"", fmt::format("write {} in it", tie)},
+                                              {"yes\n", "must hold the position of a tie"},
+                                              {"-1", "must hold the position of a tie"},
+                                              {fmt::format("{0}\n{0}\n", tie), "must hold the position of a tie"},
+                                              {Bytes(kKiB, '1'), "too large"},
+                                              {std::to_string(tie - 1), "before this copy's last tie"},
+                                              {"1000000", "which the log has not reached"}};
+  for (const auto& [text, cause] : mistakes) {
+    member.crash(false);
+    write_choice(member.machine.disk(), text);
+    member.start();
+    ASSERT_TRUE(world.run_until([&] { return !member.machine.running(); }, 5s)) << text;
+    EXPECT_THAT(member.last_words, ::testing::HasSubstr(cause));
+    for (sim::Member& each : cluster.nodes())
+      EXPECT_EQ(Identity::read(each.machine.disk(), "data")->health, Identity::Health::kDisputed);
+  }
+  write_choice(member.machine.disk(), fmt::format("{}\r\n", tie));
+  member.start();
+  ASSERT_TRUE(heals());
+  EXPECT_EQ(get(0, "gold"), "old");
+}
+
 TEST_F(ThreeNodes, CopiesOfAChosenDirectoryServeWithoutAFetchInWhateverOrderTheyStart) {
   for (sim::Member& member : cluster.nodes()) member.crash(false);
   sim::Disk& disk = cluster.node(0).machine.disk();
-  ASSERT_TRUE(disk.create("data/chosen", io::Access::kBuffered).ok() && disk.sync_directory("data").ok());
+  write_choice(disk, "0");
   for (const size_t node : {1, 2}) cluster.node(node).lose_disk(false, disk.copy());
   for (const size_t node : {0, 1}) cluster.node(node).start();
   world.run_for(5s);
@@ -1188,7 +1243,7 @@ TEST_F(TwoNodes, OneWhoseFilesAreNoLongerWholeGoesByTheLogOnceTheChosenCopyIsLos
 TEST_F(ThreeNodes, ACopyOfAChosenDirectoryThatHasFallenOffTheLogServes) {
   sim::Member& member = cluster.node(0);
   member.crash(false);
-  ASSERT_TRUE(member.machine.disk().create("data/chosen", io::Access::kBuffered).ok());
+  write_choice(member.machine.disk(), "0");
   write_past_the_logs_start();
   member.start();
   ASSERT_TRUE(heals());

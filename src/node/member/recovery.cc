@@ -37,10 +37,14 @@ void Recovery::on_started(Health health) {
   attempt_.must_salvage = health == Health::kUnreadable;
 }
 
+void Recovery::on_chosen(Position tie) {
+  chosen_ = true;
+  trusts_log_through_ = tie;
+}
+
 void Recovery::on_joined(Position position) {
   phase_ = Phase::kFollowing;
   joined_at_ = position;
-  if (chosen_) trusts_log_through_ = position;
 }
 
 void Recovery::on_left() {
@@ -119,17 +123,7 @@ bool Recovery::is_news_of_divergence(Position position) const {
   return position > trusts_log_through_ && position <= joined_at_ && !is_disputed();
 }
 
-bool Recovery::is_news_of_tie(Position position) const {
-  return is_news_of_divergence(position) ||
-         (chosen_at_ && position > *chosen_at_ && position <= joined_at_ && !is_disputed());
-}
-
-void Recovery::on_divergence() {
-  attempt_.awaits_chosen_copy = true;
-  if (chosen_) save();
-}
-
-void Recovery::on_choice_logged(Position position) { chosen_at_ = chosen_at_.value_or(position); }
+void Recovery::on_divergence() { attempt_.awaits_chosen_copy = true; }
 
 bool Recovery::gives_up_replay() {
   if (!attempt_.awaits_chosen_copy || !has_usable_copy() || phase_ == Phase::kJoining) return false;
@@ -169,10 +163,7 @@ void Recovery::consider_own_copy() {
 void Recovery::on_no_other_copy(bool own_is_intact) {
   if (!doubts_own_copy() || phase_ != Phase::kFetching || has_step_due()) return;
   // A damaged node has not waited for other damaged ones, which may have the chosen copy. It does if it meets a tie.
-  if (!damaged_) {
-    trusts_log_through_ = joined_at_;
-    chosen_at_.reset();
-  }
+  if (!damaged_) trusts_log_through_ = joined_at_;
   // The whole log is better than a doubted copy, and gives the same as one that has only met a tie. One that has only
   // failed a read may have been chosen over the log's. If it fails again, though, what its files hold may be at fault.
   const bool is_preferred = attempt_.awaits_chosen_copy || (health_ == Health::kUnreadable && !has_taken_copy_back_);

@@ -99,7 +99,7 @@ class Recovery {
 
   // What the node's directory says, at its start.
   void on_started(Health health);
-  void on_chosen() { chosen_ = true; }  // by an operator, after a tie
+  void on_chosen(Position tie);         // by an operator, after that tie
   void save() { set_health(health_); }  // once the identity has been saved, its copy counts as chosen no longer
 
   // What the log says.
@@ -119,10 +119,8 @@ class Recovery {
   void on_slow_replay(bool must_keep_own_copy);
   // From that position on, the members' data need not be what the log gives. Ask `is_news_of_divergence` first.
   bool is_news_of_divergence(Position position) const;
-  bool is_news_of_tie(Position position) const;
   void on_divergence();
-  void on_choice_logged(Position position);  // by another node
-  bool gives_up_replay();                    // call often. True if the copy is to be replaced for that reason
+  bool gives_up_replay();  // call often. True if the copy is to be replaced for that reason
 
   // What becomes of the fetch and the tail.
   bool accepts_offer();                                            // false if damaged files must go first
@@ -196,7 +194,6 @@ class Recovery {
   std::optional<Instant> salvaged_at_;
   bool has_taken_copy_back_ = false;
   bool chosen_ = false;
-  std::optional<Position> chosen_at_;  // of another node. This one's does not settle a later tie
 
   Position joined_at_ = 0;
   Position trusts_log_through_ = 0;  // whatever it shows of the members' copies

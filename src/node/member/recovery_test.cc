@@ -273,10 +273,11 @@ TEST_F(RecoveryTest, AfterADivergenceTheLogCountsOnlyIfNoMemberHasACopy) {
   EXPECT_FALSE(recovery.is_news_of_divergence(kJoinedAt - 1));
 }
 
-TEST_F(RecoveryTest, AChosenCopyIgnoresEarlierDivergences) {
-  recovery.on_chosen();
+TEST_F(RecoveryTest, AChosenCopyIgnoresDivergencesUpToItsTie) {
+  recovery.on_chosen(kJoinedAt - 2);
   start(kSound);
-  EXPECT_FALSE(recovery.is_news_of_divergence(kJoinedAt - 1));
+  EXPECT_FALSE(recovery.is_news_of_divergence(kJoinedAt - 2));
+  EXPECT_TRUE(recovery.is_news_of_divergence(kJoinedAt - 1));
 }
 
 TEST_F(RecoveryTest, LeavingCancelsTheStepThatIsDueButNotItsCause) {

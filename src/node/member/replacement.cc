@@ -8,7 +8,7 @@ namespace lockstep::node {
 
 void Node::save_identity() {
   if (!is_sound()) shared_copy_.withdraw();
-  const Identity identity{.cluster = cluster_, .health = recovery_.health()};
+  const Identity identity{.cluster = cluster_, .health = recovery_.health(), .tie = tie_};
   auto written = std::make_shared<Status>();
   file_jobs_.run_at_once([&disk = env_.disk, written, identity,
                           directory = options_.directory] { *written = identity.write(disk, directory); },
@@ -24,9 +24,10 @@ void Node::on_drift(Identity::Health health, const Status& cause) {
     log_error("this node's copy of the data is wrong, so it stops serving and repairs it: {}", message_of(cause));
     return recovery_.on_wrong_copy(health, store::damaged_table(cause));
   }
-  if (disputed()) return;
+  if (health != Identity::Health::kDisputed) return;
+  tie_ = copy_->judged_audit();
   log_error("{}", message_of(cause));
-  recovery_.on_tie();
+  if (!disputed()) recovery_.on_tie();
   explain_dispute();
   announce();
 }
@@ -35,8 +36,9 @@ void Node::on_drift(Identity::Health health, const Status& cause) {
 void Node::explain_dispute() const {
   log_error(
       "the nodes' copies differ and no majority says which is right, so this node keeps its own and does not serve. To "
-      "choose one: stop all nodes, make a file `chosen` in its directory, replace the others' directories by copies "
-      "of it, and start them");
+      "choose one: stop all nodes, write the position of the tie to a file in its directory (`echo {} > DIR/chosen`), "
+      "replace the others' directories by copies of it, and start them",
+      tie_);
 }
 
 bool Node::replays() {
