@@ -70,6 +70,13 @@ groups:
         annotations:
           summary: "The data has reached {{ $value | humanizePercentage }} of its limit."
           description: "Raise --disk on every node, or delete keys."
+      - alert: LockstepImportHasStopped
+        expr: min(lockstep_node_import_idle_seconds) > 60
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Import mode is on, but no import or export writes. Keys that have expired keep their room."
+          description: "Start it again, or end the mode with `CONFIG SET import-mode no`."
       - alert: LockstepCommandsAreRefused
         expr: rate(lockstep_node_refused_commands_total[5m]) > 0.01 * rate(lockstep_node_commands_processed_total[5m])
         for: 5m

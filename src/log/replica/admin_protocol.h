@@ -141,8 +141,20 @@ struct Outcome {
 struct Room {
   uint64_t stored_bytes = 0;
   uint64_t limit_bytes = 0;
-  FIELDS(stored_bytes, limit_bytes)
+  std::optional<uint64_t> import_idle_seconds;  // only in import mode: since an import source last wrote
 };
 using AdminReply = std::variant<Standing, Outcome, Room>;
 
 }  // namespace lockstep::log
+
+// The last field has no flag, so that a room without it is that of release 0.6.0.
+template <>
+struct lockstep::Serial<lockstep::log::Room> {
+  static void put(Encoder& out, const log::Room& room) {
+    out.varint(room.stored_bytes).varint(room.limit_bytes);
+    if (room.import_idle_seconds) out.varint(*room.import_idle_seconds);
+  }
+  static void get(Decoder& in, log::Room& room) {
+    room = {in.varint(), in.varint(), in.empty() ? std::nullopt : std::optional(in.varint())};
+  }
+};

@@ -277,6 +277,13 @@ void Overview::explain_nodes(std::vector<Bytes>& problems) const {
         "restart the smallest nodes with a larger --disk.",
         rough_size(room_->stored_bytes), rough_size(room_->limit_bytes)));
   }
+  constexpr uint64_t kImportIdleSecondsMax = 60;  // a running import or export writes every few seconds
+  if (room_ && room_->import_idle_seconds > kImportIdleSecondsMax) {
+    problems.push_back(fmt::format(
+        "Import mode is on, but no import or export has written for {} s, and keys that have expired keep their room. "
+        "Start it again, or end the mode with `CONFIG SET import-mode no`.",
+        *room_->import_idle_seconds));
+  }
   if (leader_ != nullptr && nodes_.empty()) problems.emplace_back("There is no data node. Start one: `lockstep node`.");
   const auto note = [&](const std::vector<Bytes>& addresses, View what) {
     if (!addresses.empty()) problems.push_back(fmt::format("{}: {}", some_of(addresses), what));
@@ -350,6 +357,7 @@ Bytes Overview::json() const {
                 {"round", best_->term.round}});
   }
   if (room_) all.update({{"stored_bytes", room_->stored_bytes}, {"stored_limit_bytes", room_->limit_bytes}});
+  if (room_) all["import_mode"] = room_->import_idle_seconds.has_value();
   if (rates_)
     all.update({{"writes_per_s", rates_->writes}, {"entries_per_s", rates_->entries}, {"bytes_per_s", rates_->bytes}});
   return all.dump(-1, ' ', false, Json::error_handler_t::replace) + '\n';
@@ -364,6 +372,8 @@ Bytes Overview::text(size_t nodes_max) const {
                        rough_size(best_->retain_bytes));
     if (room_)
       text += fmt::format("data    {} of {}\n", rough_size(room_->stored_bytes), rough_size(room_->limit_bytes));
+    if (room_ && room_->import_idle_seconds)
+      text += fmt::format("import  mode is on, last written {} s ago\n", *room_->import_idle_seconds);
     if (rates_) {
       text += fmt::format("rates   {:.0f} writes/s in {:.0f} entries/s, {}/s\n", rates_->writes, rates_->entries,
                           rough_size(static_cast<uint64_t>(rates_->bytes)));

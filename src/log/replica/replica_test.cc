@@ -452,6 +452,15 @@ TEST_P(Story, StatusSaysWhenTheClusterIsFull) {
   EXPECT_THAT(overview.problems(), ::testing::Contains(HasSubstr("The cluster is full")));
 }
 
+TEST_P(Story, StatusSaysWhenImportModeHasLostItsSource) {
+  begin();
+  Overview overview(cluster().survey());
+  overview.set_room(deserialize<Room>(serialize(Room{.import_idle_seconds = 5})));
+  EXPECT_THAT(overview.problems(), ::testing::Not(::testing::Contains(HasSubstr("Import mode"))));
+  overview.set_room(deserialize<Room>(serialize(Room{.import_idle_seconds = 90})));
+  EXPECT_THAT(overview.problems(), ::testing::Contains(HasSubstr("no import or export has written for 90 s")));
+}
+
 TEST_P(Story, ANodeOfAnotherClusterIsRefusedByName) {
   begin();
   cluster().node(0)->checkpoint();

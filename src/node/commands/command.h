@@ -29,6 +29,7 @@ enum Flag : uint32_t {
   kUnsupported = 1 << 9,  // a kLocal one that is always refused, for the reason in its summary
   kSince2 = 1 << 10,      // a node of behaviour 1 does not know it, so it must not reach the log until that is over
   kSince4 = 1 << 11,      // likewise, until behaviour 4
+  kSince6 = 1 << 12,      // likewise, until behaviour 6
   kRemoves = 1 << 20,     // adds nothing, so the room that it may need for a while is never refused
 };
 
@@ -89,7 +90,9 @@ struct Command {
   View summary;  // one sentence
 
   bool has(Flag flag) const { return (flags & flag) != 0; }
-  bool is_known_in(uint32_t behaviour) const { return behaviour >= (has(kSince4) ? 4 : has(kSince2) ? 2 : 0); }
+  bool is_known_in(uint32_t behaviour) const {
+    return behaviour >= (has(kSince6) ? 6 : has(kSince4) ? 4 : has(kSince2) ? 2 : 0);
+  }
 };
 
 struct Family {

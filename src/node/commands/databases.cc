@@ -86,6 +86,7 @@ void set_settings(Call& call) {
   }
   if (call.scope.is_compound && settings.databases != call.context().catalog.settings.databases)
     refuse("ERR databases cannot be added inside a transaction");
+  if (settings.import_mode && !call.context().catalog.settings.import_mode) call.context().note_import();
   keyspace::assign(call.txn(), call.context().catalog.settings, settings);
   call.reply.ok();
 }

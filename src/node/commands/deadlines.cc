@@ -94,7 +94,7 @@ UnixMs to_deadline(const Call& call, View argument, TimeUnit unit, int64_t least
 }
 
 void expire_at(Call& call, Object& object, View key, UnixMs deadline) {
-  if (deadline <= call.context().now) {
+  if (deadline <= call.context().expiry_time()) {
     call.db.erase(object);
     call.db.notify(keyspace::kGeneric, "del", key);
   } else {

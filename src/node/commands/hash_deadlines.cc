@@ -39,7 +39,7 @@ size_t find_keyword(Args args, size_t first) {
 class Rescheduling {
  public:
   Rescheduling(Call& call, Hash& hash, std::optional<UnixMs> deadline)
-      : hash_(hash), deadline_(deadline), deletes_(deadline && *deadline <= call.context().now) {}
+      : hash_(hash), deadline_(deadline), deletes_(deadline && *deadline <= call.context().expiry_time()) {}
 
   bool deletes() const { return deletes_; }
 

@@ -37,6 +37,8 @@ constexpr Command kConnection[] = {
     local("client|setname", 3, "name", "Names this connection."),
     local("client|setinfo", 4, "LIB-NAME|LIB-VER value", "Records the client library."),
     local("client|reply", 3, "ON|OFF|SKIP", "Turns replies on or off."),
+    local("client|import-source", 3, "ON|OFF", "Lets this connection find keys that have expired, in import mode.",
+          kAdmin | kSince6),
     local("client|no-evict", 3, "ON|OFF", "Is accepted, and has no effect."),
     local("client|no-touch", 3, "ON|OFF", "Is accepted, and has no effect."),
     local("client|tracking", -3, "ON|OFF [REDIRECT id] [PREFIX prefix ...] [BCAST] [OPTIN] [OPTOUT] [NOLOOP]",

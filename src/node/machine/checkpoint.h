@@ -26,6 +26,12 @@ struct Checkpoint {
   WatchTable watches;
   uint64_t draw_secret = 0;  // for Draws, from behaviour 4. No client is told it
 
+  // In import mode, for how long no import source has written.
+  std::optional<uint64_t> import_idle_seconds() const {
+    if (!catalog.settings.import_mode) return std::nullopt;
+    return std::max<UnixMs>(time - catalog.since6.imported_at, 0) / 1000;
+  }
+
   Bytes encode() const;
   static Result<Checkpoint> decode(View bytes);  // no bytes: the state before the first entry
 };

@@ -24,7 +24,8 @@ constexpr uint8_t kHasWaited = 0x04;
 constexpr uint8_t kCountsReceivers = 0x08;
 constexpr uint8_t kHasLinksSeen = 0x10;
 constexpr uint8_t kHasGuard = 0x20;
-constexpr uint8_t kHasHighDatabase = 0x40;           // a fourth byte, with a database that the second has no room for
+constexpr uint8_t kHasHighDatabase = 0x40;  // a fourth byte, with a database that the second has no room for
+constexpr uint8_t kIsImportSource = 0x80;
 constexpr uint64_t kPlanGoesOn = uint64_t{1} << 34;  // in its count of records
 constexpr size_t kArgsKept = 4096;
 constexpr size_t kLargeBytes = 4 * kKiB;
@@ -124,7 +125,8 @@ void encode_request(const Request& request, Bytes& out) {
   const uint8_t more = (user ? kHasUser : 0) | (user && user->has_rules ? kUserHasRules : 0) |
                        (request.has_waited ? kHasWaited : 0) | (request.counts_receivers ? kCountsReceivers : 0) |
                        (request.terms && request.terms->links_seen ? kHasLinksSeen : 0) |
-                       (request.guard ? kHasGuard : 0) | (request.database > 0x0f ? kHasHighDatabase : 0);
+                       (request.guard ? kHasGuard : 0) | (request.database > 0x0f ? kHasHighDatabase : 0) |
+                       (request.is_import_source ? kIsImportSource : 0);
   body.fixed<uint8_t>((request.database & 0x0f) | static_cast<uint8_t>(request.privilege) << 4 |
                       (request.rules.empty() ? 0 : kHasRules) | (more != 0 ? kHasMore : 0));
   if (more != 0) body.fixed(more);
@@ -231,6 +233,7 @@ bool Operation::decode(View bytes) {
   if ((more & kHasHighDatabase) != 0) request.database = in.fixed<uint8_t>();
   request.has_waited = (more & kHasWaited) != 0;
   request.counts_receivers = (more & kCountsReceivers) != 0;
+  request.is_import_source = (more & kIsImportSource) != 0;
   request.transaction = (flags & kIsTransaction) != 0;
   if ((flags & kHasTerms) != 0) decode_terms(in, (more & kHasLinksSeen) != 0, request.terms.emplace());
   if ((flags & kHasOnce) != 0) request.once = Once{in.string(), in.varint()};

@@ -49,6 +49,7 @@ struct Request {
   // These two only from behaviour version 3.
   bool has_waited = false;        // see commands::Scope
   bool counts_receivers = false;  // a lone PUBLISH does, as one in a transaction always would
+  bool is_import_source = false;  // see keyspace::Context. Only from behaviour version 6
   resp::Protocol protocol = resp::Protocol::kResp2;
   // If not empty, shown to every node's Observer in log order; it changes no data. A request may be just a note.
   View note;

@@ -109,7 +109,7 @@ keyspace::Context Runner::context_for(const Run& how) {
           .dry = is_dry(how.purpose),
           .full = how.full && how.rerun == nullptr,
           .has_room = how.rerun != nullptr,
-          .can_await_sweep = how.can_await_sweep,
+          .can_await_sweep = how.can_await_sweep && !catalog_->settings.import_mode,
           .events = how.events,
           .effects = how.effects,
           .recent_removals = how.recent_removals,

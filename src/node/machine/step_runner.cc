@@ -3,8 +3,23 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "node/commands/effect_detector.h"
+#include "node/machine/operation.h"
 
 namespace lockstep::machine {
+namespace {
+
+// Why none of the request can run, if that is so.
+View objection(const Request& request, const keyspace::Catalog& catalog) {
+  // A dry run may come to a database before apply has added it.
+  const auto is_absent = [&](int database) { return database >= catalog.database_count(); };
+  if (is_absent(request.database) || std::ranges::any_of(request.watches, is_absent, &keyspace::Watch::database))
+    return "ERR DB index is out of range";
+  // The keys that it builds on may have been swept.
+  if (request.is_import_source && !catalog.settings.import_mode) return keyspace::kNotInImportMode;
+  return {};
+}
+
+}  // namespace
 
 void StepRunner::note_undone(const Request& request, const resp::Reply& reply, resp::Reply::Mark start) {
   no_effects_.clear();
@@ -137,13 +152,13 @@ void StepRunner::run(const Request& request, keyspace::Context& context, resp::R
                         .has_waited = request.has_waited};
   outcome.database = request.database;
   refused_steps_.clear();
-  // A dry run may come to a database before apply has added it.
-  const auto is_absent = [&](int database) { return database >= context.catalog.database_count(); };
-  if (is_absent(request.database) || std::ranges::any_of(request.watches, is_absent, &keyspace::Watch::database)) {
+  context.is_import_source = request.is_import_source;
+  if (const View error = objection(request, context.catalog); !error.empty()) {
     const resp::Reply::Mark start = reply.mark();
-    reply.error("ERR DB index is out of range");
+    reply.error(error);
     return note_no_effect(request, NoEffect::kWhole, NoEffect::Kind::kFailed, reply, start);
   }
+  if (request.is_import_source && context.writable && writes(request)) context.note_import();
   const bool has_no_effects = rerun_ != nullptr && !rerun_->no_effects.empty();
   if (has_no_effects && rerun_->no_effects[0].step == NoEffect::kWhole)
     return reply.raw(rerun_->no_effects[0].resp2, rerun_->no_effects[0].resp3);

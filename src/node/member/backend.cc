@@ -283,6 +283,8 @@ std::vector<machine::Figure> Node::figures() const {
                      {"stats", "expired_keys", machine.key_counts().expired, true},
                      {"lockstep", "members", machine.state().roster.seats().size()},
                      {"lockstep", "behaviour_version", machine.state().catalog.behaviour},
+                     {"lockstep", "import_mode", catalog.settings.import_mode},
+                     {"lockstep", "import_idle_seconds", machine.state().import_idle_seconds().value_or(0)},
                      {"lockstep", "checkpoint_position", machine.checkpointed()},
                      {"lockstep", "checkpoints", machine.checkpoints(), true},
                      {"lockstep", "snapshot_bytes_sent", copy_->donor().bytes_sent(), true},

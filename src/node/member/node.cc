@@ -80,7 +80,8 @@ Status Node::start() {
   endpoint_.serve(wire::Service::kRoom, [this](std::unique_ptr<wire::Link> link) {
     if (!usable()) return;
     machine::Machine& machine = copy_->machine();
-    log::tell_room(std::move(link), {machine.cache().stored_bytes(), machine.applier().capacity_bytes()});
+    log::tell_room(std::move(link), {machine.cache().stored_bytes(), machine.applier().capacity_bytes(),
+                                     machine.state().import_idle_seconds()});
   });
   slowdown_requester_.begin(env_.loop.now());
   join();

@@ -96,7 +96,7 @@ void restore(Call& call) {
   rdb::add_value(call.db, key, contents);
   keyspace::Object object = call.db.find(key);
   if (!object) return call.reply.ok();  // all its fields have expired, or the transaction is cold
-  if (lifetime != 0 && deadline < call.context().now) {
+  if (lifetime != 0 && deadline < call.context().expiry_time()) {
     call.db.erase(object);
     if (existed) call.db.notify(keyspace::kGeneric, "del", key);
   } else {

@@ -81,8 +81,15 @@ bool is_too_new(const commands::Command* command, const Host& host) {
   return command != nullptr && !command->is_known_in(host.scope->context.catalog.behaviour);
 }
 
+// The command or subcommand that a call names, whatever the number of its arguments.
+const commands::Command* named_by(commands::Args args) {
+  const bool has_subcommand = args.size() > 1 && !commands::subcommands(args[0]).empty();
+  return has_subcommand ? commands::find_command(fmt::format("{}|{}", args[0], args[1]))
+                        : commands::find_command(args[0]);
+}
+
 std::optional<Bytes> objection(const commands::Command* command, Host& host) {
-  if (is_too_new(command != nullptr ? command : commands::find_command(host.args[0]), host))
+  if (is_too_new(command != nullptr ? command : named_by(host.args), host))
     return "ERR Unknown command called from script";
   if (command == nullptr) {
     return commands::unknown(host.args).starts_with("ERR unknown")

@@ -119,6 +119,7 @@ bool Clients::drop_anonymous() {
 void Clients::log_out(Session& session) const {
   session.user = Users::kDefault;
   session.rules = nullptr;
+  session.is_import_source = false;
   session.logged_in = !users.required();
   session.privilege = session.logged_in ? commands::Privilege::kAdmin : commands::Privilege::kReadOnly;
 }

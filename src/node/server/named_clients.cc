@@ -22,6 +22,7 @@ Bytes flags_of(const Connection& connection) {
   if (session.in_multi()) flags += 'x';
   if (connection.blocked()) flags += 'b';
   if (session.tracking) flags += 't';
+  if (session.is_import_source) flags += 'I';
   return flags.empty() ? "N" : flags;
 }
 

@@ -35,6 +35,7 @@ struct Call {
             .database = session.database,
             .privilege = session.privilege,
             .rules = rules_for(steps),
+            .is_import_source = session.is_import_source,
             .protocol = session.protocol,
             .traced = session.tracking || monitored};
   }

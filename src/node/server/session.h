@@ -32,6 +32,7 @@ struct Session {
   bool tracking = false;
   Port port = Port::kPlain;
   bool rdb_only = false;  // so it is no replica, and may SYNC
+  bool is_import_source = false;
   int database = 0;
   std::unique_ptr<Transaction> transaction;  // from WATCH or MULTI on
   std::unique_ptr<TransactionHistory> transaction_history;

@@ -5,7 +5,8 @@
 namespace lockstep::keyspace {
 namespace {
 
-constexpr char kNewestFormat = 3;  // the last behaviour version that added to the catalog
+// The last behaviour version up to that one which added to the catalog.
+uint32_t format_of(uint32_t behaviour) { return behaviour >= 6 ? 6 : std::min<uint32_t>(behaviour, 3); }
 
 }  // namespace
 
@@ -40,16 +41,18 @@ Catalog Catalog::copy_for_reads() {
 }
 
 Bytes Catalog::encode() const {
-  Bytes bytes = static_cast<char>(std::min<uint32_t>(behaviour, kNewestFormat)) + serialize(*this);
+  Bytes bytes = static_cast<char>(format_of(behaviour)) + serialize(*this);
   if (behaviour >= 2) bytes += serialize(since2);
   if (behaviour >= 3) bytes += serialize(settings.default_consistency) + serialize(since3);
+  if (behaviour >= 6) bytes += serialize(settings.import_mode) + serialize(since6);
   if (behaviour < 3 && !since3.skips.made.empty()) bytes += serialize(since3.skips);
   return bytes;
 }
 
 Result<Catalog> Catalog::decode(View bytes) {
-  const char format = bytes.empty() ? '\0' : bytes[0];
-  if (format < 1 || format > kNewestFormat) return failure("the keyspace has a format that this release does not know");
+  const uint32_t format = Decoder(bytes).fixed<uint8_t>();
+  if (format < 1 || format != format_of(format))
+    return failure("the keyspace has a format that this release does not know");
   Catalog catalog;
   catalog.databases.clear();
   catalog.upheavals.clear();
@@ -63,6 +66,10 @@ Result<Catalog> Catalog::decode(View bytes) {
     Serial<Since3>::get(in, catalog.since3);
   } else if (!in.empty()) {
     Serial<Skips>::get(in, catalog.since3.skips);
+  }
+  if (format >= 6) {
+    Serial<bool>::get(in, catalog.settings.import_mode);
+    Serial<Since6>::get(in, catalog.since6);
   }
   catalog.settings.databases = std::clamp(catalog.database_count(), kDatabasesMin, kDatabasesMax);
   if (!in.finished() || catalog.database_count() != catalog.settings.databases ||

@@ -119,6 +119,12 @@ struct Catalog {
     FIELDS(repair, programs, skips, told_time, disk_bytes, sweeps)
   } since3;
 
+  // Likewise until behaviour 6.
+  struct Since6 {
+    UnixMs imported_at = 0;  // when import mode began, or an import source last wrote. It tells of one that has died
+    FIELDS(imported_at)
+  } since6;
+
   Capacity capacity;  // not encoded: the applier derives it
 
   // The limit on an operation's bytes in behaviours 2 and 3. The room for compiled scripts still follows it.

@@ -47,6 +47,9 @@ struct Context {
   bool writable = false;          // a local read changes nothing, not even an expired key
   bool has_script = false;        // its request has
   bool dry = false;               // it will be undone
+  // Its client repeats another server's writes, which that server made before the keys expired. So in import mode it
+  // finds the keys and fields that are overdue, and may store deadlines that have passed. Others still find none.
+  bool is_import_source = false;
   // A dry run of a lone command, which only has to meet its records: nothing will see its writes, so it may skip them.
   bool only_loads = false;
   bool full = false;           // the cluster is at its limit of stored data: commands that can add data are refused
@@ -65,7 +68,7 @@ struct Context {
   // Set by a local DBSIZE or RANDOMKEY that has too many overdue keys to pass over. It is run again after a later
   // sweep.
   bool needs_sweep = false;
-  bool can_await_sweep = true;  // a read that is bound to a snapshot cannot
+  bool can_await_sweep = true;  // a read that is bound to a snapshot cannot, nor any in import mode
   // The last log time at which the same data gives the same reply. 0 if the reply tells of the time itself.
   UnixMs valid_until = kNever;
   Events* events = nullptr;                   // null when nobody here listens
@@ -84,14 +87,17 @@ struct Context {
     valid_until = 0;
     return clock;
   }
-  UnixMs latest_time() const { return std::max(now, clock + clock_doubt_ms); }  // that log time may have reached
-  bool is_backdated() const { return writable && clock_doubt_ms > 0; }          // see machine::Runner::run
+  UnixMs expiry_time() const { return is_import_source ? 0 : now; }  // a deadline before it has passed
+  // The same, by the time that the log may have reached.
+  UnixMs latest_expiry_time() const { return is_import_source ? 0 : std::max(now, clock + clock_doubt_ms); }
+  bool is_backdated() const { return writable && clock_doubt_ms > 0; }  // see machine::Runner::run
   bool exceeds(Space space, Share share) const {
     return must_lack || (!has_room && catalog.exceeds(txn, space, share));
   }
   void note_deadline(uint64_t value_bytes = 0) {  // of a key or a field, which a sweep will have to look at
     if (catalog.behaviour >= 3) catalog.since3.sweeps.on_deadline(txn, value_bytes);
   }
+  void note_import() { assign(txn, catalog.since6.imported_at, now); }
   void note_use(int database, std::optional<View> key) const {
     if (before_use != nullptr) (*before_use)(database, key);
   }

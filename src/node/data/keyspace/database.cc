@@ -82,7 +82,9 @@ Object Database::find(View key) {
   excuse_if_new(*context_, contents().keys, key, header);
   note_doubt(header);
   if (may_be_emptied(header) && is_emptied(object)) {
-    context_->writable ? remove_emptied(object) : void(object.emptied_ = true);
+    // In import mode, the source may yet put off a field's deadline.
+    context_->writable && !context_->catalog.settings.import_mode ? remove_emptied(object)
+                                                                  : void(object.emptied_ = true);
   }
   if (!context_->writable) ++(object ? context_->counts.hits : context_->counts.misses);
   return object;
@@ -91,23 +93,24 @@ Object Database::find(View key) {
 void Database::note_doubt(const Header& header) {
   if (const UnixMs first = header.type == Type::kHash ? header.indexed : header.deadline; first != kNoDeadline)
     context_->valid_until = std::min(context_->valid_until, first);
-  if (header.expired(context_->latest_time()) && !header.expired(context_->now)) context_->needs_time = true;
+  if (header.expired(context_->latest_expiry_time()) && !header.expired(context_->expiry_time()))
+    context_->needs_time = true;
   // Only the commands that read a hash look at its fields' deadlines for this.
   if (context_->is_backdated() && may_be_emptied(header)) context_->needs_time = true;
 }
 
 // The expiry index lists a hash no later than its first field's deadline.
 bool Database::may_be_emptied(const Header& header) const {
-  return header.indexed != 0 && header.type == Type::kHash && header.indexed < context_->latest_time() &&
+  return header.indexed != 0 && header.type == Type::kHash && header.indexed < context_->latest_expiry_time() &&
          context_->catalog.behaviour >= 3;
 }
 
 bool Database::is_emptied(Object& object) {
   if (!object || !has_field_deadlines(object.type(), object.body())) return false;
-  if (first_field_deadline(object.body()) >= context_->latest_time()) return false;
+  if (first_field_deadline(object.body()) >= context_->latest_expiry_time()) return false;
   const UnixMs last = FieldDeadlines(*this, object).end_of_hash();
-  if (last >= context_->now && last < context_->latest_time()) context_->needs_time = true;
-  return last < context_->now;
+  if (last >= context_->expiry_time() && last < context_->latest_expiry_time()) context_->needs_time = true;
+  return last < context_->expiry_time();
 }
 
 void Database::remove_emptied(Object& hash) {
@@ -131,7 +134,7 @@ Object Database::create(View key, Type type, View body, UnixMs deadline) {
   Header header = object.header();
   excuse_if_new(*context_, contents().keys, key, header);
   note_doubt(header);
-  if (header.expired(context_->now)) note_expiry(key);
+  if (header.expired(context_->expiry_time())) note_expiry(key);
   if ((context_->catalog.settings.notified_events & kNewKey) != 0 && !object) notify(kNewKey, "new", key);
   if (type != Type::kString && object.record_.exists()) context_->record(index_, {"DEL", key});
   if (header.paged) free_pages(*this, header.type, object.body());
@@ -157,7 +160,7 @@ void Database::erase(Object& object, UnixMs ended) {
 // The key is out of the expiry index already.
 void Database::remove(Object& object, Header header, UnixMs ended) {
   const View key = object.record_.name();
-  if (header.expired(context_->now)) note_expiry(key);
+  if (header.expired(context_->expiry_time())) note_expiry(key);
   if (header.paged) free_pages(*this, header.type, object.body());
   if (header.deadline != kNoDeadline) assign(txn(), contents().deadlines, contents().deadlines - 1);
   if (ended != kNoDeadline) header.deadline = ended;  // to WATCH, it expired then
@@ -230,7 +233,7 @@ uint64_t Database::scan(uint64_t cursor, size_t count, Visitor<void(View key, Ty
     std::deque<std::pair<Bytes, Type>> found;
     const uint64_t end = txn().scan(contents().keys, cursor << kCursorShift, listed, [&](View key, View head) {
       const Header header = Header::read(head);
-      if (header.expired(context_->now)) return;
+      if (header.expired(context_->expiry_time())) return;
       note_doubt(header);
       if (may_be_emptied(header) && has_field_deadlines(header.type, head.substr(header.size()))) {
         if (Object hash = open(key); is_emptied(hash)) return;
@@ -272,10 +275,10 @@ uint64_t Database::count_by_scan() {
 
 uint64_t Database::size() {
   uint64_t keys = txn().size(contents().keys).records;
-  const UnixMs now = context_->now;
-  if (contents().first_indexed >= context_->latest_time()) return keys;
+  const UnixMs now = context_->expiry_time();
+  if (contents().first_indexed >= context_->latest_expiry_time()) return keys;
   ExpiryIndex index(*this);
-  const uint64_t due = index.count_before(context_->latest_time());
+  const uint64_t due = index.count_before(context_->latest_expiry_time());
   if (due > kDueKeysCheckedMax) {
     const bool is_lone_read = context_->stretch != nullptr;
     if (is_lone_read && contents().first_indexed < now - kSweepsAwaitedMs) return count_by_scan();
@@ -331,7 +334,7 @@ void Database::note_expiry(View key) {
 
 void Database::note_removal(View key, const Header& header) {
   if (context_->recent_removals != nullptr) context_->recent_removals->note(index_, key, context_->version);
-  const bool has_expired = header.expired(context_->now);
+  const bool has_expired = header.expired(context_->expiry_time());
   const Version version = has_expired ? header.version : context_->version;
   const UnixMs deadline = has_expired ? header.deadline : kNoDeadline;
   context_->catalog.removals.note(txn(), index_, key, version, deadline);
@@ -350,7 +353,7 @@ void Database::note_removal_of_all(Database destination) {
   txn().scan(contents().keys, 0, kKeysNotedSinglyMax, [&](View key, View head) {
     const Header header = Header::read(head);
     note_removal(key, header);
-    if (!header.expired(context_->now)) destination.note_removal(key, header);
+    if (!header.expired(context_->expiry_time())) destination.note_removal(key, header);
   });
 }
 
@@ -361,9 +364,9 @@ bool Database::changed_since(View key, Version version, UnixMs time) {
   if (header.version > version) return true;
   if (object.emptied_) header.deadline = FieldDeadlines(*this, object).end_of_hash();
   if (object && catalog.behaviour >= 3 && has_field_deadlines(header.type, object.body()) &&
-      first_field_deadline(object.body()) < context_->now) {
+      first_field_deadline(object.body()) < context_->expiry_time()) {
     const FieldDeadlines fields(*this, object);
-    if (fields.count_before(context_->now) > fields.count_before(time)) return true;
+    if (fields.count_before(context_->expiry_time()) > fields.count_before(time)) return true;
   }
   if (object) return catalog.upheavals[index_].swap > version;
   if (header.deadline != kNoDeadline && !header.expired(time)) return true;

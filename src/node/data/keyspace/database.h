@@ -17,7 +17,7 @@ class Object {
   Object() = default;
   // Whether the key exists.
   explicit operator bool() const {
-    return context_ != nullptr && !emptied_ && record_.exists() && !header().expired(context_->now);
+    return context_ != nullptr && !emptied_ && record_.exists() && !header().expired(context_->expiry_time());
   }
 
   View key() const { return record_.name(); }
@@ -72,7 +72,7 @@ class Database {
   Context& context() const { return *context_; }
 
   // An expired key does not exist. Finding one changes nothing: a sweep or the next `create` removes its record.
-  // Nor does a hash whose fields have all expired, but a write that finds one removes it.
+  // Nor does a hash whose fields have all expired, but a write that finds one removes it, unless in import mode.
   Object find(View key);
   Object find(View key, Type type);  // throws WRONGTYPE
   // Replaces whatever was there, its deadline included.

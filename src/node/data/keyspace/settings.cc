@@ -101,8 +101,18 @@ View set_databases(Settings& settings, View text) {
   return {};
 }
 
+Bytes get_import_mode(const Settings& settings) { return settings.import_mode ? "yes" : "no"; }
+
+View set_import_mode(Settings& settings, View text) {
+  const Bytes word = absl::AsciiStrToLower(to_absl(text));
+  if (word != "yes" && word != "no") return "argument must be 'yes' or 'no'";
+  settings.import_mode = word == "yes";
+  return {};
+}
+
 constexpr size_t kSettingsBefore3 = 3;
 constexpr size_t kSettingsBefore4 = 4;
+constexpr size_t kSettingsBefore6 = 5;
 constexpr auto kSettings = std::to_array<Setting>({
     // Gains a message for each change of a key; not measured. Off, as in Redis, since every node does that work for
     // every write. Turn it on for applications that subscribe to them (journal/bugs/new-event-at-the-wrong-times.md).
@@ -114,6 +124,10 @@ constexpr auto kSettings = std::to_array<Setting>({
     // for other clients that spread over nodes (journal/bugs/cluster-mode-misses-own-write.md).
     {"default-consistency", get_consistency, set_consistency},
     {"databases", [](const Settings& settings) { return std::to_string(settings.databases); }, set_databases},
+    // Gains an exact copy of another server, whose writes arrive late. Off, since keys that have expired keep their
+    // room
+    // meanwhile. `import --follow` and `export --follow` turn it on (journal/import-mode.md).
+    {"import-mode", get_import_mode, set_import_mode},
 });
 constexpr auto kSettingsSince4 = [] {
   auto settings = kSettings;
@@ -127,7 +141,8 @@ constexpr auto kSettingsSince4 = [] {
 }  // namespace
 
 std::span<const Setting> all_settings(uint32_t behaviour) {
-  if (behaviour >= 4) return kSettingsSince4;
+  if (behaviour >= 6) return kSettingsSince4;
+  if (behaviour >= 4) return std::span(kSettingsSince4).first(kSettingsBefore6);
   return std::span(kSettings).first(behaviour < 3 ? kSettingsBefore3 : kSettingsBefore4);
 }
 

@@ -41,7 +41,11 @@ struct Settings {
   enum class Consistency : uint32_t { kSession, kStrict };
   Consistency default_consistency = Consistency::kSession;  // encoded from behaviour 3 on
   int64_t databases = kDatabasesMin;  // from behaviour 4 on. It is encoded as the size of Catalog::databases
+  // From behaviour 6 on. Sweeps remove no key or field for its deadline: see Context::is_import_source.
+  bool import_mode = false;
 };
+
+constexpr View kNotInImportMode = "ERR Server is not in import mode";
 
 // One of them, as CONFIG names and spells it.
 struct Setting {

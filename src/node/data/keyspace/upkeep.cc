@@ -8,7 +8,7 @@ namespace {
 constexpr uint64_t kFreedBytesOfFullStep = 3 * kMiB / 2;
 constexpr uint64_t kItemStepsOfLaterPass = 4;  // since nobody has read ahead for it
 
-void sweep_within(Context& context, SweepWidth width) {
+void expire_within(Context& context, SweepWidth width) {
   std::vector<Contents>& databases = context.catalog.databases;
   // The most overdue database goes first, so that none starves.
   size_t keys_left = SweepPace::kKeysPerStep * width.items;
@@ -18,6 +18,11 @@ void sweep_within(Context& context, SweepWidth width) {
     keys_left -= Database(context, static_cast<int>(first - databases.begin())).expire_due(keys_left, width);
     if (first->first_indexed < context.now) break;  // it had more than one step may do
   }
+}
+
+void sweep_within(Context& context, SweepWidth width) {
+  if (!context.catalog.settings.import_mode) expire_within(context, width);
+  std::vector<Contents>& databases = context.catalog.databases;
   const auto littered = std::ranges::max_element(databases, {}, &Contents::garbage);
   if (littered->garbage > 0) reclaim_garbage(Database(context, static_cast<int>(littered - databases.begin())), width);
 }
@@ -41,7 +46,8 @@ bool sweep_pass(Context& context, uint32_t pass) {
 std::optional<UnixMs> next_sweep(const Catalog& catalog) {
   UnixMs first = catalog.since2.once.converted_to || catalog.since3.repair.under_way() ? 0 : kNever;
   for (const Contents& contents : catalog.databases) {
-    first = std::min(first, contents.garbage > 0 ? 0 : contents.first_indexed);
+    if (contents.garbage > 0) first = 0;
+    if (!catalog.settings.import_mode) first = std::min(first, contents.first_indexed);
   }
   if (first == kNever) return std::nullopt;
   return first + 1;

@@ -121,13 +121,15 @@ UnixMs Hash::exchange_deadline(View field, UnixMs deadline) {
   return old;
 }
 
-bool Hash::may_have_expired() const { return keyspace::first_field_deadline(body()) < db_.context().latest_time(); }
+bool Hash::may_have_expired() const {
+  return keyspace::first_field_deadline(body()) < db_.context().latest_expiry_time();
+}
 
 bool Hash::has_expired(View field) const {
   if (!may_have_expired()) return false;
   const UnixMs deadline = deadline_of(field);
   keyspace::Context& context = db_.context();
-  if (deadline == kNoDeadline || deadline < context.now) return deadline != kNoDeadline;
+  if (deadline == kNoDeadline || deadline < context.expiry_time()) return deadline != kNoDeadline;
   context.needs_time = context.needs_time || deadline < context.clock + context.clock_doubt_ms;
   return false;
 }
@@ -136,7 +138,7 @@ uint64_t Hash::count_expired() const {
   if (!may_have_expired()) return 0;
   keyspace::Context& context = db_.context();
   const FieldDeadlines deadlines(db_, object_);
-  const uint64_t count = deadlines.count_before(context.now);
+  const uint64_t count = deadlines.count_before(context.expiry_time());
   if (deadlines.count_before(context.clock + context.clock_doubt_ms) > count) context.needs_time = true;
   return std::min(count, Entries::size());
 }
@@ -146,7 +148,7 @@ const std::vector<uint32_t>& Hash::expired_ranks() const {
   std::vector<uint32_t> ranks;
   keyspace::BodyHome home(db_, object_, keyspace::kTimedOffset);
   NameTree table(home);
-  FieldDeadlines(db_, object_).each_before(db_.context().now, [&](View key) {
+  FieldDeadlines(db_, object_).each_before(db_.context().expiry_time(), [&](View key) {
     txn().charge(1);
     if (const tree::Location location = table.tree().seek(key); location.rest()) ranks.push_back(location.rank());
   });

@@ -22,7 +22,7 @@ LiveFields::LiveFields(const keyspace::Database& db, keyspace::Object& timed_has
     : home_(db, timed_hash, keyspace::kTimedOffset),
       table_(home_),
       deadlines_(db, timed_hash),
-      now_(db.context().now) {}
+      now_(db.context().expiry_time()) {}
 
 void LiveFields::each(Range range, NameTree::Visit visit) {
   const Stretch all{{0, table_.size()}, {0, deadlines_.size()}};

@@ -32,9 +32,10 @@ bool has_mostly_expired(const Database& db, Object& object) {
   constexpr uint64_t kStoredPerLiveMin = 128;
   const keyspace::Context& context = db.context();
   if (context.catalog.behaviour < 3 || !keyspace::has_field_deadlines(object.type(), object.body())) return false;
-  if (keyspace::first_field_deadline(object.body()) >= context.now) return false;
+  if (keyspace::first_field_deadline(object.body()) >= context.expiry_time()) return false;
   const uint64_t stored = tree::Tree::size_of(object.body().substr(keyspace::kTimedOffset));
-  return (stored - keyspace::FieldDeadlines(db, object).count_before(context.now)) * kStoredPerLiveMin < stored;
+  return (stored - keyspace::FieldDeadlines(db, object).count_before(context.expiry_time())) * kStoredPerLiveMin <
+         stored;
 }
 
 void copy_live_fields(const Database& source_db, Object& source, Database destination, View key) {

@@ -233,6 +233,16 @@ void accept_switch(Call& call) {
   call.reply().ok();
 }
 
+// The machine judges each request by the mode again. A node of behaviour 5 would overlook the mark on one, but no
+// cluster with such a node is in import mode.
+void set_import_source(Call& call) {
+  const bool on = is_word(call.args[2], "on");
+  if (!on && !is_word(call.args[2], "off")) refuse(commands::kSyntaxError);
+  if (on && !call.clients.backend.settings().import_mode) refuse(keyspace::kNotInImportMode);
+  call.session.is_import_source = on;
+  call.reply().ok();
+}
+
 }  // namespace
 
 View checked_name(View name, View what) {
@@ -255,6 +265,7 @@ std::vector<Handler> client_handlers() {
           {"client|setname", set_name, kEager},
           {"client|setinfo", set_info, kEager},
           {"client|reply", set_reply_mode, kEager},
+          {"client|import-source", set_import_source},
           {"client|no-evict", accept_switch},
           {"client|no-touch", accept_switch}};
 }

@@ -80,6 +80,7 @@ void Pipeline::run_trial(machine::Request request, Tally& tally, std::unique_ptr
   trial->reply = {arena_, reply};
   trial->protocol = request.protocol;
   trial->privilege = request.privilege;
+  trial->is_import_source = request.is_import_source;
   trial->units = outcome.units + 1;
   machine::stamp_read(request, outcome, trial->stamp);
 }
@@ -103,6 +104,7 @@ void Pipeline::look_ahead() {
     run_trial({.steps = {&step, 1},
                .database = session_.database,
                .privilege = session_.privilege,
+               .is_import_source = session_.is_import_source,
                .protocol = session_.protocol},
               clients_.routes.of(*step.command).tally, trial);
     units += trial->verdict == Verdict::kLong ? kUnitsAtOneGo / 2 : trial->units + step.args.size();
@@ -114,7 +116,8 @@ void Pipeline::look_ahead() {
 bool Pipeline::has_short_trial(const machine::Request& request) const {
   const TriedRead* trial = first_.trial.get();
   return trial != nullptr && trial->verdict == Verdict::kShort && trial->stamp.database == request.database &&
-         trial->protocol == request.protocol && trial->privilege == request.privilege;
+         trial->protocol == request.protocol && trial->privilege == request.privilege &&
+         trial->is_import_source == request.is_import_source;
 }
 
 // For a read that has nothing unanswered ahead of it. Returns whether its trial's reply stands, and has been given.

@@ -22,6 +22,7 @@ struct TriedRead final : Started {
   Verdict verdict = Verdict::kOpen;
   resp::Protocol protocol = resp::Protocol::kResp2;
   commands::Privilege privilege = commands::Privilege::kReadOnly;
+  bool is_import_source = false;
   uint32_t units = 0;
   machine::ReadStamp stamp;
   machine::Backend::Waiter waiter;
