@@ -5,14 +5,13 @@ a small allowance for each request, so many commands here are sent behind one th
 """
 
 import random
-import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Callable, Iterator, Sequence
 
 from datasets import fill
 from differential import TEMPLATES, TEMPLATES_OF_REDIS_8, TEMPLATES_OF_VALKEY, Generator, has_one_reply
-from harness import Cluster, Error, wait_until
+from harness import Cluster, Error, lockstep, wait_until
 from harness.resp import Argument
 
 Command = Sequence[Argument]
@@ -165,7 +164,7 @@ class Recording:
         run = ["run", "--operations", 6000, "--write-share", 0.9, "--connections", 8, "--verify", "nothing"]
         ways = [[*run, "--seed", seed, "--write-as", way] for seed, way in enumerate(["plain", "multi", "script"], 1)]
         for job in [["load", "--players", 2000], *ways]:
-            subprocess.run([str(word) for word in (self.program, "bench", *job, *nodes)], check=True, timeout=120)
+            lockstep("bench", *job, *nodes, check=True, program=self.program)
 
     def bounced_writes(self) -> None:
         """Each is much costlier in its turn than its node has foreseen, and has other writes behind it."""

@@ -412,7 +412,7 @@ COUNT = "return #redis.call('ZRANGE', KEYS[1], 0, -1)"
 
 
 def back_up(cluster, backup):
-    return lockstep("backup", *cluster.admin_flags, "--dir", backup)
+    return lockstep("backup", *cluster.admin_flags, "--dir", backup, program=cluster.admin_program)
 
 
 def test_a_backup_gets_the_last_writes_of_nodes_that_are_all_lost(make_cluster, restore, tmp_path):
@@ -444,7 +444,6 @@ def backed_up_board(request, make_cluster, tmp_path):
     cluster = make_cluster(form=False, logs=1, nodes=2)
     if getattr(request, "param", "new") == OUTDATED:
         form_with_outdated_nodes(cluster)
-        # Only an older program can copy such a node. The test's later backups copy only the log.
         first = [release(OUTDATED), "backup", *cluster.admin_flags, "--dir", tmp_path / "backup"]
     else:
         cluster.form()

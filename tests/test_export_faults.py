@@ -11,9 +11,8 @@ import pytest
 
 from datasets import contents, fill
 from exporting import await_output, exporter, feed, finish, without_bookmark
-from harness import Error, Process, RedisServer, free_port, wait_until
+from harness import Error, RedisServer, free_port, wait_until
 from harness.certificates import make_certificate
-from harness.releases import release
 from importing import addresses, held
 from test_skipping import incident_on, skip
 
@@ -668,25 +667,3 @@ def test_and_after_a_reset_and_runs_that_were_killed(make_cluster, redis_server,
         await_output(export, "following")
         finish(export)
     assert target("STRLEN", "save") == 2_000_001
-
-
-def test_the_previous_release_does_not_go_on_in_the_middle_of_a_write(pair, tmp_path):
-    """It counts a write's commands another way, and would add the rest of a staged value to the old one."""
-    cluster, standby = pair()
-    client, target, gate = cluster.client(), standby.client(), Gate(standby.nodes[0].port)
-    write(client, "SADD", "crowd", *range(20_000))
-    with exporter(cluster, gate.address, tmp_path) as export:
-        await_output(export, "following")
-        target("CONFIG", "SET", "work-limit-units", 5000)
-        gate.judge = lambda _: LOSE_REQUEST if standby.client()("KEYS", "*:staged") else PASS
-        write(client, "SUNIONSTORE", "crowd", "crowd")
-        wait_until(lambda: target("KEYS", "*:staged"))
-        export.kill()
-    flags = ["--log", cluster.log_list, "--to", addresses(standby), "--follow", "--dir", tmp_path / "follower"]
-    with Process([release("0.5.0"), "export", *flags], tmp_path / "older.log") as older:
-        assert older.wait(30) == 1 and "has differed" in older.output()
-    with exporter(cluster, addresses(standby), tmp_path, "again") as export:
-        await_output(export, "following")
-        target("CONFIG", "SET", "work-limit-units", 1_000_000)
-        finish(export)
-    assert without_bookmark(target) == held(cluster)

@@ -7,7 +7,7 @@ import pytest
 
 from harness import PROGRAM, Error, wait_until
 from harness.busy_machine import outcome
-from harness.releases import OLDEST_PEER, form_with_old_node_first, release, set_program
+from harness.releases import PREVIOUS, form_with_old_node_first, release, set_program
 from harness.slow_disk import slow_syncs
 from samples.make import await_newest_behaviour
 
@@ -64,7 +64,7 @@ def test_it_runs_once_and_no_write_stays_held(make_cluster, whom, fault, cure):
 def test_heavy_writes_run_at_each_stage_of_an_upgrade(make_cluster):
     cluster = make_cluster(form=False)
     old = cluster.nodes[1]
-    set_program(release(OLDEST_PEER), old)
+    set_program(release(PREVIOUS), old)
     form_with_old_node_first(cluster, old)
     counts, jobs = itertools.count(1), itertools.count(1)
 

@@ -6,7 +6,7 @@ import pytest
 
 from harness import lockstep, wait_until
 from harness.counting import Counting
-from harness.releases import release, set_program
+from harness.releases import PREVIOUS, release, set_program
 
 
 def states(cluster, kind):
@@ -153,7 +153,7 @@ def test_a_node_with_writes_that_recover_gave_up_is_refused_even_once_the_log_is
 
     wait_until(serves_after_an_order)
     if old_replica_returns:
-        set_program(release("0.4.0"), cluster.logs[2])
+        set_program(release(PREVIOUS), cluster.logs[2])
         cluster.logs[2].start()
         wait_until(lambda: states(cluster, "logs").count("follower") == 2)
     past_the_lost_writes = cluster.status()["commit"] + 100
@@ -185,47 +185,6 @@ def test_on_one_machine_recover_sees_for_itself_that_a_node_has_ended(make_clust
     wait_until(lambda: "`lockstep recover`" in lockstep("status", *cluster.admin_flags).stdout)
     lockstep("recover", "--yes", *cluster.admin_flags, check=True)
     wait_until(lambda: cluster.client().ask("EXISTS", "before", "after") == 2)
-
-
-def test_recover_refuses_beside_a_replica_that_would_forget_the_order(make_cluster):
-    cluster = make_cluster(nodes=1)
-    for member in (cluster.logs[1], cluster.logs[2], cluster.nodes[0]):
-        member.kill()
-    set_program(release("0.4.0"), cluster.logs[1])
-    cluster.logs[1].start()
-    wait_until(lambda: "run `lockstep recover`" in lockstep("status", *cluster.admin_flags).stdout)
-    refused = lockstep("recover", "--yes", *cluster.admin_flags)
-    assert refused.returncode == 1 and f"{cluster.logs[1].address} runs release 0.4.0" in refused.stderr
-
-
-def test_a_replica_of_0_4_0_that_missed_an_order_can_make_a_majority(make_cluster):
-    cluster = make_cluster()
-    lose_zone_and_restart_a_replica(cluster)
-    wait_until(lambda: "run `lockstep recover`" in lockstep("status", *cluster.admin_flags).stdout)
-    lockstep("recover", "--yes", *cluster.admin_flags, check=True)
-    ordered = cluster.status()["commit"]
-    for node in cluster.nodes[:2]:  # each saves the order as it stops
-        assert node.stop() == 0
-        node.start()
-    cluster.nodes[2].start()
-    cluster.wait_until_serving()
-    wait_until(lambda: sum(node["checkpointed"] >= ordered for node in cluster.status()["nodes"]) >= 2)
-
-    cluster.logs[0].kill()
-    set_program(release("0.4.0"), cluster.logs[2])
-    wait_until(lambda: cluster.status()["leader"] is None)
-    cluster.logs[2].start()
-    wait_until(lambda: cluster.client().ask("SET", "after", 1) == "OK")
-
-
-def test_an_older_replica_catches_up_beside_half_of_the_nodes(make_cluster):
-    cluster = make_cluster(nodes=2)
-    lose_zone_and_restart_a_replica(cluster)
-    wait_until(lambda: "run `lockstep recover`" in lockstep("status", *cluster.admin_flags).stdout)
-    lockstep("recover", "--yes", *cluster.admin_flags, check=True)
-    set_program(release("0.4.0"), cluster.logs[2])
-    cluster.logs[2].start()
-    wait_until(lambda: states(cluster, "logs") == ["follower", "follower", "leader"], "its vote", 15)
 
 
 def test_status_does_not_advise_removing_a_node_that_waits_for_a_leader(make_cluster):

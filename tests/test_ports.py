@@ -8,9 +8,8 @@ import pytest
 import redis
 from redis.sentinel import Sentinel
 
-from harness import PROGRAM, Client, Cluster, Node, lockstep, wait_until
+from harness import Client, Cluster, Node, lockstep, wait_until
 from harness.faults import read_beside_a_write
-from harness.releases import OLDEST_PEER, release, set_program
 
 ADDRESSES = [f"127.0.1.{number}" for number in range(1, 80)]
 
@@ -150,33 +149,6 @@ def test_the_game_runs_through_each_kind_of_port(cluster: Cluster, tmp_path: Any
     report = json.loads((tmp_path / "report").read_text())
     assert report["verification"]["passed"] and report["result"]["writes"]["count"] > 0
     assert len(report["result"]["nodes"]) == (1 if kind == "cluster_port" else 3)
-
-
-def test_cluster_mode_moves_to_its_own_port_in_a_rolling_upgrade(make_cluster: Any) -> None:
-    """Each node's old address becomes its cluster port, so that the programs need not change."""
-    cluster = make_cluster(form=False)
-    set_program(release(OLDEST_PEER), *cluster.nodes)
-    cluster.form()
-    addresses = [node.port for node in cluster.nodes]
-    for upgraded, node in enumerate(cluster.nodes, 1):
-        assert node.stop() == 0
-        set_program(PROGRAM, node)
-        node.port, node.cluster_port = node.cluster_port, node.port
-        node.command += ["--listen", f"127.0.0.1:{node.port}"]
-        node.routing_flags = ["--cluster-listen", f"127.0.0.1:{node.cluster_port}"]
-        node.start()
-        node.wait_for("serving")
-        for port in addresses:
-            alike = set(addresses[:upgraded] if port in addresses[:upgraded] else addresses[upgraded:])
-            wait_until(lambda: set(ports_in_map(port)) == alike, "a map of the nodes of that release")
-            Client(ports_in_map(port)[0])("INCR", "gold")
-        assert {each.client()("CONFIG", "GET", "default-consistency")[1] for each in cluster.nodes} == {b"strict"}
-        cluster.agreed_digest()
-    admin = cluster.client()
-    assert admin("GET", "gold") == b"9"
-    admin("CONFIG", "SET", "default-consistency", "session")
-    ports_in_map(addresses[0])
-    assert admin("CONFIG", "GET", "default-consistency")[1] == b"session"
 
 
 def test_subscribers_are_counted_as_nodes_join_restart_and_die(make_cluster):

@@ -4,19 +4,13 @@ If not, something has changed what an operation does or is charged, and needs a 
 """
 
 import shutil
-import subprocess
 
 import pytest
 
-from harness import PROGRAM, ROOT, wait_until
+from harness import PROGRAM, ROOT, lockstep, wait_until
 from harness.releases import PREVIOUS, PREVIOUS_BEHAVIOUR, release, set_program
 from recording import Recording
 from test_formats import STORED, unpack
-
-
-def run(program, *arguments):
-    result = subprocess.run([program, *map(str, arguments)], capture_output=True, text=True, timeout=300)
-    assert result.returncode == 0, result.stdout + result.stderr
 
 
 class Fields:
@@ -51,7 +45,7 @@ def checkpoint_in(directory):
 
 
 def replayed(program, backup, scratch, *flags):
-    run(program, "restore", "--from", backup, "--dir", scratch / "replayed", *flags)
+    lockstep("restore", "--from", backup, "--dir", scratch / "replayed", *flags, check=True, program=program)
     state = checkpoint_in(scratch / "replayed")
     shutil.rmtree(scratch / "replayed")
     return state
@@ -69,13 +63,13 @@ def test_a_fresh_log_gives_the_same_state_in_a_restore_and_on_a_node(make_cluste
     set_program(previous, *cluster.members)
     cluster.form()
     backup = tmp_path / "backup"
-    run(previous, "backup", *cluster.admin_flags, "--dir", backup)
+    lockstep("backup", *cluster.admin_flags, "--dir", backup, check=True, program=previous)
     recording = Recording(previous, cluster)
     ends = {}
     for stage in recording.stages:
         stage()
         ends[stage.__name__] = recording.client("LOCKSTEP", "POSITION")
-    run(previous, "backup", *cluster.admin_flags, "--dir", backup)
+    lockstep("backup", *cluster.admin_flags, "--dir", backup, check=True, program=previous)
 
     def differences(*flags, memory="256mb"):
         theirs = replayed(previous, backup, tmp_path, *flags)

@@ -7,7 +7,7 @@ from functools import partial
 
 from harness import PROGRAM, Member, wait_until
 from harness.faulty_machine import give_faults
-from harness.releases import OLDEST_PEER, release, set_program
+from harness.releases import PREVIOUS, release, set_program
 from open_bugs.clients import ask, insist, prefix, repeating, takes_writes, within
 
 
@@ -58,7 +58,7 @@ def test_replicas_can_go_back_after_a_power_loss(make_cluster):
 
     for _ in range(6):
         cluster = make_cluster(form=False)
-        set_program(release(OLDEST_PEER), *cluster.members)
+        set_program(release(PREVIOUS), *cluster.members)
         cluster.form()
         for log in cluster.logs:
             set_program(PROGRAM, log)
@@ -75,7 +75,7 @@ def test_replicas_can_go_back_after_a_power_loss(make_cluster):
             for member in cluster.members:
                 member.kill()
         trigger.unlink()
-        set_program(release(OLDEST_PEER), *cluster.logs)
+        set_program(release(PREVIOUS), *cluster.logs)
         for member in cluster.members:
             member.start()
         wait_until(lambda: all(node.state() for node in cluster.nodes), "the nodes to listen")

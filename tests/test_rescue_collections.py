@@ -6,7 +6,7 @@ from contextlib import suppress
 import pytest
 
 from harness import PROGRAM, Error, wait_until
-from harness.releases import OUTDATED, form_with_outdated_nodes, release, set_program
+from harness.releases import OUTDATED, form_with_outdated_nodes, release, set_program, upgrade_replicas
 
 MEMBERS = 600_000  # enough to be buffered in 64 MB
 SCATTER = 0x9E3779B97F4A7C15F39CC0605CEDC835
@@ -35,6 +35,8 @@ def zadd(scores):
 def restart(cluster, program, *flags):
     for node in cluster.nodes:
         node.kill()
+    if program == PROGRAM:
+        upgrade_replicas(cluster)
     set_program(program, *cluster.nodes)
     for node in cluster.nodes:
         node.command += flags

@@ -4,7 +4,7 @@ import os
 from contextlib import suppress
 
 from harness import PROGRAM, wait_until
-from harness.releases import form_with_outdated_nodes, set_program
+from harness.releases import form_with_outdated_nodes, set_program, upgrade_replicas
 
 SMALL = {"node_flags": ["--memory", "64mb"], "cgroup_bytes": 64 << 20}
 
@@ -18,6 +18,7 @@ def old_cluster(make_cluster, **options):
 def upgrade(cluster):
     node = cluster.nodes[0]
     node.kill()
+    upgrade_replicas(cluster)
     set_program(PROGRAM, node)
     node.start()
     cluster.wait_until_serving()

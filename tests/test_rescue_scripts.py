@@ -6,7 +6,7 @@ from contextlib import suppress
 import pytest
 
 from harness import PROGRAM, wait_until
-from harness.releases import form_with_outdated_nodes, set_program
+from harness.releases import form_with_outdated_nodes, set_program, upgrade_replicas
 
 PAIRS = [word for number in range(1000) for word in (b"k%d" % number, b"%d" % number)]
 
@@ -21,6 +21,7 @@ def cluster(make_cluster):
 
 def rescue(cluster):
     (node,) = cluster.nodes
+    upgrade_replicas(cluster)
     set_program(PROGRAM, node)
     node.start()
     cluster.wait_until_serving()

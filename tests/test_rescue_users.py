@@ -3,7 +3,7 @@
 import pytest
 
 from harness.process import PROGRAM
-from harness.releases import form_with_outdated_nodes, set_program
+from harness.releases import form_with_outdated_nodes, set_program, upgrade_replicas
 
 
 def test_info_in_a_script_under_rules(make_cluster, tmp_path):
@@ -18,6 +18,7 @@ def test_info_in_a_script_under_rules(make_cluster, tmp_path):
         game("EVAL", "redis.call('INCR', 'gold') return redis.call('INFO', 'server')", 0)
     assert all(node.wait() != 0 for node in cluster.nodes)
 
+    upgrade_replicas(cluster)
     for node in cluster.nodes:
         set_program(PROGRAM, node)
         node.start()

@@ -10,7 +10,7 @@ import pytest
 from harness import PROGRAM, lockstep, wait_until
 from harness.counting import Counting
 from harness.poison import POISON, with_bug
-from harness.releases import OUTDATED, OLDEST_PEER, form_with_outdated_nodes, release, set_program
+from harness.releases import OUTDATED, PREVIOUS, form_with_outdated_nodes, release, set_program, upgrade_replicas
 
 COUNT = "return #redis.call('ZRANGE', KEYS[1], 0, -1)"
 
@@ -43,7 +43,9 @@ class Incident:
             node.wait_for("serving")
 
     def back_up(self):
-        lockstep("backup", *self.cluster.admin_flags, "--dir", self.backup, check=True)
+        lockstep(
+            "backup", *self.cluster.admin_flags, "--dir", self.backup, check=True, program=self.cluster.admin_program
+        )
 
     def find(self, command):
         self.back_up()
@@ -78,9 +80,9 @@ class Incident:
 
 def incident_on(version, make_cluster, tmp_path, **options):
     cluster = make_cluster(form=False, logs=1, nodes=2, **options)
-    if version == OUTDATED:
-        form_with_outdated_nodes(cluster)
-        return Incident(cluster, tmp_path / "backup", release(OUTDATED))
+    if version not in (None, PREVIOUS):
+        form_with_outdated_nodes(cluster, version)
+        return Incident(cluster, tmp_path / "backup", release(version))
     if version:
         set_program(release(version), *cluster.nodes)
     cluster.form()
@@ -332,7 +334,7 @@ def test_a_restore_does_not_run_what_the_nodes_skipped(incident, tmp_path):
 
 
 def test_old_and_new_nodes_skip_together(make_cluster, tmp_path):
-    incident = incident_on(OLDEST_PEER, make_cluster, tmp_path)
+    incident = incident_on(PREVIOUS, make_cluster, tmp_path)
     old, new = incident.cluster.nodes
     set_program(PROGRAM, new)
     with Counting(lambda thread: incident.cluster.nodes[thread % 2].client()) as counting:
@@ -346,7 +348,7 @@ def test_old_and_new_nodes_skip_together(make_cluster, tmp_path):
 
 def test_an_old_node_waits_for_a_new_one_to_give_up_a_removed_member(make_cluster, tmp_path):
     cluster = make_cluster(form=False, logs=1, nodes=3)
-    set_program(release("0.6.0"), *cluster.nodes)
+    set_program(release(PREVIOUS), *cluster.nodes)
     cluster.form()
     old, new, dead = cluster.nodes
     set_program(PROGRAM, new)
@@ -369,7 +371,7 @@ def test_positions_to_give_up_are_a_first_and_a_last(positions):
     assert refused.returncode == 2 and "--give-up" in refused.stderr
 
 
-@pytest.mark.parametrize("version", [OLDEST_PEER, OUTDATED])
+@pytest.mark.parametrize("version", [PREVIOUS, "0.4.0", OUTDATED])
 def test_the_flag_may_stay_through_an_upgrade(make_cluster, tmp_path, version):
     incident = incident_on(version, make_cluster, tmp_path)
     cluster = incident.cluster
@@ -381,6 +383,7 @@ def test_the_flag_may_stay_through_an_upgrade(make_cluster, tmp_path, version):
         assert node.stop() == 0
     emptied = cluster.nodes[0]
     emptied.wipe()
+    upgrade_replicas(cluster)
     set_program(PROGRAM, *cluster.nodes)
     for node in cluster.nodes:
         node.start()

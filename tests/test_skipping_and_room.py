@@ -7,7 +7,7 @@ import os
 import pytest
 
 from harness import PROGRAM, Error, lockstep, wait_until
-from harness.releases import OUTDATED, OLDEST_PEER, set_program
+from harness.releases import OUTDATED, set_program
 from test_skipping import Afresh, incident_on, leave_proof, skip
 
 EARN = "return redis.call('INCR', 'gold')"
@@ -185,7 +185,7 @@ def start_restored(cluster):
 @pytest.mark.parametrize("story", STORIES)
 def test_what_nodes_of_0_4_0_have_skipped_replays_and_restores_alike(make_cluster, tmp_path, story):
     """They skipped any operation, and gave the writes behind it the fates that their notices showed."""
-    incident = incident_on(OLDEST_PEER, make_cluster, tmp_path, **SMALL_DISKS)
+    incident = incident_on("0.4.0", make_cluster, tmp_path, **SMALL_DISKS)
     cluster = incident.cluster
     spots, gold = play(story, incident)
     incident.roll_back(*cluster.nodes)
@@ -194,8 +194,11 @@ def test_what_nodes_of_0_4_0_have_skipped_replays_and_restores_alike(make_cluste
     digest = cluster.agreed_digest()
 
     incident.roll_back(cluster.nodes[0])
-    set_program(PROGRAM, cluster.nodes[0])
-    cluster.nodes[0].start()
+    assert cluster.nodes[1].stop() == 0
+    cluster.admin_program = PROGRAM
+    set_program(PROGRAM, *cluster.nodes)
+    for node in cluster.nodes:
+        node.start()
     incident.expect(5000, gold)
 
     incident.back_up()

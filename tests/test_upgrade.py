@@ -1,4 +1,4 @@
-"""A cluster of a recent release is upgraded member by member and under load. An older one must stop first."""
+"""A cluster of the previous release is upgraded member by member and under load."""
 
 import itertools
 import os
@@ -10,23 +10,14 @@ import pytest
 from datasets import contents, fill
 from differential import TEMPLATES, Generator, has_one_reply
 from harness import PROGRAM, Process, lockstep, wait_until
-from harness.cluster import Node
 from harness.counting import FORMS, Counting
-from harness.releases import (
-    OLDEST_PEER,
-    OUTDATED,
-    PEERS,
-    form_with_old_node_first,
-    form_with_outdated_nodes,
-    release,
-    set_program,
-)
+from harness.releases import PREVIOUS, PREVIOUS_BEHAVIOUR, form_with_old_node_first, release, set_program
 from samples.make import await_newest_behaviour
 
 
-@pytest.fixture(params=PEERS)
-def old(request):
-    return release(request.param)
+@pytest.fixture
+def old():
+    return release(PREVIOUS)
 
 
 def figures(node):
@@ -100,7 +91,9 @@ def test_a_rolling_upgrade_loses_nothing(make_cluster, tmp_path, old, first):
                     restart_as(old, member, cluster)
                     write_until_all_agree(cluster, generator)
                     if member is cluster.nodes[1]:
-                        assert {int(figures(node)["behaviour_version"]) for node in cluster.nodes} == {PEERS[old.name]}
+                        assert {int(figures(node)["behaviour_version"]) for node in cluster.nodes} == {
+                            PREVIOUS_BEHAVIOUR
+                        }
                     restart_as(PROGRAM, member, cluster)
                 write_until_all_agree(cluster, generator)
                 counting.wait_for_progress()
@@ -180,7 +173,7 @@ def test_both_releases_take_a_users_rules_alike_whatever_commands_they_name(make
     assert [name for name in old_table if old_table[name] != new_table.get(name)] == []
 
     write_users(f"-{name}" for name in ["del", *new_table.keys() - old_table.keys()])
-    switch(PROGRAM, new_node)
+    new_node.restart()
     new_node.wait_for("serving")
     client = new_node.client()
     client("AUTH", "game", "pw")
@@ -203,138 +196,13 @@ def test_a_node_of_the_previous_release_stops_once_the_behaviour_has_switched(ma
     assert node.client()("GET", "gold") == b"7"
 
 
-ADVICE = "upgrade every member to 0.4.0 first"
-
-
-def switch(program, *members):
-    for member in members:
-        member.kill()
-    set_program(program, *members)
-    for member in members:
-        member.start()
-
-
-def test_an_outdated_cluster_is_not_joined_and_not_harmed_but_can_be_upgraded_when_stopped(make_cluster):
-    outdated = release(OUTDATED)
-    cluster = make_cluster(form=False)
-    switch(outdated, *cluster.members)
-    subprocess.run([outdated, "init", *cluster.admin_flags], check=True, timeout=60)
-    for node in cluster.nodes:
-        node.wait_for("serving")
-    status = lockstep("status", *cluster.admin_flags)
-    assert status.returncode != 0 and ADVICE in status.stdout + status.stderr
-
-    replica, node = cluster.logs[0], cluster.nodes[2]
-    with Counting(lambda thread: cluster.client(thread % 2)) as counting:
-        switch(PROGRAM, node)
-        assert node.wait() != 0 and ADVICE in node.output()
-        switch(PROGRAM, replica)
-        wait_until(lambda: ADVICE in replica.output())
-        counting.wait_for_progress()
-        switch(outdated, node, replica)
-        node.wait_for("serving")
-        counting.wait_for_progress()
-    counting.check(node.client())
-    digest = cluster.agreed_digest()
-
-    switch(PROGRAM, *cluster.members)
-    cluster.wait_until_serving()
-    await_newest_behaviour(cluster.client())
-    assert cluster.agreed_digest() == digest
-
-
-@pytest.mark.parametrize("nodes", [3, 2], ids=["removed", "replaced"])
-def test_an_outdated_node_that_is_gone_for_good_need_not_return(make_cluster, nodes):
-    cluster = make_cluster(form=False, logs=1, nodes=nodes)
-    form_with_outdated_nodes(cluster)
-    cluster.client()("SET", "gold", 7)
-    *others, gone = cluster.nodes
-    gone.kill()
-    switch(PROGRAM, *cluster.logs, *others)
-    wait_until(lambda: f"{gone.peer_address}. If they are stopped" in others[0].output())
-    if nodes == 2:  # one copy would be too few for a removal
-        gone.wipe()
-        switch(PROGRAM, gone)
-    else:
-        lockstep("remove-node", cluster.nodes.pop().peer_address, *cluster.admin_flags, check=True)
-    cluster.wait_until_serving()
-    assert [node.client()("GET", "gold") for node in cluster.nodes] == [b"7"] * 2
-
-
-def test_an_outdated_node_is_refused_with_advice(make_cluster):
-    cluster = make_cluster(nodes=1)
-    node = cluster.add_node()
-    switch(release(OUTDATED), node)
-    assert node.wait() != 0 and ADVICE in node.output()
-    assert len(cluster.status()["nodes"]) == 1
-
-
-def test_a_node_serves_only_once_no_outdated_one_is_a_member(make_cluster):
-    cluster = make_cluster(form=False)
-    form_with_outdated_nodes(cluster)
-    first, *others = cluster.nodes
-    with Counting(lambda thread: others[thread % 2].client()) as counting:
-        switch(PROGRAM, first)
-        wait_until(lambda: ADVICE in first.output())
-        counting.wait_for_progress()
-        assert first.client().ask("GET", "count:0").prefix == "LOADING"
-    assert not counting.errors
-    switch(PROGRAM, *others)
-    cluster.wait_until_serving()
-    counting.check(first.client(), exactly=True)
-    cluster.agreed_digest()
-
-
-def test_a_new_command_does_not_reach_the_log_while_an_old_node_is_a_member(make_cluster):
-    cluster = make_cluster(form=False, logs=1, nodes=2)
-    set_program(release(OLDEST_PEER), cluster.nodes[0])
-    form_with_old_node_first(cluster, cluster.nodes[0])
-    client = cluster.client(1)
-    assert "until every node has been upgraded" in str(client.ask("DELEX", "gold"))
-    assert client.pipeline([("MULTI",), ("DIGEST", "gold"), ("INCR", "gold"), ("EXEC",)])[-1].prefix == "EXECABORT"
-    switch(PROGRAM, cluster.nodes[0])
-    await_newest_behaviour(client)
-    assert client("DELEX", "gold") == 0
-
-
-def start_node_that_has_missed_the_upgrade_and_the_logs_start(cluster):
-    for _ in range(50):
-        cluster.client()("SET", "save", os.urandom(1_000_000))
-    late = Node(cluster, "late", [])
-    set_program(release(OLDEST_PEER), late)
-    cluster.nodes.append(late)
-    late.start()
-    return late
-
-
-def test_an_old_node_says_that_it_must_be_upgraded(make_cluster):
+def test_a_node_of_the_previous_release_that_needs_a_copy_says_that_it_must_be_upgraded(make_cluster, old):
     cluster = make_cluster(nodes=1, log_flags=["--retain", "4mb"])
-    late = start_node_that_has_missed_the_upgrade_and_the_logs_start(cluster)
-    wait_until(lambda: not late.running, "its end")
-    assert late.wait() != 0 and "upgrade this node" in late.output()
-    assert len(cluster.status()["nodes"]) == 1
-
-
-def test_so_does_one_that_was_a_member_before(make_cluster):
-    cluster = make_cluster(form=False, logs=1, log_flags=["--retain", "4mb"])
-    old = cluster.nodes[2]
-    set_program(release(OLDEST_PEER), old)
-    form_with_old_node_first(cluster, old)
-    lockstep("remove-node", old.peer_address, *cluster.admin_flags, check=True)
-    old.stop()
     client = cluster.client()
     await_newest_behaviour(client)
-    for _ in range(500):
-        wait_until(lambda: client.ask("SET", "save", os.urandom(100_000)) == "OK")
-    old.start()
-    wait_until(lambda: not old.running, "its end", 30)
-    assert old.wait() != 0 and "upgrade" in old.output()
-
-
-def test_status_names_such_a_node_if_the_replicas_are_too_old_to_tell_it(make_cluster):
-    cluster = make_cluster(form=False, logs=1, nodes=1, log_flags=["--retain", "4mb"])
-    set_program(release("0.5.0"), *cluster.logs)
-    cluster.form()
-    late = start_node_that_has_missed_the_upgrade_and_the_logs_start(cluster)
-    advice = f"{late.peer_address}: in need of a copy, but on an older release"
-    wait_until(lambda: advice in str(cluster.status()), "the advice to upgrade it")
+    wait_until(lambda: client("SET", "filler", os.urandom(500_000)) and cluster.status()["first"] > 1)
+    late = cluster.add_node()
+    set_program(old, late)
+    late.start()
+    assert late.wait() != 0 and "upgrade it" in late.output()
+    assert client("INCR", "gold") == 1

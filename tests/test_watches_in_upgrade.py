@@ -6,7 +6,7 @@ import pytest
 
 from harness import PROGRAM, Client, Cluster, wait_until
 from harness.cluster import Node
-from harness.releases import OLDEST_PEER, release, set_program
+from harness.releases import PREVIOUS, PREVIOUS_BEHAVIOUR, release, set_program
 from harness.resp import Error
 from samples.make import await_newest_behaviour
 
@@ -14,19 +14,14 @@ from samples.make import await_newest_behaviour
 @pytest.fixture
 def old_cluster(make_cluster: Callable[..., Cluster]) -> Cluster:
     cluster = make_cluster(form=False, logs=1)
-    set_program(release(OLDEST_PEER), *cluster.nodes)
+    set_program(release(PREVIOUS), *cluster.nodes)
     cluster.form()
-    wait_until(lambda: cluster.client().info("lockstep")["behaviour_version"] == "3")
-    connect(cluster.nodes[0])("CLUSTER", "SLOTS")
+    assert cluster.client().info("lockstep")["behaviour_version"] == str(PREVIOUS_BEHAVIOUR)
     return cluster
 
 
 def connect(node: Node) -> Client:
     """As a library in cluster mode, from an address that the node does not send to another."""
-    if PROGRAM not in node.command:
-        client = node.client()
-        client("CLIENT", "SETINFO", "LIB-NAME", "redis-py")
-        return client
     clients = (Client(node.cluster_port, source=f"127.0.1.{number}") for number in range(1, 255))
     return next(client for client in clients if client("CLUSTER", "SLOTS")[0][2][1] == node.cluster_port)
 
@@ -54,18 +49,11 @@ def buy(client: Client, key: str, *watched: str) -> str:
 def test_a_watch_guards_on_a_node_of_either_release(old_cluster: Cluster, holder: int, taker: int) -> None:
     nodes = old_cluster.nodes
     upgrade(nodes[0])
-    connect(nodes[2])("CLUSTER", "SLOTS")
-    watcher = spoiled_watch(nodes[holder], "gold")
+    spoiled_watch(nodes[holder], "gold").close()
     assert buy(connect(nodes[taker]), "gold") == "EXECABORT"
     client = connect(nodes[taker])
     assert buy(client, "hat") == buy(client, "gold", "gold") == "ran"
     assert [buy(client, "gold", "hat") for _ in range(2)] == ["EXECABORT", "ran"]
-    assert buy(watcher, "gold") == "nil"
-    wait_until(lambda: buy(connect(nodes[taker]), "gold") == "ran", "the watch to end", seconds=20)
-    connect(nodes[2])("CLUSTER", "SLOTS")  # 0.4.0 guards for redis-py only soon after that
-    with spoiled_watch(nodes[holder], "{ann}:gold"):
-        assert [buy(client, "{ann}:hats") for _ in range(2)] == ["EXECABORT", "ran"]
-        assert buy(connect(nodes[holder]), "{ann}:hats") == buy(connect(nodes[taker]), "{bob}:hats") == "ran"
 
 
 def test_a_watch_outlasts_the_upgrade_of_its_own_node_and_of_the_last(old_cluster: Cluster) -> None:
@@ -84,12 +72,12 @@ def test_a_watch_outlasts_the_upgrade_of_its_own_node_and_of_the_last(old_cluste
 def test_the_strict_port_guards_what_is_left_behind_and_nothing_else(old_cluster: Cluster) -> None:
     holder, taker, last = old_cluster.nodes
     upgrade(holder)
-    upgrade(taker)
     watchers = {key: holder.client(strict=True) for key in ("closed", "unread", "kept")}
     for key, watcher in watchers.items():
         watcher("WATCH", key)
     assert buy(taker.client(strict=True), "closed") == buy(holder.client(strict=True), "kept") == "ran"
     watchers["closed"].close()
+    holder.client()("MSET", "closed", 0, "kept", 0)
     assert buy(taker.client(strict=True), "closed") == buy(holder.client(strict=True), "closed") == "EXECABORT"
     assert buy(Client(taker.strict_port, source="127.0.1.1"), "closed") == "ran"
     for command in ("MULTI",), ("INCR", "unread"), ("EXEC",):
@@ -97,6 +85,7 @@ def test_the_strict_port_guards_what_is_left_behind_and_nothing_else(old_cluster
     wait_until(lambda: holder.client()("GET", "unread") == b"1")
     watchers["unread"].close()
     assert buy(taker.client(strict=True), "unread") == "INDOUBT"
+    upgrade(taker)
     upgrade(last)
     await_newest_behaviour(holder.client())
     watchers["kept"].close()

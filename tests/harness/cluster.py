@@ -54,9 +54,10 @@ class Node(Member):
         super().__init__(cluster, "node", name, free_port(), [*own, *flags])
 
     def start(self) -> None:
-        """Adds `routing_flags`, unless it runs the program of an earlier release, which does not know them."""
+        """Adds `routing_flags`, unless it runs a release that does not know them."""
         command = self.command
-        self.command = [*command, *self.routing_flags] if PROGRAM in command else command
+        is_too_old = any(str(word).endswith(("releases/0.3.0", "releases/0.4.0")) for word in command)
+        self.command = command if is_too_old else [*command, *self.routing_flags]
         try:
             super().start()
         finally:
@@ -100,6 +101,7 @@ class Cluster:
         self._node_flags = node_flags
         ports = [free_port() for _ in range(logs)]
         self.log_list = ",".join(f"127.0.0.1:{port}" for port in ports)
+        self.admin_program = PROGRAM  # for `form` and `status`
         self.admin_flags = ["--log", self.log_list, *flags]
         self.logs = [Member(self, "log", f"log{index}", port, log_flags) for index, port in enumerate(ports)]
         self.nodes: list[Node] = []
@@ -126,7 +128,7 @@ class Cluster:
     def form(self) -> None:
         for member in self.members:
             member.start()
-        lockstep("init", *self.admin_flags, check=True)
+        lockstep("init", *self.admin_flags, check=True, program=self.admin_program)
         self.wait_until_serving()
 
     def wait_until_serving(self, seconds: float = 60) -> None:
@@ -135,7 +137,7 @@ class Cluster:
             node.wait_for("serving", seconds)
 
     def status(self) -> Any:
-        result = lockstep("status", "--json", *self.admin_flags)
+        result = lockstep("status", "--json", *self.admin_flags, program=self.admin_program)
         assert result.stdout, result.stderr
         return json.loads(result.stdout)
 

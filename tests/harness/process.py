@@ -30,9 +30,11 @@ def wait_until(condition: Callable[[], Optional[T]], what: str = "a condition", 
         time.sleep(0.02)
 
 
-def lockstep(*arguments: object, check: bool = False, timeout: float = 120) -> "subprocess.CompletedProcess[str]":
+def lockstep(
+    *arguments: object, check: bool = False, timeout: float = 120, program: Path = PROGRAM
+) -> "subprocess.CompletedProcess[str]":
     """Runs the program to its end."""
-    command = [str(word) for word in (PROGRAM, *arguments)]
+    command = [str(word) for word in (program, *arguments)]
     result = subprocess.run(command, capture_output=True, text=True, errors="replace", timeout=timeout)
     assert not check or result.returncode == 0, f"{command} gave {result.returncode}: {result.stdout}{result.stderr}"
     return result

@@ -5,13 +5,11 @@ from pathlib import Path
 import pytest
 
 from .cluster import Cluster, Member, Node
-from .process import ROOT, wait_until
+from .process import PROGRAM, ROOT, wait_until
 
 PREVIOUS = "0.6.0"  # the only one that runs beside this build
 PREVIOUS_BEHAVIOUR = 5
-PEERS = {"0.4.0": 3, "0.5.0": 4}  # those that may run beside this build, with their behaviour versions
-OLDEST_PEER = "0.4.0"
-OUTDATED = "0.3.0"
+OUTDATED = "0.3.0"  # the oldest that is built
 
 
 def release(version: str) -> Path:
@@ -27,12 +25,23 @@ def set_program(program: Path, *members: Member) -> None:
         member.command[member.command.index("--dir") - 2] = program
 
 
-def form_with_outdated_nodes(cluster: Cluster) -> None:
-    """The replicas run the previous release, so they can stay up when all nodes are stopped and upgraded."""
-    set_program(release(OLDEST_PEER), *cluster.logs)
-    set_program(release(OUTDATED), *cluster.nodes)
+def form_with_outdated_nodes(cluster: Cluster, version: str = OUTDATED) -> None:
+    """The replicas and admin commands are of the newest releases that work with those nodes."""
+    set_program(release("0.4.0" if version == OUTDATED else PREVIOUS), *cluster.logs)
+    set_program(release(version), *cluster.nodes)
+    cluster.admin_program = release(PREVIOUS)
     cluster.form()
-    wait_until(lambda: cluster.client().info("lockstep")["behaviour_version"] == "2")
+    wait_until(lambda: cluster.client().info("lockstep")["behaviour_version"] != "1")
+
+
+def upgrade_replicas(cluster: Cluster) -> None:
+    """Outdated nodes cannot go on after this."""
+    for log in cluster.logs:
+        assert log.stop() == 0
+    set_program(PROGRAM, *cluster.logs)
+    cluster.admin_program = PROGRAM
+    for log in cluster.logs:
+        log.start()
 
 
 def form_with_old_node_first(cluster: Cluster, old: Node) -> None:

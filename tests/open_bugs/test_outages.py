@@ -2,9 +2,8 @@
 
 import time
 
-from harness import lockstep, wait_until
+from harness import wait_until
 from harness.clocks import WrongClocks
-from harness.releases import release, set_program
 
 from . import expect, open_bug
 from .clients import ask, takes_writes, within
@@ -34,20 +33,3 @@ def test_a_replica_may_restart_just_after_a_replica_and_a_node_are_lost(make_clu
         member.kill()
     cluster.logs[1].start()
     expect(within(15, lambda: takes_writes(cluster)), ask(cluster.nodes[0], "SET", "probe", 1))
-
-
-@open_bug("A replica of 0.4.0 that missed a `recover` does not catch up while over half of the nodes are away")
-def test_an_older_replica_catches_up_beside_a_minority_of_the_nodes(make_cluster):
-    cluster = make_cluster()
-    for member in (cluster.logs[1], cluster.logs[2], *cluster.nodes):
-        member.kill()
-    cluster.logs[1].start()
-    cluster.nodes[0].start()
-    wait_until(lambda: "run `lockstep recover`" in lockstep("status", *cluster.admin_flags).stdout)
-    lockstep("recover", "--yes", *cluster.admin_flags, check=True)
-    set_program(release("0.4.0"), cluster.logs[2])
-    cluster.logs[2].start()
-    votes = within(15, lambda: {log["state"] for log in cluster.status()["logs"]} == {"leader", "follower"})
-    report = lockstep("status", *cluster.admin_flags).stdout
-    assert votes or "upgrade it" in report
-    expect(votes, report)

@@ -9,7 +9,7 @@ namespace lockstep::wire {
 namespace {
 
 constexpr View kMagic = "LOCKSTEP";
-constexpr View kUpgradeAdvice = "upgrade every member to 0.4.0 first, or stop them all to upgrade";
+constexpr View kUpgradeAdvice = "upgrade every member to 0.6.0 first, or stop them all to upgrade";
 constexpr size_t kControlBytesMax = 512;
 constexpr size_t kNameBytesMax = 300;  // more than any host's name and a port
 constexpr int kKindShift = 28;
@@ -44,7 +44,8 @@ void FramedLink::greet(Service service, View callee_name) {
 void FramedLink::announce(View callee_name) {
   announced_ = cluster_;
   Bytes added;
-  Encoder(added).fixed(kDialect).string(callee_name).fixed(uint64_t{0});  // 0.5.0 wants those 8 bytes
+  // Without the last 8 bytes, release 0.5.0 would blame the port, and never read why it is refused.
+  Encoder(added).fixed(kDialect).string(callee_name).fixed(uint64_t{0});
   write_frame(Kind::kGreeting, {kMagic, bytes_of(kWireVersion), bytes_of(service_), bytes_of(announced_), added});
 }
 
@@ -174,12 +175,13 @@ void FramedLink::handle_greeting(View payload) {
   }
   const auto service = fields.fixed<Service>();
   peer_cluster_ = fields.fixed<ClusterId>();
-  if (fields.ok() && fields.empty()) {
-    refuse(denial("it is too new to work beside a release before 0.4.0: {}", kUpgradeAdvice));
-    return close(denial("{} runs a release before 0.4.0: {}", peer_address(), kUpgradeAdvice));
-  }
+  if (!fields.ok()) return reject_header({});
   if (!heard_greeting_) {
-    peer_dialect_ = fields.fixed<uint8_t>();
+    peer_dialect_ = fields.empty() ? 0 : fields.fixed<uint8_t>();
+    if (peer_dialect_ < kOldestDialect) {
+      refuse(denial("it is too new to work beside a release before 0.6.0: {}", kUpgradeAdvice));
+      return close(denial("{} runs a release before 0.6.0: {}", peer_address(), kUpgradeAdvice));
+    }
     callee_name_heard_ = fields.string();
   }
   if (!fields.ok()) return reject_header({});

@@ -10,8 +10,8 @@ namespace lockstep::wire {
 
 constexpr size_t kMessageBytesMax = 24 * kMiB;
 
-// Which additions to messages a program understands. Release 0.4.0 has dialect 1, and 0.5.0 has 2. Earlier ones
-// name none, and are refused.
+// Which additions to messages a program understands. Release 0.6.0 has dialect 3, and earlier ones are refused.
+constexpr uint8_t kOldestDialect = 3;
 constexpr uint8_t kDialect = 3;
 
 // What a connection is for. One listening port serves several.

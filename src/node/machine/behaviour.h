@@ -11,8 +11,8 @@ namespace lockstep::machine {
 
 constexpr uint32_t kBehaviourVersion = 6;
 
-// No client is served under an earlier version than that of release 0.4.0. Earlier ones only replay old logs.
-constexpr uint32_t kOldestServedBehaviour = 3;
+// No client is served under an earlier version than that of release 0.6.0. Earlier ones only replay old logs.
+constexpr uint32_t kOldestServedBehaviour = 5;
 
 uint32_t known_to_all(const feed::Roster& roster);
 bool can_upgrade(const Checkpoint& state);

@@ -402,8 +402,8 @@ void Copy::warn_of_outdated_members() {
   }
   outdated_members_.warn(
       loop_.now(),
-      "not serving yet, since these nodes last ran a release before 0.4.0: {}. If they are stopped, start them with "
-      "this release, or use `lockstep remove-node`. If they run, upgrade every member to 0.4.0 first",
+      "not serving yet, since these nodes last ran a release before 0.6.0: {}. If they are stopped, start them with "
+      "this release, or use `lockstep remove-node`. If they run, upgrade every member to 0.6.0 first",
       fmt::join(addresses, ", "));
 }
 
