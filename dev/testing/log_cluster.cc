@@ -68,9 +68,7 @@ void LogCluster::move_node(size_t i) {
 
 void LogCluster::boot_node(size_t i) {
   nodes_[i]->boot([this, i, directory_id = hash64(nodes_[i]->name())](io::Env& env) {
-    const feed::Member self{.peer_address = fmt::format("node{}:{}", i, kPort + moves_[i]),
-                            .zone = zone(i),
-                            .behaviour_version = shape_.behaviour_version};
+    const feed::Member self{.peer_address = fmt::format("node{}:{}", i, kPort + moves_[i]), .zone = zone(i)};
     feed::ClientOptions options{.replicas = addresses_, .self = self, .directory_id = directory_id};
     if (shape_.labelled)
       options.origin = std::make_shared<feed::Origin>(env.disk, Bytes(ToyNode::kDirectory), /*birth=*/0,

@@ -27,7 +27,6 @@ class LogCluster {
     bool mementos = false;  // each machine keeps one, even without power
     bool labelled = true;   // directories say whose they are, which those of releases up to 0.3.0 do not
     Bytes leader_zone;
-    uint32_t behaviour_version = 4;  // that the nodes say they know
   };
   static constexpr View kDirectory = "/log";
 

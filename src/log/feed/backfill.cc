@@ -40,7 +40,7 @@ void Backfill::request() {
   }
   Read read{self_.caller, from_};
   const auto bytes = std::min<uint64_t>(quickest_.value_or(0us) / 1ms * kLinkBytesPerMs, self_.history_bytes_max);
-  if (bytes > kHistoryBytesUsual && call_->dialect() >= 2) read.bytes = bytes;
+  if (bytes > kHistoryBytesUsual) read.bytes = bytes;
   call_->send(read);
   asked_at_ = self_.loop.now();
   check_->after(kReplyPatience);

@@ -53,10 +53,9 @@ void Branches::Child::on_piece() {
   parent.update_pauses();
 }
 
-bool Branches::Child::ask_to_move() {
-  asked_to_move = channel.link().peer_dialect() >= 3;
-  if (asked_to_move) channel.send(ToChild(Waiting{.leaves = true}));
-  return asked_to_move;
+void Branches::Child::ask_to_move() {
+  asked_to_move = true;
+  channel.send(ToChild(Waiting{.leaves = true}));
 }
 
 Branches::Branches(io::Loop& loop, wire::Endpoint& endpoint, Bytes zone, const raft::Tail& tail,
@@ -330,7 +329,7 @@ void Branches::shed_excess() {
     if (lightest == nullptr || child.place->weight < lightest->place->weight) lightest = &child;
   }
   if (count <= fanout_) return;
-  if (!lightest->ask_to_move()) return drop(*lightest);
+  lightest->ask_to_move();
   lightest->shed_at = loop_.now();
 }
 

@@ -54,7 +54,7 @@ class Branches {
     void on_piece() override;
     void on_drained() override { parent.stream(*this); }
     std::pair<bool, uint32_t> burden() const { return {sluggish || verdict.limps, place->weight}; }
-    bool ask_to_move();  // false if its release would not understand
+    void ask_to_move();
     bool has_lost_place() const { return ousted_at || shed_at; }
     bool takes_entries() const { return place && !place->up_only; }
     bool holds_long_message() const { return long_message_bytes > 0 && channel.holds_bulk(); }

@@ -57,7 +57,7 @@ void Lobby::say_hello(ServiceCall& call) {
   // A replica that has not answered may yet be refused as too old, and would take a member's origin for the time.
   const bool understood = !self_.joined() || call.has_answered();
   Hello hello{self_.caller, self_.vitals, understood ? self_.origin : 0};
-  if (!self_.joined() && call.dialect() >= 3) hello.ended = self_.ended;
+  if (!self_.joined()) hello.ended = self_.ended;
   call.send(hello);
 }
 

@@ -117,7 +117,6 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
     if (self_.joined()) origin_->save_farewell(self_.ended = self_.caller.nonce);
   }
   void keep_seat(const Member& absent) override { petitions_.keep_seat(absent); }
-  void turn_away(const Member& outdated) override { petitions_.turn_away(outdated); }
   std::vector<Bytes> replicas() const override { return self_.replicas; }
 
  private:

@@ -83,9 +83,8 @@ class LogClient {
   virtual void find_donors(Callback<void(std::vector<Bytes>)> done) = 0;
   // Before a clean stop. The next start can then show that this one has ended, even if the machine restarts between.
   virtual void say_farewell() {}
-  // Each is to be repeated until the roster shows its effect.
-  virtual void keep_seat(const Member& /*absent*/) {}    // registers in that node's name, unless it has a seat
-  virtual void turn_away(const Member& /*outdated*/) {}  // tells a node of release 0.4.0 that it must be upgraded
+  // Registers in that node's name, unless it has a seat. To be repeated until the roster shows it.
+  virtual void keep_seat(const Member& /*absent*/) {}
   virtual std::vector<Bytes> replicas() const {
     return {};
   }  // where the log is now, for a client that takes this one's place

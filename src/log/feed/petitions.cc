@@ -9,8 +9,6 @@ void Petitions::keep_seat(const Member& absent) {
   send(Register{{absent.peer_address, self_.rng(), describe(absent, kStandIn)}, 0});
 }
 
-void Petitions::turn_away(const Member& outdated) { send(Outdated{outdated.peer_address, outdated.incarnation}); }
-
 void Petitions::hang_up_if_idle() {
   std::erase_if(calls_, [](const auto& call) { return call.second->silent_for(kDialPatienceMax); });
 }

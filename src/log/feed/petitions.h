@@ -1,5 +1,5 @@
-// What a data node asks of the replicas about other members. Only the nodes know which behaviour is in force, and after
-// a rebuild who the members were. Nothing is answered: the node repeats itself until it sees the effect in the log.
+// What a data node asks of the replicas about other members. After a rebuild, only the nodes know who those were.
+// Nothing is answered: the node repeats itself until it sees the effect in the log.
 #pragma once
 
 #include <map>
@@ -14,7 +14,6 @@ class Petitions final : private ServiceCall::Listener {
   explicit Petitions(Identity& self) : self_(self) {}
 
   void keep_seat(const Member& absent);
-  void turn_away(const Member& outdated);
   void hang_up_if_idle();
 
  private:

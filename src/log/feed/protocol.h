@@ -46,7 +46,7 @@ struct Up {
   std::vector<Register> registrations;
   FIELDS(ask, urgent, sluggish, suspect, weight, vitals, registrations)
 };
-// How often the sender stalls (pulse.h), whenever that changes. Not for a parent of dialect 1.
+// How often the sender stalls (pulse.h), whenever that changes.
 struct Stalls {
   uint32_t per_mille = 0;
   FIELDS(per_mille)
@@ -86,7 +86,7 @@ struct Answer {
 // Sent while a child waits, so that only the child of a failed parent looks for another.
 struct Waiting {
   bool stranded = false;  // the parent has had no way up for a while
-  Added<bool> leaves;     // it stops or has no room, and serves on while the child moves. Not before dialect 3
+  Added<bool> leaves;     // it stops or has no room, and serves on while the child moves
   FIELDS(stranded, leaves)
 };
 // Its bulk is committed records. A child that is too slow is skipped ahead, and reads the gap from a replica.
@@ -137,7 +137,7 @@ struct Hello {
   Caller caller;
   Vitals vitals;
   raft::AddressTag origin = 0;  // the address at which its directory last served, or 0
-  Added<uint64_t> ended;        // the nonce of an earlier start, which has said farewell. From dialect 3
+  Added<uint64_t> ended;        // the nonce of an earlier start, which has said farewell
   FIELDS(caller, vitals, origin, ended)
 };
 struct Testimony {
@@ -148,7 +148,7 @@ struct Testimony {
 struct Read {
   Caller caller;  // without an address: a reader that is no member
   Position from = 0;
-  Added<uint64_t> bytes;  // how much is wanted, if more than usual. Not for a replica of dialect 1
+  Added<uint64_t> bytes;  // how much is wanted, if more than usual
   FIELDS(caller, from, bytes)
 };
 constexpr size_t kHistoryBytesUsual = 1 * kMiB;
@@ -157,13 +157,7 @@ struct FindDonors {
   Caller caller;
   FIELDS(caller)
 };
-// That member runs release 0.4.0, and the cluster has gone on to a later behaviour. From dialect 3.
-struct Outdated {
-  Address address;
-  Incarnation incarnation = 0;
-  FIELDS(address, incarnation)
-};
-using ToService = std::variant<Hello, Register, Testimony, Read, FindDonors, Outdated>;
+using ToService = std::variant<Hello, Register, Testimony, Read, FindDonors>;
 
 struct Offer {
   bool routed = false;  // it has a way to the leader
@@ -172,8 +166,8 @@ struct Offer {
   uint32_t room = 0;     // for children like this caller
   Incarnation seat = 0;  // who holds the caller's address
   std::vector<Address> replicas;
-  Added<bool> limps;                   // so it is the last choice. Not for a node of dialect 1
-  Added<std::vector<Address>> former;  // replicas. Only for a node of dialect 3 that has yet to join
+  Added<bool> limps;                   // so it is the last choice
+  Added<std::vector<Address>> former;  // replicas. Only for a node that has yet to join
   FIELDS(routed, leader, zone, room, seat, replicas, limps, former)
 };
 struct Registered {

@@ -27,7 +27,6 @@ class ServiceCall final : private Channel::Handler {
   const Address& replica() const { return replica_; }
   ClusterId cluster() { return channel_.link().peer_cluster(); }
   View callee_name() { return channel_.link().callee_name(); }
-  uint8_t dialect() { return channel_.link().peer_dialect(); }
   bool has_answered() const { return answered_; }
   Duration dial_time() const { return dial_time_; }  // until its first answer
   Duration quiet() const { return loop_.now() - heard_; }

@@ -81,8 +81,7 @@ void Uplink::enroll(const Register& registration) {
 void Uplink::suspect() { suspect_until_ = loop_.now() + kSuspectFor; }
 
 void Uplink::set_stalls(uint32_t per_mille) {
-  if (channel_.link().peer_dialect() >= 2 && std::exchange(stalls_told_, per_mille) != per_mille)
-    channel_.send(ToParent(Stalls{per_mille}));
+  if (std::exchange(stalls_told_, per_mille) != per_mille) channel_.send(ToParent(Stalls{per_mille}));
 }
 
 Instant Uplink::ask_due() const {

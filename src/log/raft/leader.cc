@@ -300,14 +300,10 @@ void Leader::stream(Peer& peer) {
   const Log& log = state_.log;
   // After a restart, the only replica would take a learner that is ahead for a sign that its own disk is old.
   const Position last = state_.replicas().size() == 1 ? state_.synced : log.last().position;
-  // Release 0.4.0 would trim an ordered recovery without a trace, and then let in nodes with what that gave up. It does
-  // keep one that comes in a base, so it waits until it can be given such a base.
-  const Position order = peer.last_ack.forgets_orders ? log.recovery_ordered_at() : 0;
   while (peer.streaming && !peer.loading && peer.next <= last && peer.in_flight_bytes < kInFlightBytesMax &&
          peer.in_flight.size() < kInFlightAppendsMax) {
-    if (const Position base = std::max(log.base().stamp.position, order); peer.next <= base) {
-      if (order > std::max(state_.trimmable, checkpointed_)) return;
-      state_.send(peer.address, Rebase{order == 0 ? log.base() : log.base_at(order)});
+    if (const Position base = log.base().stamp.position; peer.next <= base) {
+      state_.send(peer.address, Rebase{log.base()});
       probe(peer, base + 1);
     } else if (log.tail().has(peer.next)) {
       send_records(peer, log.tail().range(peer.next, last, kAppendBytes));

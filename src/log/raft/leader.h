@@ -51,8 +51,6 @@ class Leader {
   const std::vector<Peer>& peers() const { return peers_; }
   std::vector<Address> heard() const;  // the peers that answer
   Position stored_everywhere() const;
-  // By enough data nodes that one replica can do without the entries, even if they are not known to be trimmable.
-  void set_checkpointed(Position position) { checkpointed_ = position; }
   // For entries on the replicas' disks, as far as any has been full.
   uint64_t least_room() const;
   uint64_t room_of_majority() const;
@@ -110,7 +108,6 @@ class Leader {
   std::vector<Peer> peers_;
   Address learner_;
   Position first_ = 0;
-  Position checkpointed_ = 0;
   Position synced_sent_before_ = 0;  // to any peer, before the peers last changed
   Instant handover_until_;
   Address successor_;

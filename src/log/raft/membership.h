@@ -10,7 +10,7 @@ AddressTag tag_of(View address);
 
 // A leader's first entry. After a recovery, each of the voters is trusted once it stores this.
 struct Lead {
-  // Stands among the voters of a recovery that an operator has ordered. No replica has it, so 0.4.0 passes over it.
+  // Stands among the voters of a recovery that an operator has ordered. No replica has it.
   static constexpr Incarnation kOperator = 0;
 
   std::vector<Incarnation> voters;

@@ -63,7 +63,6 @@ struct Ack {
   Position stored = 0;            // on its disk, and known to match the leader's log
   uint64_t rejected_attempt = 0;  // or 0
   Stamp hint;                     // after a rejection: its last entry that could match
-  bool forgets_orders = false;    // it runs release 0.4.0. This is known from its connection
   bool operator==(const Ack&) const = default;
   FIELDS(trusted, round, stored, rejected_attempt, hint)
 };
@@ -77,7 +76,7 @@ struct Silences {
   FIELDS(replicas, nodes)
 };
 
-// The end of every message. Release 0.4.0 leaves it out until the receiver has greeted it.
+// The end of every message.
 struct Extra {
   Stamp admitted;                 // the entry by which the sender is trusted, if it is
   Roll roll;                      // the leader's, with a base or with any control entry
@@ -85,10 +84,10 @@ struct Extra {
   std::vector<uint64_t> removed;  // of the base's membership
   std::optional<uint64_t> room;   // for entries on its disk, once that has been full
   std::optional<Stamp> vouched;
-  std::vector<Address> crew;           // of the base's membership
-  Added<std::vector<Stamp>> rebuilds;  // of the sender's log, if it has any. Not for a replica before dialect 3
-  Added<std::map<Address, Seat, std::less<>>> last_seats;  // of the base's membership. Likewise
-  Added<Silences> silences;                                // with a leader's handover. Likewise
+  std::vector<Address> crew;                               // of the base's membership
+  Added<std::vector<Stamp>> rebuilds;                      // of the sender's log, if it has any
+  Added<std::map<Address, Seat, std::less<>>> last_seats;  // of the base's membership
+  Added<Silences> silences;                                // with a leader's handover
   FIELDS(admitted, roll, removed, no_later_than, room, vouched, crew, rebuilds, last_seats, silences)
 };
 

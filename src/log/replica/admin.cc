@@ -202,8 +202,6 @@ Admin::Call::Call(Admin& owner, const raft::Address& to, wire::Service service, 
 
 void Admin::Call::on_message(View head, raft::Slice /*bulk*/) {
   auto reply = deserialize<AdminReply>(head);
-  if (auto* standing = reply ? std::get_if<Standing>(&*reply) : nullptr)
-    standing->dialect = channel.link().peer_dialect();
   finish(reply ? Result<AdminReply>(std::move(*reply)) : feed::garbled());
 }
 

@@ -32,7 +32,7 @@ class Admin {
   // failures until the list is seen to mean it (feed/belonging.h).
   void beware_of_strangers() { wary_ = true; }
 
-  // With each survey, which a replica of 0.4.0 then leaves unanswered.
+  // With each survey.
   void tell_of_backup(UnixMs backed_up_to) { inquiry_.backed_up_to = backed_up_to; }
 
   // Asks the listed replicas, and any others that those name.

@@ -23,7 +23,7 @@ struct Restart {
   uint32_t epoch = 0;
   std::optional<raft::Base> base;
   raft::Rebuild order;
-  Added<UnixMs> time;  // that the clocks of a majority of the replicas have reached. From dialect 3
+  Added<UnixMs> time;  // that the clocks of a majority of the replicas have reached
   FIELDS(cluster, epoch, base, order, time)
 };
 // A running node gets in touch with a replica within this of there being a way: it repeats a lost dial, from far away.
@@ -33,7 +33,7 @@ constexpr Duration kNodesCallWithin = 3s;
 struct Recover {
   ClusterId cluster = 0;
   raft::Term term;                              // as the operator saw it
-  Added<std::vector<feed::Incarnation>> ended;  // members at whose addresses nothing listens. From dialect 3
+  Added<std::vector<feed::Incarnation>> ended;  // members at whose addresses nothing listens
   FIELDS(cluster, term, ended)
 };
 // The rest are for the leader, and are answered once they are committed.
@@ -115,14 +115,13 @@ struct Standing {
   Added<std::vector<raft::Address>> heard;    // on the leader: the other replicas that answer it
   Added<bool> clocks_disagree;                // likewise: so it refuses writes
   Added<std::vector<raft::Address>> dropped;  // likewise: the nodes that still count toward the cluster's size
-  Added<std::vector<raft::Address>> former;   // replicas. Only for an asker of dialect 3
-  Added<feed::Member> last_removed;           // if no member is left that may serve. Likewise
+  Added<std::vector<raft::Address>> former;   // replicas
+  Added<feed::Member> last_removed;           // if no member is left that may serve
   FIELDS(address, zone, cluster, replicas, leader, term, trusted, full, first, commit, last, log_time, wall_time,
          log_bytes, retain_bytes, checkpoint_wanted, awaited, counters, nodes, waiters, rebuilds, heard,
          clocks_disagree, dropped, former, last_removed)
 
   UnixMs backed_up_to = 0;  // the latest that it has been told. It is only for this replica's metrics
-  uint8_t dialect = 0;      // of its greeting. It is only for the one who asks
 
   void set_former(std::vector<raft::Address> addresses) {
     if (!heard) heard.emplace();  // no field before it may be left out

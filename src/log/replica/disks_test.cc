@@ -382,25 +382,6 @@ TEST_P(Disks, AReplicaOutlivesOneThatFailsAllReadsForAWhile) {
   }
 }
 
-TEST_P(Disks, FramesDoNotOverlapWhileAReplicaMayGoBackToTheReleaseOfAnOldNode) {
-  for (const uint32_t behaviour : {3, 4}) {
-    begin({.retain_bytes = 64 * kMiB, .behaviour_version = behaviour});
-    sim::Disk& disk = replica(leader()).disk();
-    for (size_t i = 0; i < 3; ++i) replica(i).disk().timing().sync = {5ms, 5ms};
-    cluster().load(1ms, 100);
-    world().run_for(500ms);
-    const Contents contents = *scan(disk, LogCluster::kDirectory, [](const raft::LogRecord&) {});
-    const auto file = *disk.open(segment_path(LogCluster::kDirectory, contents.end.segment), io::Access::kDirect);
-    raft::Slice rest = *read_blocks(*file, 0, contents.end.offset);
-    bool overlap = false;
-    while (const auto frame = parse_frame(rest, contents.root.cluster, contents.end.segment)) {
-      overlap |= frame->unsynced_bytes != 0;
-      rest.bytes.remove_prefix(frame->bytes());
-    }
-    EXPECT_EQ(overlap, behaviour == 4);
-  }
-}
-
 TEST_P(Disks, AFileThatCannotBeOpenedIsRepairedFromPeers) {
   begin({.retain_bytes = 64 * kMiB});
   const size_t hurt = leader() + 1;

@@ -24,16 +24,6 @@ raft::Planted planted(io::Chaos& chaos) {
           .vote_from_old_disk = chaos.planted("vote-from-old-disk")};
 }
 
-// Until the last node has left release 0.4.0, a replica may go back to it. That would take a torn frame for damage if
-// a later one, which was in flight with it, is whole.
-bool may_overlap_frames(const raft::Membership& members) {
-  constexpr uint32_t kBehaviourOfThatRelease = 3;
-  return !members.seats.empty() && std::ranges::all_of(members.seats, [](const auto& seated) {
-    const auto member = deserialize<feed::Member>(seated.second.description);
-    return member && member->behaviour_version > kBehaviourOfThatRelease;
-  });
-}
-
 Status log_has_changed() {
   return absl::FailedPreconditionError("the log has changed meanwhile; look at `lockstep status`, and try again");
 }
@@ -60,7 +50,6 @@ Driver::Driver(io::Env& env, wire::Endpoint& endpoint, const Options& options, S
       epoch_(core_.state().term().epoch) {
   core_.set_listed(options.replicas);
   core_.recover_no_sooner_than(home_.settled_at());
-  storage_.allow_overlap(may_overlap_frames(core_.log().latest()));
   check_unread_->next_turn();
   wake();
 }
@@ -258,7 +247,6 @@ void Driver::feed_nodes() {
   branches_.publish(epoch_, log.commit());
   if (std::exchange(controls_committed_, log.controls_committed()) != controls_committed_) {
     node_service_.on_controls_committed();
-    storage_.allow_overlap(may_overlap_frames(log.latest()));
   }
   const bool lagging = upward() != nullptr && core_.lagging();
   if (forwarder_ && upward() != nullptr) branches_.set_failing(lagging, true);

@@ -36,8 +36,7 @@ MemberManager::MemberManager(raft::Core& core, const Storage& storage, const Cen
       began_(now()),
       inherited_(core.state().silences) {
   outlook_.shortcut = options_.address;
-  // Or a restart would need a snapshot, and a replica of 0.4.0 would wait for a base (raft::Leader::stream).
-  outlook_.checkpoint_wanted = std::max(core_.log().base().stamp.position, core_.log().recovery_ordered_at());
+  outlook_.checkpoint_wanted = core_.log().base().stamp.position;  // or a restart would need a snapshot
   for (const auto& [address, seat] : core_.log().latest().seats) {
     if (!seat.may_serve()) unadmitted_ = std::min(unadmitted_, seat.incarnation);
   }
@@ -129,10 +128,6 @@ raft::Confirmation MemberManager::vouch_for(raft::Confirmation confirmed) {
 }
 
 void MemberManager::work() {
-  // The first commit may need a replica that waits for this (raft::Leader::stream).
-  if (std::ranges::any_of(leader().peers(),
-                          [](const auto& peer) { return peer.last_ack.forgets_orders && !peer.trusted; }))
-    leader().set_checkpointed(dispensable_at_one_replica());
   if (!leader().established() || leader().handing_over()) return;
   if (now() >= review_at_) {
     // Nobody was absent while this replica was paused, or its clock jumped.
@@ -274,25 +269,14 @@ void MemberManager::note_holders() {
   newcomers_round_.reset();
 }
 
-Position MemberManager::checkpointed_by(const raft::Crew& crew, size_t count) const {
+Position MemberManager::checkpointed_by_quorum() const {
+  const raft::Crew crew(core_.log());
+  const size_t count = crew.quorum();
   std::vector<Position> checkpoints;
   for (const auto& [address, checkpoint] : checkpoints_on_distinct_disks(crew)) checkpoints.push_back(checkpoint);
   if (count == 0 || checkpoints.size() < count) return 0;
   std::ranges::sort(checkpoints, std::greater{});
   return checkpoints[count - 1];
-}
-
-Position MemberManager::checkpointed_by_quorum() const {
-  const raft::Crew crew(core_.log());
-  return checkpointed_by(crew, crew.quorum());
-}
-
-// Half of the crew is no minority. The rest of the quorum is for remembering a change of replicas (raft/succession.h).
-Position MemberManager::dispensable_at_one_replica() const {
-  const raft::Crew crew(core_.log());
-  const Position by_quorum = checkpointed_by_quorum();
-  if (core_.log().replicas_changed_at() > std::max(by_quorum, core_.state().trimmable)) return by_quorum;
-  return checkpointed_by(crew, raft::half_of(crew.size()));
 }
 
 void MemberManager::find_trimmable() {

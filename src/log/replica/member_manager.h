@@ -68,9 +68,7 @@ class MemberManager {
   void muster_crew();
   bool a_replica_is_lost() const;
   void drop_absent();
-  Position checkpointed_by(const raft::Crew& crew, size_t count) const;
   Position checkpointed_by_quorum() const;
-  Position dispensable_at_one_replica() const;
   void find_trimmable();
   void watch_base();
   void watch_space();

@@ -15,7 +15,6 @@ constexpr Duration kDropAfter = 2s;
 // few readers who are slow or paused hold up nobody.
 constexpr size_t kReadBytesMax = 4 * feed::kHistoryBytesMax;
 constexpr Duration kBatchReadFor = 100ms;  // the caller waits only so long
-constexpr Duration kOutdatedRefusedFor = 5s;
 constexpr size_t kDonorsMin = 2;
 constexpr size_t kDonorsMax = 8;
 constexpr size_t kCallersPerDonor = 4;
@@ -92,16 +91,11 @@ void NodeService::Guest::on_message(View head, raft::Slice /*bulk*/) {
                    service.start_reads();
                  },
                  [&](const feed::FindDonors& find) { send(service.donors_for(find.caller)); },
-                 [&](const feed::Outdated& outdated) { service.on_outdated(outdated); },
              },
              *request);
 }
 
 void NodeService::on_hello(Guest& guest, feed::Hello hello) {
-  if (wire::Link& link = guest.channel.link(); link.peer_dialect() < 2 && loop_.now() < refuses_outdated_until_) {
-    link.refuse(absl::PermissionDeniedError("the cluster has gone on to a later behaviour version: upgrade this node"));
-    return drop(guest);
-  }
   guest.caller = std::move(hello.caller);
   guest.lacks_copy = hello.vitals.report.checkpointed == 0;
   if (dismiss_stranger(guest)) return;
@@ -129,20 +123,6 @@ void NodeService::on_register(Guest& guest, const feed::Register& registration) 
   if (current && feed::is_of_removed_process(registration.join, log.committed()))
     return guest.send(feed::Dismissed{feed::Dismissed::Cause::kRemoved});
   upward->enroll(registration);
-}
-
-// Such a node stops by itself at the entry that upgrades. But if it needs a copy, it would ask for ever. It heeds a
-// refusal only while it is joining, so the leader ends its seat.
-void NodeService::on_outdated(const feed::Outdated& outdated) {
-  host_.wake();
-  refuses_outdated_until_ = loop_.now() + kOutdatedRefusedFor;
-  raft::Leader* leader = core_.leader();
-  const raft::Seat* seat = core_.log().latest().find_seat(outdated.address);
-  if (leader == nullptr || !leader->established() || leader->handing_over()) return;
-  if (seat == nullptr || seat->incarnation != outdated.incarnation) return;
-  const feed::Vitals* vitals = census_.recent(*seat, loop_.now());
-  if (vitals != nullptr && vitals->report.applied < core_.log().base().stamp.position)
-    leader->append(raft::Remove{outdated.address});
 }
 
 // One from before a rebuild, or one whose copy is not of this history.
@@ -199,9 +179,8 @@ void NodeService::offer(Guest& guest) {
                     .room = branches_.is_limping_relay() ? 0 : branches_.room_for(guest.caller.zone),
                     .seat = seat == nullptr ? 0 : seat->incarnation,
                     .replicas = membership.replicas};
-  const uint8_t dialect = guest.channel.link().peer_dialect();
-  if (dialect >= 3 && caller.incarnation == 0) offer.former = raft::former_replicas(core_.state());
-  if (offer.former || (dialect >= 2 && branches_.is_limping_relay())) offer.limps = branches_.is_limping_relay();
+  if (caller.incarnation == 0) offer.former = raft::former_replicas(core_.state());
+  if (offer.former || branches_.is_limping_relay()) offer.limps = branches_.is_limping_relay();
   guest.send(offer);
 }
 

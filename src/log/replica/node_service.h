@@ -58,7 +58,6 @@ class NodeService {
 
   void on_hello(Guest& guest, feed::Hello hello);
   void on_register(Guest& guest, const feed::Register& registration);
-  void on_outdated(const feed::Outdated& outdated);
   bool dismiss_stranger(Guest& guest);
   void offer(Guest& guest);
   Position readable(const Guest& guest) const;
@@ -90,7 +89,6 @@ class NodeService {
   uint64_t guests_seen_ = 0;
   std::deque<uint64_t> read_queue_;  // one item a guest
   size_t read_bytes_ = 0;            // of all guests
-  Instant refuses_outdated_until_;
   std::unique_ptr<io::Alarm> sweep_;
 };
 

@@ -199,13 +199,6 @@ void Overview::explain_replicas(std::vector<Bytes>& problems) const {
     } else if (!member) {
       problems.push_back(
           fmt::format("{} is no replica of this cluster. Stop it, or run `lockstep replica add`.", address));
-    } else if (best_ != nullptr && standing->dialect < 2 && !best_->rebuilds.empty() &&
-               standing->last < best_->rebuilds.back()) {
-      problems.push_back(
-          fmt::format("Replica {} runs release 0.4.0 and has missed an operator's order, so it may not catch up until "
-                      "half of the data "
-                      "nodes have checkpointed. If this lasts, upgrade it.",
-                      address));
     } else if (leader_ != nullptr && !standing->trusted) {
       problems.push_back(fmt::format("Replica {} is catching up, at position {}, and does not vote yet.", address,
                                      standing->last.position));
@@ -218,20 +211,10 @@ void Overview::explain_replicas(std::vector<Bytes>& problems) const {
   }
 }
 
-// If the cluster has gone on to their behaviour, it cannot read their data. Release 0.4.0 does not find that out.
-bool Overview::needs_copy_from_newer_release(const NodeStanding& node) const {
-  if (state_of(node) != "catching_up" || node.vitals->report.applied + 1 >= best_->first) return false;
-  const auto serves = [&](const NodeStanding& other) { return state_of(other) == "serving"; };
-  return std::ranges::any_of(nodes_, serves) && std::ranges::none_of(nodes_, [&](const NodeStanding& other) {
-           return serves(other) && other.member.behaviour_version <= node.member.behaviour_version;
-         });
-}
-
 void Overview::explain_nodes(std::vector<Bytes>& problems) const {
   std::map<View, std::vector<Bytes>> by_state;
   std::vector<Bytes> unadmitted;
   std::vector<Bytes> too_slow;
-  std::vector<Bytes> outdated;
   std::vector<Bytes> not_checkpointed;
   for (const NodeStanding& node : nodes_) {
     const Bytes& address = node.member.peer_address;
@@ -243,8 +226,6 @@ void Overview::explain_nodes(std::vector<Bytes>& problems) const {
       unadmitted.push_back(address);
     } else if (state_of(node) == "catching_up" && node.vitals->report.state == feed::NodeState::kTooSlow) {
       too_slow.push_back(address);
-    } else if (needs_copy_from_newer_release(node)) {
-      outdated.push_back(address);
     } else {
       by_state[state_of(node)].push_back(address);
     }
@@ -308,7 +289,6 @@ void Overview::explain_nodes(std::vector<Bytes>& problems) const {
        "Check the hardware.");
   note(too_slow,
        "too slow to keep up with the writes, and out of service until it does. Check its processor and disk.");
-  note(outdated, "in need of a copy, but on an older release than all nodes that serve. Upgrade it.");
   note(by_state["catching_up"], "catching up, and answering LOADING until then.");
   if (leader_ != nullptr)
     note(by_state["cut_off"], "cut off from the log or far behind it. Check the network and the load.");

@@ -38,7 +38,6 @@ class Overview {
   Position lag_of(const NodeStanding& node) const;
   void explain_no_leader(std::vector<Bytes>& problems) const;
   void explain_replicas(std::vector<Bytes>& problems) const;
-  bool needs_copy_from_newer_release(const NodeStanding& node) const;
   void explain_nodes(std::vector<Bytes>& problems) const;
 
   Survey survey_;

@@ -67,11 +67,6 @@ void Peers::send(raft::Envelope envelope) {
   Line* line = envelope.message.asker == 0 ? dial(envelope.to) : find(envelope.to, false);
   if (line == nullptr) return;
   for (const raft::LogRecord& record : envelope.records) bytes_sent_ += record.size();
-  if (line->channel.link().peer_dialect() < 3 && envelope.message.extra) {
-    envelope.message.extra->rebuilds.reset();
-    envelope.message.extra->last_seats.reset();
-    envelope.message.extra->silences.reset();
-  }
   line->channel.send(Packet(std::move(envelope.message)), raft::slices_of(envelope.records));
 }
 
@@ -126,7 +121,6 @@ void Peers::Line::on_message(View head, raft::Slice bulk) {
   }
   peers.wake_();
   if (auto* message = std::get_if<raft::Message>(&*packet)) {
-    if (auto* ack = std::get_if<raft::Ack>(&message->body)) ack->forgets_orders = channel.link().peer_dialect() < 2;
     // A vote that is refused has no reply, and the candidate would take its call for stuck.
     if (std::holds_alternative<raft::VoteRequest>(message->body)) channel.send(Packet(Progress{}));
     peers.core_.receive(address, std::move(*message), std::move(*records));

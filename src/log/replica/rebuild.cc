@@ -111,7 +111,7 @@ Result<RebuildPlan> plan_from(const Survey& survey, const Evidence& found) {
   const Position position = furthest.bookmark.stamp.position;
   const uint32_t epoch = raft::epoch_after_order(found.epoch, time_of_majority(survey));
   RebuildPlan plan{found.best_log->first, {.cluster = *found.clusters.begin(), .epoch = epoch}};
-  if (best.dialect >= 3) plan.order.time = time_of_majority(survey);
+  plan.order.time = time_of_majority(survey);
   for (const auto& [address, standing] : survey) plan.order.order.replicas.push_back(standing->address);
 
   const auto its_view = std::ranges::find(best.waiters, furthest.address, &Waiter::address);

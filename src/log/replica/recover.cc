@@ -55,7 +55,7 @@ RecoveryPlan plan_for(const raft::Address& address, const Standing& replica, Byt
   }
   account += kNodesCondition;
   Recover order{replica.cluster, replica.term};
-  if (replica.dialect >= 3 && !ended.empty() && (absent_ended || a_node_needs_admission(replica))) {
+  if (!ended.empty() && (absent_ended || a_node_needs_admission(replica))) {
     order.ended = std::move(ended);
     account += fmt::format(
         "These data nodes are taken to have ended: {}. If they are only paused, cut off or behind a firewall, writes "
@@ -107,10 +107,6 @@ Result<RecoveryPlan> plan_from(const Survey& survey, RollCall& roll_call, bool a
     return absl::UnavailableError(
         "this helps only while a replica is absent, and a majority runs with whole logs; see `lockstep status`");
   }
-  for (const auto& [address, standing] : survey) {
-    if (standing.ok() && standing->cluster == best.cluster && standing->dialect < 2)
-      return failure("{} runs release 0.4.0, which would keep no record of this order. Upgrade it first", address);
-  }
   if (const auto ahead = node_ahead_of(best, survey, roll_call)) {
     return failure(
         "the data node {} has entries that the running replicas lack, so a disk has gone back in time. Start {}, or "
@@ -150,8 +146,7 @@ Result<Bytes> lack_of_service(const Standing& leader) {
     return "The log goes on, but the data nodes are still catching up; see `lockstep status`.";
   if (std::ranges::all_of(leader.nodes, &NodeStanding::admitted))
     return "The log goes on, but no data node is in touch; see `lockstep status`.";
-  return failure("the log has a leader, but no data node is admitted, so nothing serves: {}",
-                 leader.dialect >= 3 ? kAbsentNodesMayHang : "start the absent replicas, or upgrade the running ones");
+  return failure("the log has a leader, but no data node is admitted, so nothing serves: {}", kAbsentNodesMayHang);
 }
 
 }  // namespace

@@ -209,7 +209,7 @@ class LogReplica final : public Replica {
                      if (driver_ && driver_->disk_hangs()) return answer(absl::UnavailableError("its disk hangs"));
                      backed_up_to_ = std::max(backed_up_to_, inquire.backed_up_to.value_or(0));
                      Standing own = standing(inquire.with_nodes);
-                     if (driver_ && caller.channel.link().peer_dialect() >= 3) driver_->describe_former_members(own);
+                     if (driver_) driver_->describe_former_members(own);
                      caller.channel.send(AdminReply(std::move(own)));
                    },
                    [&](const Form& order) { answer(form(order, true)); },

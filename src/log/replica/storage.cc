@@ -266,8 +266,7 @@ bool Storage::begin_frame() {
     return false;
   const bool overlaps = !flights_.empty();
   // A disk that is short of room has none to spare for the padding of more frames.
-  if (overlaps && (!may_overlap_ || flights_.size() == kLanes || !overlap_.allows() || room() != UINT64_MAX))
-    return false;
+  if (overlaps && (flights_.size() == kLanes || !overlap_.allows() || room() != UINT64_MAX)) return false;
   Frame frame = next_frame();
   const bool fits = offset_ + frame.bytes() <= segments_.back().size;
   if (overlaps && !(fits && frame.can_overlap())) return false;

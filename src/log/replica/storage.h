@@ -35,7 +35,6 @@ class Storage {
   // Some records, from that position on; none if it is not on disk. An error means that the disk is damaged, or has
   // failed for a while.
   void read(Position from, Callback<void(Result<raft::Records>)> done) { try_to_read(from, std::move(done), 1); }
-  void allow_overlap(bool allowed) { may_overlap_ = allowed; }  // of frames; at first they may
 
   // Entries wait for trimmed segments to leave the disk, if the directory would otherwise pass this.
   void set_bytes_max(uint64_t bytes) { bytes_max_ = bytes; }
@@ -134,7 +133,6 @@ class Storage {
   std::deque<raft::Write> queue_;
   std::deque<std::shared_ptr<Flight>> flights_;  // all in the last segment
   OverlapJudge overlap_;
-  bool may_overlap_ = true;
   bool writing_ = false;  // a hard state or a base, which goes alone
   Instant writing_since_ = Instant::max();
   size_t reads_ = 0;

@@ -1,5 +1,4 @@
-// Members that run an older release. A rebuild must not let the cluster upgrade past one, and one that the cluster has
-// upgraded past must be told so.
+// Members that run an older release. A rebuild must not let the cluster upgrade past one.
 #pragma once
 
 #include "log/feed/log_client.h"
@@ -10,7 +9,7 @@ namespace lockstep::node {
 // Those that a rebuild has unseated, and that still hold back an upgrade.
 std::vector<feed::Member> unseated_older_members(const machine::Checkpoint& state);
 
-// Has the log seat those again, and turn away the outdated. Call now and then, with a state that is current.
+// Has the log seat those again. Call now and then, with a state that is current.
 void mind_older_members(const machine::Checkpoint& state, feed::LogClient& log);
 
 }  // namespace lockstep::node
