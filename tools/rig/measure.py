@@ -15,9 +15,11 @@ from typing import Any
 
 from .member import Meter, Usage, pinned
 from .systems import Deployment, RigError, send
+from .timeline import Recorder, Second
 
 SIGNALS = {"kill": signal.SIGKILL, "stop": signal.SIGTERM, "pause": signal.SIGSTOP}
 EVENT = re.compile(r"(\d+):((?:kill|stop|pause)-(?:leader|node|all)|send .+|scan|profile)")
+PROGRESS = re.compile(r"running +(\d+) s:.* read p99 +([\d.]+) ms, write p99 +([\d.]+) ms")
 PROFILE_S = 3
 PROFILE_LINES = 30
 FOUND_WRONG = 3
@@ -43,6 +45,7 @@ class Outcome:
     usage: list[Usage]
     events: list[str]
     disk_mb: float
+    timeline: list[Second]  # of the last trial
 
     @property
     def right(self) -> bool:
@@ -58,7 +61,8 @@ class Outcome:
 
     def as_json(self) -> dict[str, Any]:
         usage = [asdict(each) for each in self.usage]
-        return self.report | {"usage": usage, "events": self.events, "disk_mb": self.disk_mb, "figure": self.figure}
+        more = {"events": self.events, "disk_mb": self.disk_mb, "figure": self.figure}
+        return self.report | more | {"usage": usage, "timeline": [asdict(each) for each in self.timeline]}
 
 
 def _fault(deployment: Deployment, action: str, down_s: float) -> str:
@@ -132,6 +136,8 @@ def measure(
     waiting = sorted(events, key=lambda event: event.second)
     acts: list[Future[str]] = []
     line = ""
+    recorder: Recorder | None = None
+    p99s_ms: list[tuple[float, float]] = []
 
     def sample(first: bool) -> None:
         for meter, pid in [(generator, bench.pid)] + [(each.meter, each.pid) for each in deployment.members]:
@@ -152,7 +158,11 @@ def measure(
                     timer = threading.Timer(float(start[1]) - time.time(), sample, [True])
                     timer.daemon = True
                     timer.start()
-                elif running := re.search(r"running +(\d+) s", line):
+                    if recorder:
+                        recorder.stop()
+                    recorder, p99s_ms = Recorder(deployment, float(start[1])), []
+                elif running := PROGRESS.search(line):
+                    p99s_ms.append((float(running[2]), float(running[3])))
                     sample(False)
                     while waiting and waiting[0].second <= int(running[1]):
                         acts.append(pool.submit(_act, deployment, waiting.pop(0), down_s))
@@ -160,8 +170,12 @@ def measure(
             bench.wait()
         finally:
             bench.kill()
+            timeline = recorder.stop()[: len(p99s_ms)] if recorder else []
     deployment.check_alive()
     if bench.returncode not in (0, FOUND_WRONG):
         raise RigError(f"{shlex.join(command)} ended with status {bench.returncode}: {line.strip()}")
     usage = [member.usage() for member in deployment.members] + [generator.usage("generator")]
-    return Outcome(json.loads(report.read_text()), text, usage, [act.result() for act in acts], deployment.disk_mb())
+    for second, p99s in zip(timeline, p99s_ms):
+        second.read_p99_ms, second.write_p99_ms = p99s
+    news = [act.result() for act in acts]
+    return Outcome(json.loads(report.read_text()), text, usage, news, deployment.disk_mb(), timeline)

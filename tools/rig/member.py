@@ -22,6 +22,7 @@ class Usage:
     cores: float
     kernel_cores: float
     threads: dict[str, float]
+    queued: dict[str, float]  # the share of the time for which each thread waited for a core
     read_mb_s: float
     written_mb_s: float
     peak_rss_mb: float
@@ -59,7 +60,7 @@ class Meter:
     def sample(self, pid: int) -> None:
         try:
             counters = self._read(pid)
-        except (OSError, KeyError):  # it, or one of its threads, has just ended
+        except (OSError, KeyError):  # it has just ended
             return
         first = self._began == 0
         self._ended = time.monotonic()
@@ -72,28 +73,45 @@ class Meter:
         process = Path(f"/proc/{pid}")
         self.peak_rss_mb = max(self.peak_rss_mb, int(_fields(process / "status")["VmHWM"].split()[0]) / 1024)
         io = _fields(process / "io")
-        kernel_ticks = int((process / "stat").read_text().rsplit(")", 1)[1].split()[12])
+        user_ticks, kernel_ticks = map(int, (process / "stat").read_text().rsplit(")", 1)[1].split()[11:13])
         stolen_ticks = int(Path("/proc/stat").read_text().split()[8])
         counters: dict[tuple[int, str], float] = {
             (pid, "read"): int(io["read_bytes"]),
             (pid, "written"): int(io["write_bytes"]),
             (pid, "kernel"): kernel_ticks * 1e9 / os.sysconf("SC_CLK_TCK"),
+            (pid, "user"): user_ticks * 1e9 / os.sysconf("SC_CLK_TCK"),
             (0, "stolen"): stolen_ticks * 1e9 / os.sysconf("SC_CLK_TCK"),
         }
         for task in (process / "task").iterdir():
-            name = "main" if task.name == process.name else (task / "comm").read_text().strip().rstrip("0123456789-:_")
-            counters[int(task.name), f"thread {name}"] = int((task / "schedstat").read_text().split()[0])
+            try:
+                name = (task / "comm").read_text().strip().rstrip("0123456789-:_")
+                running_ns, queued_ns, _ = map(int, (task / "schedstat").read_text().split())
+            except OSError:  # the thread has just ended
+                continue
+            name = "main" if task.name == process.name else name
+            counters[int(task.name), f"thread {name}"] = running_ns
+            counters[int(task.name), f"queued {name}"] = queued_ns
         return counters
+
+    def lap(self, name: str) -> Usage:
+        """Since the last call."""
+        usage = self.usage(name)
+        self._sums.clear()
+        self._began = self._ended
+        return usage
 
     def usage(self, name: str, oom_kills: int = 0) -> Usage:
         seconds = self._ended - self._began or 1
         rates = {key: total / seconds for key, total in self._sums.most_common()}
         threads = {key.removeprefix("thread "): ns / 1e9 for key, ns in rates.items() if key.startswith("thread ")}
+        unseen = (rates.get("user", 0) + rates.get("kernel", 0)) / 1e9 - sum(threads.values())
+        threads["short-lived"] = max(unseen, 0)  # those that ended between two samples
         return Usage(
             name=name,
             cores=sum(threads.values()),
             kernel_cores=rates.get("kernel", 0) / 1e9,
             threads=threads,
+            queued={key.removeprefix("queued "): ns / 1e9 for key, ns in rates.items() if key.startswith("queued ")},
             read_mb_s=rates.get("read", 0) / MIB,
             written_mb_s=rates.get("written", 0) / MIB,
             peak_rss_mb=self.peak_rss_mb,
@@ -120,6 +138,7 @@ class Member:
     def __init__(self, directory: Path, command: list[str], cores: list[int], memory_mb: int) -> None:
         self.name = directory.name
         self.directory = directory
+        self.cores = cores
         self.log = directory.with_suffix(".log")
         self.meter = Meter()
         self._group = MemoryGroup(f"standin-{os.getpid()}-{self.name}", memory_mb * MIB) if memory_mb else None

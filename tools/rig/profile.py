@@ -17,6 +17,7 @@ KERNEL_WORK = {
 SYSTEM_CALL = re.compile(r"sys_(?!call)(\w+)")
 KERNEL_ADDRESS = re.compile(r"ffff[0-9a-f]{12}")
 LEAST_THREAD_SHARE = 0.02
+THREADS_SHOWN = 4  # of one name
 
 # By a function's namespace, so inlined code counts for its caller. The rest is mostly copying and allocating.
 NAMESPACE = re.compile(r"lockstep::(\w+)::")
@@ -99,7 +100,7 @@ def by_thread(samples: list[Sample], cores: float, entries: int) -> list[str]:
         places = sum(alike, Counter[str]())
         if places.total() < LEAST_THREAD_SHARE * total:
             continue
-        busy = "+".join(f"{cores * each.total() / total:.2f}" for each in alike)
+        busy = "+".join(f"{cores * each.total() / total:.2f}" for each in alike[:THREADS_SHOWN])
         kernel = sum(count for place, count in places.items() if place.startswith("K:")) / places.total()
         top = " ".join(f"{place}={100 * count / places.total():.1f}" for place, count in places.most_common(entries))
         lines.append(f"  {name} {busy} cores, {kernel:.0%} kernel: {top}")

@@ -21,6 +21,7 @@ class Row:
     name: str
     flags: str
     for_valkey: bool = True
+    rate: int = 0  # of a node that is one of twelve
     rebuilds: bool = False  # a client rebuilds the leaderboard meanwhile
     applied_rate: int = 0  # if set, the node's time is given for each of so many writes a second
 
@@ -36,6 +37,7 @@ class Group:
         1  # before each row. Every run has active players of its own, which a small cache takes a while to find
     )
     load_memory_mb: int = 0  # if set, the nodes have so much while the data is loaded
+    others_on_tmpfs: bool = False  # so that the first node has the disk to itself
     on_tmpfs: bool = False  # since its nodes together would saturate one disk
 
 
@@ -43,16 +45,17 @@ def one_of_twelve(name: str) -> Row | None:
     """`p50` is 50,000 a second from pooled clients, and `m50` the same from multiplexing ones.
 
     `s50` is `p50` with a generator that never sleeps, so that the node does not pay for waking it.
+    `p50+` searches for the highest rate that holds, from 50,000 on.
     `a50` is apply alone: 50,000 writes a second through other nodes, while this one's clients are nearly idle.
     """
-    if not (match := re.fullmatch(r"([psma])(\d+)", name)):
+    if not (match := re.fullmatch(r"([psma])(\d+)(\+?)", name)):
         return None
     kind, rate = match[1], int(match[2]) * 1000
     if kind == "a":
         nodes = 1000
         return Row(name, f"--one-of {nodes} --rate {rate * WRITES_IN // nodes}", for_valkey=False, applied_rate=rate)
     manner = {"p": "", "s": " --spin", "m": " --multiplexed"}[kind]
-    return Row(name, f"--one-of 12 --rate {rate}{manner}", for_valkey=False)
+    return Row(name, f"--rate {rate}{manner}{' --search' if match[3] else ''}", rate=rate)
 
 
 def whole_cluster(name: str) -> Row | None:
@@ -73,6 +76,7 @@ GROUPS = {
         named(one_of_twelve, ["p50", "m50", "a50"]),
         one_of_twelve,
         warm_up_s=60,
+        others_on_tmpfs=True,
     ),
     "cluster": Group(
         {

@@ -1,5 +1,6 @@
 """The systems that can be measured, each as a set of members on this machine."""
 
+import hashlib
 import json
 import shutil
 import socket
@@ -44,6 +45,10 @@ class Setup:
     fresh: bool = False
     one_of: int = 1  # above 1, the first node stands for one of so many, and a second one for all the others
     others_cores: int = 1  # of that second node
+    others_directory: Path | None = (
+        None  # a tmpfs for all members but the first node, which then has the disk to itself
+    )
+    prototype: Path | None = None  # see prototype.py
 
     @property
     def bench(self) -> str:
@@ -121,6 +126,10 @@ class Deployment:
         self.spare_cores = list(setup.cores)
         shape = f"-{setup.replicas}+{setup.nodes}-{setup.port}" if setup.system == "lockstep" else ""
         self.directory = setup.directory / f"{setup.system}{shape}"
+        self.others_directory = self.directory
+        if setup.others_directory and setup.system == "lockstep":
+            unique = hashlib.sha1(bytes(self.directory.resolve())).hexdigest()[:8]
+            self.others_directory = setup.others_directory / f"{self.directory.name}-{unique}"
         self.replica_addresses = [f"{HOST}:{setup.port + 2 * setup.nodes + i}" for i in range(setup.replicas)]
         self._cleanup = ExitStack()
 
@@ -133,9 +142,13 @@ class Deployment:
         return ",".join(f"{HOST}:{port}" for port in self.ports)
 
     def __enter__(self) -> Self:
-        if self.setup.fresh or self.setup.system.startswith("valkey"):
-            shutil.rmtree(self.directory, ignore_errors=True)
-        starters = {"lockstep": self._lockstep, "kvrocks": self._kvrocks}
+        directories = (self.directory, self.others_directory)
+        is_whole = all(map(Path.exists, directories))  # a tmpfs is empty after a reboot
+        if self.setup.fresh or not is_whole or self.setup.system.startswith(("valkey", "prototype")):
+            for directory in directories:
+                shutil.rmtree(directory, ignore_errors=True)
+        self.directory.mkdir(parents=True, exist_ok=True)
+        starters = {"lockstep": self._lockstep, "kvrocks": self._kvrocks, "prototype": self._prototype}
         with ExitStack() as self._cleanup:
             starters.get(self.setup.system, self._valkey)()
             self.await_serving()
@@ -151,8 +164,13 @@ class Deployment:
         taken, self.spare_cores = self.spare_cores[:count], self.spare_cores[count:]
         return taken
 
+    def _directory_of(self, name: str) -> Path:
+        return (self.directory if name == "node0" else self.others_directory) / name
+
     def _start(self, name: str, command: list[str], cores: list[int], memory_mb: int) -> Member:
-        member = Member(self.directory / name, command, cores, memory_mb if self.setup.capped else 0)
+        directory = self._directory_of(name)
+        capped = self.setup.capped and directory.parent == self.directory  # a cgroup would count the files on a tmpfs
+        member = Member(directory, command, cores, memory_mb if capped else 0)
         self._cleanup.callback(member.close)
         member.start()
         return member
@@ -166,13 +184,13 @@ class Deployment:
         nodes = [(self._take_cores(cores), memory_mb) for cores, memory_mb in shapes]
         preload = slow_syncs(self.directory, setup.sync_delay_us) if setup.sync_delay_us else []
         for i, address in enumerate(replicas):
-            command = replica_command(setup.binary, self.directory / f"log{i}", address, replicas, setup.retain)
+            command = replica_command(setup.binary, self._directory_of(f"log{i}"), address, replicas, setup.retain)
             self.replicas.append(self._start(f"log{i}", preload + command, self._take_cores(setup.replica_cores), 256))
         form_once(setup.binary, self.directory, replicas, [])
         for i, (cores, memory_mb) in enumerate(nodes):
             self.ports.append(setup.port + i)
             listen, peer = f"{HOST}:{setup.port + i}", f"{HOST}:{setup.port + setup.nodes + i}"
-            command = node_command(setup.binary, self.directory / f"node{i}", listen, peer, replicas, memory_mb)
+            command = node_command(setup.binary, self._directory_of(f"node{i}"), listen, peer, replicas, memory_mb)
             self.nodes.append(self._start(f"node{i}", command + setup.server_args, cores, memory_mb))
 
     def _peer(self, name: str, command: list[str], offset: int, cores: int, memory_mb: int) -> Member:
@@ -183,6 +201,18 @@ class Deployment:
         command = [_program("kvrocks"), "-c", str(TOOLS / "kvrocks.conf")]
         self.nodes.append(self._peer("node0", command, 0, self.setup.node_cores, self.setup.memory_mb))
         self.ports.append(self.setup.port)
+
+    def _prototype(self) -> None:
+        """It makes its own data, and has a protocol of its own."""
+        setup = self.setup
+        if not setup.prototype:
+            raise RigError("give the prototype's folder with --prototype")
+        command = [str(setup.prototype / "node"), f"port={setup.port}", f"file={self._directory_of('node0')}/store"]
+        node = self._start("node0", command + setup.server_args, self._take_cores(setup.node_cores), setup.memory_mb)
+        self.nodes.append(node)
+        while "ready" not in node.log.read_text():
+            self.check_alive()
+            time.sleep(0.1)
 
     def _valkey(self) -> None:
         """It gets all the memory that it wants. `valkey-aof` is a primary and two replicas that sync every write."""
