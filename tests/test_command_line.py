@@ -4,6 +4,7 @@ import os
 import re
 import signal
 import socket
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -123,7 +124,7 @@ def alive(pid):
         return False
 
 
-@pytest.mark.parametrize("ending", [signal.SIGINT, signal.SIGTERM, signal.SIGKILL])
+@pytest.mark.parametrize("ending", [signal.SIGINT, signal.SIGTERM, signal.SIGHUP, signal.SIGKILL])
 def test_up_serves_stops_and_resumes(tmp_path, ending):
     with Up(tmp_path) as up:
         assert Client(up.port)("SET", "k", "v") == "OK"
@@ -139,6 +140,25 @@ def test_up_serves_stops_and_resumes(tmp_path, ending):
         assert "--nodes 3" in refusal(*up.command[1:], "--nodes", 2)
         up.start()
         assert Client(up.port + 1)("GET", "k") == b"v"
+        assert up.stop() == 0
+
+
+def test_a_hangup_ends_no_member(make_cluster):
+    cluster = make_cluster(logs=1, nodes=1)
+    for member in (*cluster.logs, *cluster.nodes):
+        member.signal(signal.SIGHUP)
+    assert cluster.client()("INCR", "gold") == 1
+    assert [member.stop() for member in (*cluster.nodes, *cluster.logs)] == [0, 0]
+
+
+def test_nor_does_it_end_up_under_nohup(tmp_path):
+    up = Up(tmp_path, "--nodes", 1, "--logs", 1)
+    up.command.insert(0, "nohup")
+    with up:
+        up.signal(signal.SIGHUP)
+        with pytest.raises(subprocess.TimeoutExpired):
+            up.wait(2)
+        assert Client(up.port)("INCR", "gold") == 1
         assert up.stop() == 0
 
 

@@ -7,6 +7,7 @@ from urllib.request import urlopen
 import pytest
 
 from harness import free_port, wait_until
+from harness.cgroup import need_memory
 
 GB = 2**30
 
@@ -31,5 +32,6 @@ def test_the_log_follows_the_smallest_disk_unless_told(make_cluster):
 
 
 def test_client_limits_follow_the_memory(make_cluster):
+    need_memory(256 * GB)
     info = make_cluster(logs=1, nodes=1, node_flags=["--memory", "256gb"]).client().info()
     assert (int(info["maxmemory_clients"]), int(info["maxclients"])) == (16 * GB, 131072)

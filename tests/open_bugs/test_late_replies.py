@@ -5,6 +5,7 @@ import time
 from contextlib import suppress
 
 from harness import PROGRAM, Process, encode, lockstep
+from harness.cgroup import need_memory
 
 from . import expect, open_bug
 from .clients import ask, insist, prefix, repeating, within
@@ -40,6 +41,7 @@ def test_a_pipeline_of_large_writes_is_answered_in_time(make_cluster, tmp_path):
 
 @open_bug("The nodes pause as a write of millions of keys ends, so other writes are answered late", rare=True)
 def test_a_write_is_answered_in_time_as_one_of_millions_of_keys_ends(make_cluster):
+    need_memory(16 << 30)
     (node,) = make_cluster(logs=1, nodes=1, node_flags=["--memory", "16gb", "--disk", "16gb"]).nodes
     insist(node, "CONFIG", "SET", "work-limit-units", 10**9)
     waits = []

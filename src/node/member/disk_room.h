@@ -1,8 +1,8 @@
 // How much of its --disk a node can really have. A store lets garbage grow to twice its data if it believes that there
 // is room, so on a smaller disk it would end long before the data is too much.
 //
-// This binds only the node's own files, and never the cluster's capacity: one disk that others have filled for a while
-// must not stop all writes.
+// This binds only the node's own files. The cluster's capacity follows the size of a file system, and never what is
+// free: one disk that others have filled for a while must not stop all writes.
 #pragma once
 
 #include "node/member/options.h"

@@ -39,6 +39,7 @@ class Log final : public Verb {
   }
 
   Result<int> run() override {
+    ignore_hangups();
     if (!options_.leader_zone.empty() && options_.zone.empty()) return misuse("--leader-zone needs --zone");
     RETURN_IF_ERROR(process_.open());
     const auto address = process_.member_address(listen_);

@@ -4,9 +4,11 @@
 #include <fmt/ranges.h>
 
 #include "common/base/logging.h"
+#include "common/base/size.h"
 #include "common/io/directory_id.h"
 #include "common/io/memory.h"
 #include "common/io/room.h"
+#include "common/io/socket_memory.h"
 #include "node/monitor/pages.h"
 #include "node/server/server.h"
 #include "tools/cli/directory.h"
@@ -20,7 +22,9 @@ namespace {
 // Started again, a removed node would join again, and a replaced one would replace its successor.
 constexpr int kTurnedAway = 3;
 constexpr size_t kConnectionsMax = 131072;  // some commands walk them all
-constexpr uint64_t kSpoolShareOfDisk = 16;  // the store leaves an eighth free
+constexpr uint64_t kDiskBytesMin = 16 * kMiB;
+constexpr uint64_t kUnsentShareOfMemory = 16;  // in the kernel, for clients that do not read
+constexpr uint64_t kSpoolShareOfDisk = 16;     // the store leaves an eighth free
 
 class Node final : public Verb {
  public:
@@ -42,7 +46,7 @@ class Node final : public Verb {
     // trials (journal/bugs/backlog-is-read-one-record-at-a-time.md).
     flags.size("--cache", options_.cache_bytes_max, "Keeps the cache below this, to try cold reads on little data.",
                kMiB);
-    flags.size("--disk", options_.self.disk_bytes, "Bounds all that it keeps in its directory.", 16 * kMiB);
+    flags.size("--disk", options_.self.disk_bytes, "Bounds all that it keeps in its directory.", kDiskBytesMin);
     // Gains fewer streams between zones, by an amount that was not measured. Off, as only the operator knows the zones.
     // Turn it on when nodes are in several (journal/relay-tree.md).
     flags.text("--zone", options_.self.zone, "Nodes of one zone pass the log on among themselves.");
@@ -62,6 +66,8 @@ class Node final : public Verb {
   }
 
   Result<int> run() override {
+    ignore_hangups();
+    RETURN_IF_ERROR(check_memory());
     const Result<std::optional<int>> ending = try_skips(options_.skips);
     RETURN_IF_ERROR(ending.status());
     if (*ending) return **ending;
@@ -69,6 +75,7 @@ class Node final : public Verb {
     RETURN_IF_ERROR(complete_options());
     RETURN_IF_ERROR(check_use(process_.env().disk, options_.directory, Use::kNode));
     RETURN_IF_ERROR(process_.env().disk.make_directory(options_.directory));
+    RETURN_IF_ERROR(fit_to_file_system());
     const Result<uint64_t> directory_id = io::lock_id(options_.directory);
     RETURN_IF_ERROR(directory_id.status());
     options_.directory_id = *directory_id;
@@ -104,6 +111,30 @@ class Node final : public Verb {
   }
 
  private:
+  // The cache grows into all of --memory, so the kernel would end this node, and the others with it.
+  Status check_memory() const {
+    const uint64_t limit = io::memory_limit_bytes();
+    if (options_.memory_bytes <= limit) return {};
+    return misuse("--memory {} is above the limit of this process's cgroup, {}: lower the flag, or raise the limit",
+                  format_size(options_.memory_bytes), format_size(limit / kMiB * kMiB));
+  }
+
+  // The cluster takes as much data as its nodes say that they can hold.
+  Status fit_to_file_system() {
+    const Bytes store = options_.directory + "/store";  // which may be a file system of its own
+    const Result<uint64_t> size =
+        io::file_system_bytes(process_.env().disk.list(store).ok() ? store : options_.directory);
+    RETURN_IF_ERROR(size.status());
+    uint64_t& disk_bytes = options_.self.disk_bytes;
+    if (const uint64_t usable = std::max(*size / kMiB * kMiB, kDiskBytesMin); usable < disk_bytes) {
+      log_warning("the file system of {} is smaller than --disk {}, so this node goes by --disk {}", options_.directory,
+                  format_size(disk_bytes), format_size(usable));
+      disk_bytes = usable;
+    }
+    serving_.spool_bytes = disk_bytes / kSpoolShareOfDisk;
+    return {};
+  }
+
   Status complete_options() {
     const Result<Bytes> peer = process_.member_address(peer_listen_);
     RETURN_IF_ERROR(peer.status());
@@ -117,7 +148,10 @@ class Node final : public Verb {
     options_.self.client_address = serving_.advertised.plain;
     options_.replicas = process_.replicas();
     options_.read_delay = std::chrono::milliseconds(read_delay_ms_);
-    options_.memory_in_use = io::resident_bytes;
+    options_.memory_in_use = [](size_t wanted_bytes) {
+      const size_t in_sockets = io::socket_memory_bytes();
+      return in_sockets + io::resident_bytes(wanted_bytes - std::min(wanted_bytes, in_sockets));
+    };
     options_.room_for = io::room_for;
     options_.allocated_much = io::allocated_much;
     serving_.cpu_time = io::cpu_time;
@@ -125,7 +159,6 @@ class Node final : public Verb {
     serving_.memory_bytes = options_.memory_bytes;
     fit_clients_to_memory();
     serving_.spool_path = options_.directory + "/spool";
-    serving_.spool_bytes = options_.self.disk_bytes / kSpoolShareOfDisk;
     serving_.log_replicas = options_.replicas.size();
     return {};
   }
@@ -136,6 +169,7 @@ class Node final : public Verb {
     constexpr size_t kBytesForTls = 40 * kKiB;             // its session, and a record that has partly arrived
     const size_t connection_bytes = kBytesPerBusyConnection + (process_.serves_tls() ? kBytesForTls : 0);
     const size_t memory = options_.memory_bytes;
+    io::limit_unsent_bytes(memory / kUnsentShareOfMemory);
     serving_.request_limits = serving_.transaction_limits = server::request_limits_in(memory);
     serving_.buffer_bytes = std::max<size_t>(2 * serving_.request_limits.bytes, memory / 16);
     serving_.connections_max = std::min((memory - kBytesWithoutClients) / connection_bytes,

@@ -16,6 +16,8 @@ bool is_loopback(View address) { return io::Address::parse(address).value_or(io:
 
 }  // namespace
 
+void ignore_hangups() { std::ignore = std::signal(SIGHUP, SIG_IGN); }
+
 void Process::declare(Flags& flags, Role role) {
   flags.addresses("--log", replicas_, "The log replicas' addresses.").required();
   if (role != Role::kAdmin) {

@@ -12,6 +12,9 @@
 
 namespace lockstep::cli {
 
+// For a member, before all else. It has nothing to load again, and systemd takes an end by SIGHUP for a wanted one.
+void ignore_hangups();
+
 class Process {
  public:
   enum class Role : uint8_t {

@@ -86,7 +86,9 @@ class LocalCluster {
       const Status free = env_.network.listen(plan_.at(offset), io::Traffic::kMembers, nullptr).status();
       if (!free.ok()) return failure("{}; choose another range with --port", message_of(free));
     }
-    for (const int signal : {SIGINT, SIGTERM, SIGHUP}) system_->on_signal(signal, [this] { stop({}); });
+    for (const int signal : {SIGINT, SIGTERM}) system_->on_signal(signal, [this] { stop({}); });
+    // The members would outlive a terminal that closes. Under `nohup` that is wanted.
+    if (std::signal(SIGHUP, SIG_IGN) != SIG_IGN) system_->on_signal(SIGHUP, [this] { stop({}); });
     start_members();
     if (!formed_) form();
     system_->run();

@@ -1,6 +1,5 @@
 #include "common/io/cpu.h"
 
-#include <absl/strings/str_split.h>
 #include <sched.h>
 #include <sys/resource.h>
 
@@ -8,21 +7,20 @@
 #include <fstream>
 #include <thread>
 
+#include "common/io/linux/cgroups.h"
+
 namespace lockstep::io {
 namespace {
 
 namespace fs = std::filesystem;
 
 // Rounded up. Where there is no quota, version 2 says "max" and version 1 says -1.
-size_t quota_in_cores(const fs::path& group, bool version_2) {
+size_t quota_in_cores(const fs::path& group) {
   int64_t quota = 0;
   int64_t period = 0;
-  if (version_2) {
-    std::ifstream(group / "cpu.max") >> quota >> period;
-  } else {
-    std::ifstream(group / "cpu.cfs_quota_us") >> quota;
-    std::ifstream(group / "cpu.cfs_period_us") >> period;
-  }
+  std::ifstream(group / "cpu.max") >> quota >> period;  // a group has only the files of its version
+  std::ifstream(group / "cpu.cfs_quota_us") >> quota;
+  std::ifstream(group / "cpu.cfs_period_us") >> period;
   return quota > 0 && period > 0 ? (quota + period - 1) / period : SIZE_MAX;
 }
 
@@ -31,16 +29,7 @@ size_t quota_in_cores(const fs::path& group, bool version_2) {
 size_t usable_cores() {
   cpu_set_t set;
   size_t cores = sched_getaffinity(0, sizeof set, &set) == 0 ? CPU_COUNT(&set) : std::thread::hardware_concurrency();
-  std::ifstream groups("/proc/self/cgroup");
-  for (std::string line; std::getline(groups, line);) {
-    const std::vector<std::string> fields = absl::StrSplit(line, absl::MaxSplits(':', 2));
-    const std::string& controllers = fields.at(1);
-    if (!controllers.empty() && ("," + controllers + ",").find(",cpu,") == std::string::npos) continue;
-    for (fs::path group = fs::path(fields.at(2)).relative_path();; group = group.parent_path()) {
-      cores = std::min(cores, quota_in_cores("/sys/fs/cgroup" / (controllers / group), controllers.empty()));
-      if (group.empty()) break;
-    }
-  }
+  for (const fs::path& group : cgroups_for("cpu")) cores = std::min(cores, quota_in_cores(group));
   return cores;
 }
 

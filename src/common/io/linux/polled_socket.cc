@@ -23,6 +23,7 @@ PolledSocket::~PolledSocket() {
 void PolledSocket::attach(Result<Descriptor> connection) {
   if (connection.ok()) {
     descriptor_ = *std::move(connection);
+    if (traffic_ == Traffic::kClients) meter_.emplace(*descriptor_);
     update_watch();
   } else {
     unreported_ = connection.status();
@@ -43,12 +44,14 @@ void PolledSocket::start(Handler& handler) {
 
 void PolledSocket::leave_loop() {
   watch_.reset();
+  if (meter_) meter_->leave_loop();
   Sender::unlink();
   loop_ = nullptr;
 }
 
 void PolledSocket::join_loop(Loop& loop) {
   loop_ = &dynamic_cast<EventLoop&>(loop);
+  if (meter_) meter_->join_loop(loop);
   start(*handler_);
 }
 
@@ -80,14 +83,18 @@ bool PolledSocket::peer_has_finished() const {
 
 void PolledSocket::flush() {
   if (unsent() == 0 || is_broken()) return output_.drop();
-  if (std::optional<Send> send = due_send()) {
-    send->make();
-    on_sent(*send);
+  while (can_send()) {
+    const bool in_pieces = meter_ && meter_->wants_pieces(unsent());
+    if (meter_ && meter_->takes_pieces() != in_pieces) meter_->take_pieces(in_pieces);
+    Send send = in_pieces ? Send{*descriptor_, output_.unsent().substr(0, SocketMeter::kPieceBytes), MSG_EOR}
+                          : Send{*descriptor_, output_.unsent()};
+    send.make();
+    on_sent(send);
   }
 }
 
 std::optional<Send> PolledSocket::due_send() const {
-  if (unsent() == 0 || is_broken() || blocked_ || !descriptor_) return std::nullopt;
+  if (!can_send() || (meter_ && (meter_->takes_pieces() || meter_->wants_pieces(unsent())))) return std::nullopt;
   return Send{*descriptor_, output_.unsent()};
 }
 
@@ -101,6 +108,7 @@ void PolledSocket::on_sent(const Send& send) {
   blocked_ = send.sent < send.bytes.size();
   sent_ += send.sent;
   output_.consume(send.sent);
+  if (meter_) meter_->on_sent(loop_, send.sent, blocked_);
   if (blocked_) update_watch();
 }
 
@@ -135,6 +143,7 @@ void PolledSocket::on_ready(uint32_t events) {
   if (events != EPOLLIN || !reading()) update_watch();
   if (events == EPOLLOUT) return;
   if (reading()) return receive();
+  if (meter_) meter_->on_input_left(*loop_);
   if ((events & (EPOLLERR | EPOLLHUP)) != 0) fail(connection_error(peer_, ECONNRESET));
 }
 

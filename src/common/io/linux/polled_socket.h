@@ -2,6 +2,7 @@
 #pragma once
 
 #include "common/io/linux/event_loop.h"
+#include "common/io/linux/socket_meter.h"
 #include "common/io/linux/tcp.h"
 #include "common/io/network.h"
 #include "common/io/output_buffer.h"
@@ -42,6 +43,7 @@ class PolledSocket final : public Socket, EventLoop::Sender {
   void send_gathered() override;
   std::optional<Send> due_send() const override;
   void on_sent(const Send& send) override;
+  bool can_send() const { return unsent() > 0 && !is_broken() && !blocked_ && descriptor_; }
   void on_ready(uint32_t events);
   void receive();
   void fail(const Status& cause);
@@ -53,6 +55,7 @@ class PolledSocket final : public Socket, EventLoop::Sender {
   const Traffic traffic_;
   const Bytes peer_;
   Descriptor descriptor_;
+  std::optional<SocketMeter> meter_;  // of a client's
   std::optional<EventLoop::Watch> watch_;
   std::shared_ptr<PolledSocket*> self_;
   Handler* handler_ = nullptr;

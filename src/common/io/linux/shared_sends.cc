@@ -12,7 +12,7 @@ constexpr auto kSpinMax = 50us;  // a send that takes longer is large, or its th
 }  // namespace
 
 void Send::make() {
-  const ssize_t result = send(descriptor, bytes.data(), bytes.size(), MSG_NOSIGNAL);
+  const ssize_t result = send(descriptor, bytes.data(), bytes.size(), flags | MSG_NOSIGNAL);
   sent = std::max<ssize_t>(result, 0);
   error = result < 0 && errno != EAGAIN ? errno : 0;
 }

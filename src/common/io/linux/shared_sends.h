@@ -17,6 +17,7 @@ namespace lockstep::io {
 struct Send {
   int descriptor = -1;
   View bytes;
+  int flags = 0;
   // The outcome.
   size_t sent = 0;
   int error = 0;  // a full buffer is none

@@ -12,11 +12,10 @@
 namespace lockstep::io {
 namespace {
 
-constexpr int kBacklog = 65535;  // the kernel lowers it to its own limit
-constexpr int kParkedBytesMax =
-    256 * kKiB;                     // in the kernel, for a peer that does not read: no budget of ours sees them
-constexpr int kHeadStartMs = 50;    // of one address over the next
-constexpr size_t kLastRounds = 40;  // of that length, once all are being tried
+constexpr int kBacklog = 65535;              // the kernel lowers it to its own limit
+constexpr int kParkedBytesMax = 256 * kKiB;  // in the kernel, for a peer that does not read
+constexpr int kHeadStartMs = 50;             // of one address over the next
+constexpr size_t kLastRounds = 40;           // of that length, once all are being tried
 constexpr int kKeepAliveIdleSeconds = 60;
 constexpr int kKeepAliveIntervalSeconds = 10;
 
@@ -28,7 +27,7 @@ Descriptor open_socket(const SocketAddress& address) {
   Descriptor made(socket(address.storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (!made) return made;
   set_option(*made, IPPROTO_TCP, TCP_NODELAY, 1);
-  set_option(*made, IPPROTO_TCP, TCP_NOTSENT_LOWAT, kParkedBytesMax);
+  park_output(*made, true);
   // BBR, the default on some systems, spreads a burst over time, which doubles a write's latency. Any user may choose
   // Reno; CUBIC, which is better over a long way, replaces it where that is allowed.
   for (const View name : {"reno", "cubic"}) setsockopt(*made, IPPROTO_TCP, TCP_CONGESTION, name.data(), name.size());
@@ -119,6 +118,15 @@ Result<Descriptor> connect_to_any(std::span<const SocketAddress> addresses, Visi
     }
   }
   return last_error;
+}
+
+void park_output(int descriptor, bool on) {
+  set_option(descriptor, IPPROTO_TCP, TCP_NOTSENT_LOWAT, on ? kParkedBytesMax : 1);
+}
+
+bool is_connected(int descriptor) {
+  SocketAddress peer;
+  return getpeername(descriptor, peer.get(), &peer.length) == 0;
 }
 
 void probe_often(int descriptor, bool on) {

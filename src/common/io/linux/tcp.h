@@ -40,4 +40,8 @@ Duration time_since_acknowledgement(int descriptor);
 // Never PermissionDenied, which higher layers keep for a peer's refusal.
 Status connection_error(View peer, int error);
 
+// Whether the kernel takes more output while some waits for the peer to have room. It does at first, up to 256 KB.
+void park_output(int descriptor, bool on);
+bool is_connected(int descriptor);
+
 }  // namespace lockstep::io
