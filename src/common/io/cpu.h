@@ -10,6 +10,7 @@ struct CpuTime {
 };
 
 CpuTime cpu_time();     // of all of this process's threads
-size_t usable_cores();  // by this process's affinity, and the CPU quotas of its cgroups
+size_t quota_cores();   // by the CPU quotas of this process's cgroups, or SIZE_MAX
+size_t usable_cores();  // by those and its affinity
 
 }  // namespace lockstep::io

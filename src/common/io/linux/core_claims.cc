@@ -42,7 +42,7 @@ bool CoreClaims::avoid_claims_of_others(Instant now) {
     lock.unlock();  // since the thread may have to wait for its new core
     sched_setaffinity(0, sizeof wanted, &wanted);
   }
-  return claims >= CPU_COUNT(&all);
+  return claims >= CPU_COUNT(&all) || static_cast<size_t>(claims) >= quota_;
 }
 
 void CoreClaims::allow_all() {

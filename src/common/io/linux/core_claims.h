@@ -12,19 +12,20 @@
 #include <optional>
 #include <thread>
 
-#include "common/base/bytes.h"
+#include "common/io/cpu.h"
 
 namespace lockstep::io {
 
 class CoreClaims {
  public:
-  CoreClaims() = default;
+  explicit CoreClaims(size_t quota = quota_cores()) : quota_(quota) {}
   CoreClaims(const CoreClaims&) = delete;
   ~CoreClaims();
 
   // Each call is about the thread that makes it. A claim is on the core where the thread is now.
   void claim_until(Instant end);
-  bool avoid_claims_of_others(Instant now);  // returns whether several threads have claimed all the cores
+  bool avoid_claims_of_others(
+      Instant now);  // returns whether several threads have claimed all the cores, or all the quota
   void allow_all();  // for a new thread, which inherits the affinity of the one that has started it
 
  private:
@@ -36,6 +37,7 @@ class CoreClaims {
 
   cpu_set_t all_cores();
 
+  const size_t quota_;  // in cores
   std::mutex mutex_;
   std::map<std::thread::id, Thread> threads_;
   absl::Notification ended_;

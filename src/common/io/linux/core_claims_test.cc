@@ -52,6 +52,16 @@ class TwoCores : public ::testing::Test {
   Cores two_;
 };
 
+TEST_F(TwoCores, AQuotaIsUsedUpThoughOtherCoresAreIdle) {
+  for (const size_t quota : {2, 3}) {
+    CoreClaims claims(quota);
+    claim_second_core(claims);
+    confine_process(all_);
+    claims.claim_until(kEnd);
+    EXPECT_EQ(claims.avoid_claims_of_others(kNow), quota == 2);
+  }
+}
+
 TEST_F(TwoCores, ThreadsKeepApartOnlyWhileBothAreBusy) {
   CoreClaims claims;
   claim_second_core(claims);

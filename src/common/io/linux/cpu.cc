@@ -26,11 +26,17 @@ size_t quota_in_cores(const fs::path& group) {
 
 }  // namespace
 
-size_t usable_cores() {
-  cpu_set_t set;
-  size_t cores = sched_getaffinity(0, sizeof set, &set) == 0 ? CPU_COUNT(&set) : std::thread::hardware_concurrency();
+size_t quota_cores() {
+  size_t cores = SIZE_MAX;
   for (const fs::path& group : cgroups_for("cpu")) cores = std::min(cores, quota_in_cores(group));
   return cores;
+}
+
+size_t usable_cores() {
+  cpu_set_t set;
+  const size_t cores =
+      sched_getaffinity(0, sizeof set, &set) == 0 ? CPU_COUNT(&set) : std::thread::hardware_concurrency();
+  return std::min(cores, quota_cores());
 }
 
 CpuTime cpu_time() {
