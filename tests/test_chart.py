@@ -56,6 +56,32 @@ def test_the_program_takes_the_settings_of_every_value_that_the_manual_names(mak
 
 
 @needs_helm
+def test_by_default_five_replicas_keep_apart_from_the_nodes_and_every_pod_has_a_seccomp_profile():
+    manifests = filter(None, yaml.safe_load_all(helm("template", "game", CHART)))
+    specs = {each["metadata"]["name"]: each["spec"] for each in manifests if each["kind"] in ("StatefulSet", "Job")}
+    assert specs["game-log"]["replicas"] == 5
+    for name, other in (("game-log", "game-node"), ("game-node", "game-log")):
+        apart = specs[name]["template"]["spec"]["affinity"]["podAntiAffinity"]
+        (rule,) = apart["preferredDuringSchedulingIgnoredDuringExecution"]
+        assert rule["podAffinityTerm"]["labelSelector"] == specs[other]["selector"]
+    for spec in specs.values():
+        assert spec["template"]["spec"]["securityContext"]["seccompProfile"] == {"type": "RuntimeDefault"}
+
+
+@needs_helm
+@pytest.mark.parametrize("kind, ports", [("log", [7000, 7001]), ("node", [6377, 6378, 6379, 7100, 7101, 26379])])
+def test_a_pod_listens_on_ipv6_if_its_address_is_of_that(tmp_path, kind, ports):
+    for name, text in (files() | {"lockstep": '#!/bin/sh\necho "$@"'}).items():
+        (tmp_path / name).write_text(text.replace("/etc/lockstep/config", str(tmp_path)))
+    (tmp_path / "lockstep").chmod(0o755)
+    pod = {"PATH": f"{tmp_path}:{os.environ['PATH']}", "POD": "pod", "DOMAIN": "test", "ZONE_LABEL": ""}
+    for address, wanted in (("10.0.0.7", []), ("fd00::7", ports)):
+        start = ["sh", tmp_path / "member.sh", "start", kind]
+        words = subprocess.check_output(start, env=pod | {"POD_IP": address}, text=True).split()
+        assert sorted(int(word.split("listen=[::]:")[1]) for word in words if "listen=" in word) == wanted
+
+
+@needs_helm
 def test_an_operation_to_skip_keeps_its_last_zero(tmp_path, capfd):
     (tmp_path / "values.yaml").write_text("node: {settings: {skip: '81234567.10'}}")
     assert "skip = 81234567.10\n" in files("-f", tmp_path / "values.yaml")["lockstep.conf"]

@@ -11,9 +11,14 @@ tlsSecret: ""
 # get nodes. Leave it empty if you have one zone.
 zoneLabel: topology.kubernetes.io/zone
 
+# Of every pod. Most runtimes' default forbids io_uring, so reads of cold keys cost more CPU. To have it, name a profile
+# of type Localhost that allows it, or Unconfined.
+seccompProfile: {type: RuntimeDefault}
+
 log:
-  # Three or five. Do not change it after the install.
-  count: 3
+  # Five or three. With three, a reboot of a machine that has a replica and a node can need an operator while another
+  # replica is down. Do not change it after the install.
+  count: 5
   cpu: 2
   memoryMb: 256
   # Room for the log, which grows to 20 GB at most.
@@ -29,6 +34,7 @@ log:
 node:
   count: 3
   cpu: 2
+  # Both the container's limit and --memory, which needs no margin.
   memoryMb: 4096
   # Nine tenths of it become --disk.
   volumeGb: 100

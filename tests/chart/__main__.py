@@ -16,7 +16,7 @@ from .pods import Pod, Release
 
 release = Release(Path(sys.argv[1]), sys.stdin.read())
 pods = release.pods
-LOGS = [f"game-log-{number}" for number in range(3)]
+LOGS = [f"game-log-{number}" for number in range(release.find("StatefulSet", "game-log")["spec"]["replicas"])]
 NODES = [f"game-node-{number}" for number in range(7)]
 
 

@@ -29,7 +29,7 @@ class Pod(Process):
         files["/var/run/secrets/kubernetes.io/serviceaccount/token"] = "token"
         for path, text in files.items():
             write(Path(self.mounted(path)), self.mounted(text))
-        fields = {"metadata.name": name, "spec.nodeName": f"machine-of-{name}"}
+        fields = {"metadata.name": name, "spec.nodeName": f"machine-of-{name}", "status.podIP": self.address}
         environment = [
             f"{each['name']}={each['value'] if 'value' in each else fields[each['valueFrom']['fieldRef']['fieldPath']]}"
             for each in self.container.get("env", [])

@@ -1,6 +1,6 @@
 #!/bin/sh
 # What the members run: `member.sh start log|node`, `member.sh form` or `member.sh leave`.
-set -eu
+set -euf
 config=/etc/lockstep/config/lockstep.conf
 . /etc/lockstep/config/api.sh
 
@@ -39,6 +39,13 @@ supervise_node() {  # COMMAND...
   wait "$node"
 }
 
+# The settings listen on 0.0.0.0, which nobody can reach if the pod's address is of IPv6. These flags override them.
+listen_flags() {  # KIND
+  case ${POD_IP:-} in
+    *:*) sed -n "/^\[$1\]/,/^\[/ s/^\([a-z-]*listen\) = 0\.0\.0\.0:/--\1=[::]:/p" "$config" ;;
+  esac
+}
+
 case $1 in
   start)
     zone=
@@ -46,7 +53,7 @@ case $1 in
       zone=$(ask_kubernetes "/api/v1/nodes/$MACHINE" '.metadata.labels[env.ZONE_LABEL] // ""')
     fi
     if [ "$2" = node ]; then run=supervise_node; else run=exec; fi
-    $run lockstep "$2" --config "$config" --advertise "$POD.$DOMAIN" ${zone:+--zone "$zone"}
+    $run lockstep "$2" --config "$config" --advertise "$POD.$DOMAIN" $(listen_flags "$2") ${zone:+--zone "$zone"}
     ;;
   form)
     # `init` changes nothing unless every replica is empty.

@@ -66,6 +66,7 @@ imagePullSecrets: {{ toJson .Values.imagePullSecrets }}
 enableServiceLinks: false
 securityContext:
   runAsNonRoot: true
+  seccompProfile: {{ toJson .Values.seccompProfile }}
   fsGroup: 10001
   fsGroupChangePolicy: OnRootMismatch
 volumes:

@@ -1,7 +1,7 @@
 {{- $ports := dict "log" (dict "members" 7000 "http" 7001) "node" (dict "plain" 6379 "strict" 6378 "sentinel" 26379 "cluster" 6377 "members" 7100 "http" 7101) }}
 {{- with (lookup "apps/v1" "StatefulSet" .Release.Namespace (printf "%s-log" .Release.Name)).spec }}
 {{- if and .replicas (ne (int .replicas) (int $.Values.log.count)) }}
-{{- fail "log.count cannot be changed after the install" }}
+{{- fail (printf "log.count cannot be changed after the install: set it to %d" (int .replicas)) }}
 {{- end }}
 {{- end }}
 {{- range $kind := list "log" "node" }}
@@ -62,14 +62,21 @@ spec:
       terminationGracePeriodSeconds: 120
       nodeSelector: {{ toJson $values.nodeSelector }}
       tolerations: {{ toJson $values.tolerations }}
-      {{- if $values.onePerMachine }}
       affinity:
         podAntiAffinity:
+          # Where there are enough machines, one reboot restarts a replica or a node, and not both.
+          preferredDuringSchedulingIgnoredDuringExecution:
+            - weight: 100
+              podAffinityTerm:
+                topologyKey: kubernetes.io/hostname
+                labelSelector:
+                  matchLabels: {{ include "lockstep.labels" (dict "root" $ "kind" (ternary "node" "log" (eq $kind "log"))) | fromYaml | toJson }}
+          {{- if $values.onePerMachine }}
           requiredDuringSchedulingIgnoredDuringExecution:
             - topologyKey: kubernetes.io/hostname
               labelSelector:
                 matchLabels: {{ $labels }}
-      {{- end }}
+          {{- end }}
       {{- with $.Values.zoneLabel }}
       topologySpreadConstraints:
         - topologyKey: {{ . }}
@@ -85,6 +92,7 @@ spec:
           command: [sh, /etc/lockstep/config/member.sh, start, {{ $kind }}]
           env:
             - {name: POD, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
+            - {name: POD_IP, valueFrom: {fieldRef: {fieldPath: status.podIP}}}
             - {name: MACHINE, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
             - {name: NAMESPACE, value: {{ $.Release.Namespace | quote }}}
             - {name: DOMAIN, value: {{ include "lockstep.domain" $member }}}
