@@ -21,6 +21,7 @@ CHECKS = (
     data_checks.one_order_explains_all,
     connection_checks.bursts_can_be_resent,
     connection_checks.no_write_follows_an_invitation,
+    connection_checks.writers_get_only_notrun,
     connection_checks.nodes_answer_before_closing,
     delivery_checks.jobs_are_delivered_once,
     delivery_checks.messages_come_once_and_in_order,

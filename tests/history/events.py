@@ -47,9 +47,9 @@ class Call:
     kind: str
     keys: list[str]
     token: str = ""
-    form: str = (
-        "plain"  # or multi, script, watching (WATCH), watch (its EXEC), await, cached, field, or as in ledgers.py
-    )
+    # Or multi, script, watching (WATCH), watch (its EXEC), awaiting (LOCKSTEP AWAIT), await (a read behind it),
+    # cached, field, or as in ledgers.py.
+    form: str = "plain"
     # For watch: the last token read under WATCH. For await: a token that the node is said to have applied.
     basis: str = ""
     once_id: str = ""

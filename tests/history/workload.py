@@ -189,7 +189,7 @@ class Workload:
         if write.outcome == OK:
             await self._send([Request(position, [("LOCKSTEP", "POSITION")])], write.node)
         if position.outcome == OK:
-            wait = Call("other", [])
+            wait = Call("other", [], form="awaiting")
             await self._send([Request(wait, [("LOCKSTEP", "AWAIT", position.values[0])])])
             if wait.outcome == OK:
                 read = Call("read", write.keys[:1], form="await", basis=write.token)

@@ -15,6 +15,7 @@ Connection::Connection(Cluster& cluster, Verdict& verdict, size_t node, server::
     : cluster_(cluster),
       verdict_(verdict),
       node_(node),
+      port_(port),
       opened_(cluster.world().now()),
       socket_((from != nullptr ? *from : cluster.clients()).network.connect(cluster.client_address(node, port))) {
   socket_->start(*this);
@@ -29,7 +30,8 @@ void Connection::send(const Words& words, Then then) {
   const bool untimed = has(commands::kBlocking) || words == Words{"LOCKSTEP", "DIGEST"};  // no time is promised
   const Duration deadline = untimed ? Duration::max() : Duration(write ? 2s : 5s);
   const Duration now = cluster_.world().now();
-  waiting_.push_back({words[0], now, now, deadline, has(commands::kBlocking),
+  const bool awaits = command != nullptr && command->name == "lockstep|await";
+  waiting_.push_back({awaits ? "AWAIT" : words[0], now, now, deadline, has(commands::kBlocking), write,
                       times_out_of_service(cluster_.node(node_)), std::move(then)});
   if (closed()) return close();
   resp::encode_request(args, socket_->output());
@@ -48,6 +50,8 @@ void Connection::on_closed(const Status& /*cause*/) {
                          times_out_of_service(cluster_.node(node_)) > waiting_.front().times_out_of_service;
   verdict_.require(disturbed || told_to_resend_ || ends_wait || (may_be_closed && may_be_closed()),
                    "node {} closed a connection", node_);
+  verdict_.require(disturbed || ends_wait || !has_written() || (may_be_closed && may_be_closed()),
+                   "node {} closed a connection that had written", node_);
   if (told_to_resend_ || ends_wait) return end(Answer::Kind::kRefused);  // none of its writes may run any more
   close();
 }
@@ -60,6 +64,10 @@ void Connection::on_data(View bytes) {
 bool Connection::was_disturbed(const Waiting& waiting) const {
   const Member& member = cluster_.node(node_);
   return member.disturbed_since(waiting.start) || member.started >= waiting.sent;
+}
+
+bool Connection::has_written() const {
+  return wrote_at_ && (!server::is_routed(port_) || cluster_.world().now() - *wrote_at_ < 10s);
 }
 
 void Connection::on_reply(View reply) {
@@ -76,7 +84,11 @@ void Connection::on_reply(View reply) {
   for (const View prefix : {"-LOADING", "-CLUSTERDOWN", "-TRYAGAIN", "-NOTRUN"}) {
     if (reply.starts_with(prefix)) answer.kind = Answer::Kind::kRefused;
   }
-  told_to_resend_ = told_to_resend_ || (answer.kind == Answer::Kind::kRefused && !reply.starts_with("-NOTRUN"));
+  const bool invites_resend = answer.kind == Answer::Kind::kRefused && !reply.starts_with("-NOTRUN");
+  if (invites_resend && waiting.name == "AWAIT") wrote_at_.reset();  // it keeps its TRYAGAIN
+  verdict_.require(!invites_resend || !has_written(), "node {} answered {} with {} after a write", node_, waiting.name,
+                   quoted(reply));
+  told_to_resend_ = told_to_resend_ || invites_resend;
   if (reply.starts_with("-INDOUBT")) answer.kind = Answer::Kind::kUnknown;
   was_refused_ = was_refused_ || answer.kind != Answer::Kind::kReply;
   const bool is_headway = answer.kind == Answer::Kind::kReply && !reply.starts_with("-OOM") &&
@@ -88,6 +100,9 @@ void Connection::on_reply(View reply) {
   }
   View kept = *answer.bytes;
   resp::parse_value(kept, answer.value);
+  // A transaction or a pop that gives nil may not have gone to the log.
+  const bool has_run = is_headway && !reply.starts_with('-') && answer.value.type != resp::Type::kNull;
+  if (waiting.writes && (has_run || answer.kind == Answer::Kind::kUnknown)) wrote_at_ = waiting.sent;
   if (waiting.then) waiting.then(answer);
 }
 

@@ -53,6 +53,7 @@ class Connection final : private io::Socket::Handler {
     Duration start;  // of its time: when it was sent, or the last headway since
     Duration deadline;
     bool blocks;
+    bool writes;
     uint64_t times_out_of_service;  // of its node, when it was sent
     Then then;
   };
@@ -61,15 +62,18 @@ class Connection final : private io::Socket::Handler {
   void on_closed(const Status& cause) override;
   void on_reply(View reply);
   bool was_disturbed(const Waiting& waiting) const;
+  bool has_written() const;     // so it is refused only with NOTRUN, and is not closed for a refusal
   void end(Answer::Kind fate);  // of what is unanswered
 
   Cluster& cluster_;
   Verdict& verdict_;
   size_t node_;
+  server::Port port_;
   Duration opened_;
   std::unique_ptr<io::Socket> socket_;
   resp::ReplyParser parser_;
   std::deque<Waiting> waiting_;
+  std::optional<Duration> wrote_at_;  // when its last write that ran, or may have, was sent
   bool was_refused_ = false;
   bool told_to_resend_ = false;
 };

@@ -115,7 +115,7 @@ constexpr Command kNode[] = {
     local("waitaof", 4, "local replicas timeout-ms",
           "Says on how many log replicas this connection's writes are saved."),
     local("info", -1, "[section ...]", "Describes this node."),
-    local("role", 1, "", "Says that this node takes writes.", kFast),
+    local("role", 1, "", "Says master, or on the cluster port what the map says.", kFast),
     local("save", 1, "", "Does nothing, as every acknowledged write is saved.", kAdmin),
     local("lastsave", 1, "", "Gives the present time, as every acknowledged write is saved.", kFast),
     local("sentinel", -1, "subcommand [master-name]",

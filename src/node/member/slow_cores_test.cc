@@ -197,7 +197,7 @@ TEST_F(SlowCores, KnownFaultOneSlowNodeGetsTheCostlyWritesOfOthersRefused) {
     return 180 - answers[Kind::kReply];
   };
   ASSERT_EQ(refusals_at(1), 0);
-  EXPECT_KNOWN_FAULT(refusals_at(0.3) > 0, "they wait for it until they are late");
+  EXPECT_KNOWN_FAULT(refusals_at(0.25) > 0, "they wait for it until they are late");
 }
 
 // A short log would leave the slower node behind before its lag did.

@@ -11,12 +11,13 @@ using machine::Refusal;
 // there. JavaScript's numbers hold these exactly.
 constexpr uint64_t kFirstIdMax = uint64_t{1} << 52;
 constexpr Duration kIdleSweepPeriod = 1s;
-// A node that stops serves on for up to this long while a pipeline is still arriving. Refusing that instead would fail
-// a client whose separate jobs only look like one.
-constexpr Duration kPipelineWaitMax = 8s;
-// These run from then. Connections that never fall idle are refused from the first time on, and closed at the second.
+// These run from when a node begins to stop. Connections that never fall idle are refused from the first time on, and
+// closed at the second.
 constexpr Duration kDrainServing = 1s;
 constexpr Duration kDrainMax = kDrainServing + kWriteReplyMax + 500ms;
+// Until this one it answers no probe. So whoever asks for a node waits for the news, and is not sent here.
+constexpr Duration kDrainSilence = kDrainServing + 2 * kSweepPeriod;
+static_assert(kDrainSilence < Liveness::kDownAfter);
 // And the node ends at this one, unless a client is reading the replies to its writes, with no longer pause than that.
 constexpr Duration kDeliveryMax = 8s;
 constexpr Duration kReadingPauseMax = 20s;  // TCP shows a steady reader's progress in steps of 100 KB or more
@@ -186,9 +187,10 @@ void Clients::remove(Connection& connection) {
   std::unique_ptr<io::Socket> socket = connection.release_socket();
   const bool is_given_up = draining() && socket && socket->unsent() > 0;  // so the stop does not wait for it again
   const bool has_written = connection.has_ever_written() && !is_given_up;
+  const bool may_resend = connection.may_resend_when_moved();
   by_id_.erase(connection.session().id);
   connections_.erase(connection.session().id);
-  if (socket) farewells_.add(std::move(socket), has_written);
+  if (socket) farewells_.add(std::move(socket), {.has_written = has_written, .may_resend_when_moved = may_resend});
 }
 
 std::optional<Refusal> Clients::read_refusal() {
@@ -208,6 +210,8 @@ void Clients::submit(Connection& connection, const machine::Request& request, ui
 }
 
 uint64_t Clients::issue_ticket(Connection& connection, const Tickets::Holder& holder) {
+  sweeping_until_ = running_time() + kReplyMax + kWriterSpan;
+  sweep_often();
   ++connection.placement.tickets;
   return tickets_.add(holder);
 }
@@ -402,16 +406,11 @@ void Clients::sweep_often() {
   if (!std::exchange(sweeping_often_, true)) sweep_alarm_->after(kSweepPeriod);
 }
 
-uint64_t Clients::note_write() {
-  sweeping_until_ = sweeps_ + kPipelineSweeps;
-  sweep_often();
-  return sweeps_;
-}
-
 // One timer keeps every connection's deadlines, so that a request sets none.
 void Clients::sweep() {
   const Instant now = loop.now();
   const Duration period = sweeping_often_ ? now - coarse_now() : 0us;
+  running_time_ = running_time() + (sweeping_often_ ? std::min(period, kRunningStepMax) : kIdleSweepPeriod);
   coarse_now_ = now;
   if (sweeping_often_) lateness_.on_sweep(period);
   runs_late_ = lateness_.haste() > 0us;
@@ -428,35 +427,45 @@ void Clients::sweep() {
   each_followed([&](Connection& connection) { connection.sweep(now, period, serving); });
   on_progress();
   memory.sweep();
-  sweeps_ += 1;
-  sweeping_often_ = sweeps_ < sweeping_until_ || !followed().empty() || draining();
+  sweeping_often_ = running_time() < sweeping_until_ || !followed().empty() || draining();
   sweep_alarm_->after(sweeping_often_ ? kSweepPeriod : kIdleSweepPeriod);
-  if (!drained_ || !connections_.empty() || liveness.is_leaving()) return;
+  if (draining() && !liveness.has_left() && may_tell_clients_to_move()) liveness.leave();
+  if (!drained_ || !connections_.empty() || !liveness.has_left() || liveness.is_leaving()) return;
   farewells_.drop_all();
   const bool is_overdue =
-      now - winding_down_since_ >= kDeliveryMax && !farewells_.has_writer_that_read_within(kReadingPauseMax);
+      now - *draining_since_ >= kDeliveryMax && !farewells_.has_writer_that_read_within(kReadingPauseMax);
   if (farewells_.size() == 0 || is_overdue) std::exchange(drained_, nullptr)();
 }
 
 void Clients::drain(Task done) {
   threads.fetch_all();
-  liveness.leave();
+  liveness.keep_silent_for(kDrainSilence);
   listeners_.clear();
-  draining_since_ = winding_down_since_ = loop.now();
+  draining_since_ = loop.now();
   drained_ = std::move(done);
   for (auto& [id, connection] : connections_) wake(connection);
   sweep_alarm_->after(1ms);
 }
 
-bool Clients::awaits_pipelines() const { return draining() && coarse_now() - *draining_since_ < kPipelineWaitMax; }
+// At that news, libraries close their connections and send again whatever was unanswered. So it comes last: when no
+// write can run here any more, and the replies to those that ran have arrived. Meanwhile the node's other clients have
+// nowhere to go, so slow readers hold it up only for kDeliveryMax.
+bool Clients::may_tell_clients_to_move() {
+  if (coarse_now() - *draining_since_ >= kDeliveryMax) return true;
+  if (!connections_.empty() && !refusing_all_) return false;
+  bool is_done = !farewells_.has_undelivered_that_may_be_resent();
+  for (auto& [id, connection] : connections_) {
+    if (connection.has_write_under_way() || (connection.may_resend_when_moved() && !connection.has_delivered_replies()))
+      is_done = false;
+  }
+  return is_done;
+}
 
 void Clients::continue_draining() {
-  const auto is_awaited = [](const auto& entry) { return entry.second.is_amid_pipeline(); };
-  if (!refusing_all_ && std::ranges::any_of(connections_, is_awaited)) winding_down_since_ = coarse_now();
-  const Duration elapsed = coarse_now() - winding_down_since_;
+  const Duration elapsed = coarse_now() - *draining_since_;
   refusing_all_ = elapsed >= kDrainServing;
   for (auto& [id, connection] : connections_) {
-    elapsed < kDrainMax || connection.is_amid_pipeline() ? wake(connection) : connection.close();
+    elapsed < kDrainMax ? wake(connection) : connection.close();
   }
   for (auto next = connections_.begin(); elapsed >= kDeliveryMax && next != connections_.end();) {
     Connection& connection = next++->second;

@@ -101,19 +101,19 @@ class Clients final : public Home, private machine::Submitter, private machine::
   View hindrance() const override { return backend.hindrance(); }
   size_t spool_room() const override { return memory.spool().sure_room(); }
   void submit(Connection& connection, const machine::Request& request, uint64_t request_number) override;
-  uint64_t note_write() override;
   Tally& own(Tally& tally) override { return tally; }
 
   uint64_t issue_ticket(Connection& connection, const Tickets::Holder& holder);
   size_t requests_in_flight() const override { return tickets_.size(); }
   bool keeps_all_on_loop() { return pause.holds_any() || diagnostics.monitored() || draining() || read_refusal(); }
   bool draining() const { return draining_since_.has_value(); }
-  bool awaits_pipelines() const;                      // that are still arriving as it drains
   Instant served_at() const { return served_at_; }    // the last sweep that found no outage
   bool refuses_all() const { return refusing_all_; }  // since it has been draining for a while
   Instant coarse_now() const { return coarse_now_; }  // as of the last sweep: at most a second old
   bool runs_late() const { return runs_late_; }       // so input may have waited long in its socket. For any thread
-  uint64_t sweeps() const { return sweeps_; }
+  // For any thread. Each sweep adds the time since the last, up to a limit. So a clock that jumps ahead cannot hurry
+  // it, and nor can a pause of the process. For kWriterSpan after a write, that limit is kRunningStepMax.
+  Duration running_time() const { return running_time_; }
   uint64_t commands_per_second() const { return commands_per_second_; }
 
  private:
@@ -150,6 +150,7 @@ class Clients final : public Home, private machine::Submitter, private machine::
   void sweep_often() override;
   void sweep();
   void continue_draining();
+  bool may_tell_clients_to_move();
 
   io::Network& network_;
   std::vector<std::unique_ptr<io::Listener>> listeners_;
@@ -164,14 +165,13 @@ class Clients final : public Home, private machine::Submitter, private machine::
   Relaxed<bool> runs_late_;
   Relaxed<Instant> coarse_now_;
   bool sweeping_often_ = false;
-  Relaxed<uint64_t> sweeps_;
-  uint64_t sweeping_until_ = 0;
+  Relaxed<Duration> running_time_;
+  Duration sweeping_until_{0};  // by that
   Instant served_at_ = Instant::min();
   Instant rate_since_;
   uint64_t rate_commands_ = 0;
   uint64_t commands_per_second_ = 0;
   std::optional<Instant> draining_since_;
-  Instant winding_down_since_;  // the same, or when it last waited for a pipeline
   bool refusing_all_ = false;
   Task drained_;
 

@@ -16,23 +16,28 @@ class Farewells {
  public:
   explicit Farewells(io::Loop& loop) : loop_(loop), alarm_(loop.alarm([this] { sweep(); })) {}
 
-  void add(std::unique_ptr<io::Socket> socket, bool has_written);
+  struct Client {
+    bool has_written = false;
+    bool may_resend_when_moved = false;  // see Connection
+  };
+  void add(std::unique_ptr<io::Socket> socket, Client client);
   size_t size() const { return all_.size(); }
   bool drop_one();  // that has delivered everything, or is stuck
   void drop_all();  // that have delivered everything
   bool has_writer_that_read_within(Duration time) const;
+  bool has_undelivered_that_may_be_resent() const;
 
  private:
   struct Farewell final : io::Socket::Handler {
-    Farewell(Farewells& all, std::unique_ptr<io::Socket> ended, bool wrote, Instant now)
-        : owner(all), socket(std::move(ended)), has_written(wrote), since(now), moved_at(now) {}
+    Farewell(Farewells& all, std::unique_ptr<io::Socket> ended, Client whose, Instant now)
+        : owner(all), socket(std::move(ended)), client(whose), since(now), moved_at(now) {}
 
     void on_data(View /*bytes*/) override {}
     void on_closed(const Status& /*cause*/) override { owner.all_.erase(place); }
 
     Farewells& owner;
     std::unique_ptr<io::Socket> socket;
-    bool has_written;
+    Client client;
     Instant since;
     Instant moved_at;  // when `undelivered` last fell
     size_t undelivered = 0;

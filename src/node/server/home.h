@@ -43,7 +43,6 @@ class Home {
   virtual View hindrance() const = 0;
   virtual size_t spool_room() const = 0;  // that a write's reply can count on
   virtual void submit(Connection& connection, const machine::Request& request, uint64_t request_number) = 0;
-  virtual uint64_t note_write() = 0;  // returns the count of sweeps, and keeps them frequent for kPipelineSweeps more
 
   Duration haste{0};  // by which deadlines come sooner, since the loop would else notice them too late
 

@@ -49,9 +49,9 @@ constexpr Duration kHasteOfWaitingMax = 1200ms;
 constexpr Duration kHasteInFlightMax = 600ms;
 constexpr Duration kHasteStepMax = kWriteReplyMax - kWriteWaitMax - kSweepPeriod;
 static_assert(kWriteReplyMax + 2 * kSweepPeriod < 2s && kReplyMax + 2 * kSweepPeriod < 5s);
-// How long a client takes to send one pipeline, at most: the shortest default timeout among common ones. The first
-// sweep may come at once, and so may the one after a jump of the clock.
-constexpr uint64_t kPipelineSweeps = (2s / kSweepPeriod) + 2;
+// After the reply to a write, a client of the strict or cluster port is not led to send anything again for so long.
+constexpr Duration kWriterSpan = 10s;
+constexpr Duration kRunningStepMax = 4 * kSweepPeriod;  // see Clients::running_time
 
 constexpr Duration kForever = 24h * 365 * 100;  // longer timeouts are cut to this
 constexpr Duration kLoginMax = 30s;

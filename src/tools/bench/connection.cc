@@ -11,11 +11,17 @@ namespace {
 constexpr Duration kReconnectPause = 100ms;
 
 // A node runs no further write on a connection to which it has said one of these.
-bool invites_resend(View error) { return says_down(error) || error.starts_with("TRYAGAIN"); }
+bool invites_resend(View error) {
+  return error.starts_with("LOADING") || error.starts_with("CLUSTERDOWN") || error.starts_with("TRYAGAIN");
+}
 
 }  // namespace
 
-bool says_down(View error) { return error.starts_with("LOADING") || error.starts_with("CLUSTERDOWN"); }
+// A connection that has written gets NOTRUN for every cause, so only the reason tells.
+bool says_down(View error) {
+  return error.starts_with("LOADING") || error.starts_with("CLUSTERDOWN") ||
+         error.starts_with("NOTRUN this node is catching up") || error.starts_with("NOTRUN this node cannot reach");
+}
 
 bool says_refused(View error) {
   return invites_resend(error) || error.starts_with("NOTRUN") || error.starts_with("OOM");

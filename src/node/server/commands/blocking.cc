@@ -38,6 +38,7 @@ class BlockingJob final : public Job {
  public:
   explicit BlockingJob(Call& call)
       : connection_(call.connection),
+        follows_write_(connection_.follows_write()),
         waiter_(call.clients.waiters, connection_, kind_of(*call.command), group_of(call), call.once) {}
 
   bool blocks() const override { return !timeout_reply_.empty(); }
@@ -79,7 +80,6 @@ class BlockingJob final : public Job {
       const bool reused =
           answer->failed() && View(answer->reply).substr(1).starts_with(machine::OnceLedger::kReusedError);
       if (reused && !std::exchange(tried_both_, true)) {
-        connection_.note_try_without_effect();
         last_try_ = !last_try_;
         trying_ = true;
         continue;
@@ -179,7 +179,7 @@ class BlockingJob final : public Job {
   bool may_close() const {
     const Session& session = connection_.session();
     const bool keeps_watch = session.is_watching() && !is_routed(session.port) && !connection_.clients().draining();
-    return (blocks() || !connection_.follows_write()) && !keeps_watch;
+    return (blocks() || !follows_write_) && !keeps_watch;
   }
 
   Flow close() {
@@ -201,6 +201,7 @@ class BlockingJob final : public Job {
   }
 
   Connection& connection_;
+  const bool follows_write_;
   Waiters::Local waiter_;
   std::unique_ptr<io::Alarm> alarm_;
   Bytes timeout_reply_;  // empty until the first try has found nothing

@@ -61,6 +61,16 @@ class Report {
     fmt::format_to(std::back_inserter(text_), "{}:{}\r\n", name, value);
   }
 
+  void add_role() {
+    const std::optional<io::Address> master = master_of_replica(call_);
+    line("role", master ? "slave" : "master");
+    if (!master) return;
+    line("master_host", master->host);
+    line("master_port", master->port);
+    line("master_link_status", clients_.read_refusal() ? "down" : "up");
+    line("slave_repl_offset", clients_.backend.shown());
+  }
+
   void add_words(View section) {
     machine::Backend& backend = clients_.backend;
     const Port port = call_.session.port;
@@ -83,7 +93,8 @@ class Report {
       line("loading", clients_.read_refusal() == machine::Refusal::kLoading ? 1 : 0);
       text_ += "async_loading:0\r\nrdb_bgsave_in_progress:0\r\naof_enabled:1\r\naof_rewrite_in_progress:0\r\n";
     } else if (section == "replication") {
-      text_ += "role:master\r\nconnected_slaves:0\r\n";
+      add_role();
+      line("connected_slaves", 0);
       line("master_replid", hex_id(backend.cluster()));
       line("master_repl_offset", backend.shown());
     } else if (section == "cluster") {
@@ -174,6 +185,14 @@ void role(Call& call) {
     reply.array(1);
     return reply.bulk(MasterName::kPlain);
   }
+  if (const std::optional<io::Address> master = master_of_replica(call)) {
+    reply.array(5);
+    reply.bulk("slave");
+    reply.bulk(master->host);
+    reply.integer(master->port);
+    reply.bulk(call.clients.read_refusal() ? "connect" : "connected");
+    return reply.integer(static_cast<int64_t>(call.clients.backend.shown()));
+  }
   reply.array(3);
   reply.bulk("master");
   reply.integer(static_cast<int64_t>(call.clients.backend.shown()));
@@ -256,6 +275,11 @@ Bytes own_node_id(Clients& clients) {
   const feed::Member* own = clients.locator.own_member();
   if (own == nullptr) refuse("ERR this node has not joined the cluster yet");
   return Locator::id_of(*own);
+}
+
+std::optional<io::Address> master_of_replica(const Call& call) {
+  if (call.session.port != Port::kCluster) return std::nullopt;
+  return call.clients.locator.master_elsewhere(host_of(call.connection.socket()));
 }
 
 View mode_of(Port port) {

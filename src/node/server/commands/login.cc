@@ -61,7 +61,7 @@ void hello(Call& call) {
       .integer("proto", version)
       .integer("id", call.session.id)
       .text("mode", mode_of(call.session.port));
-  if (has_role) fields.text("role", "master");
+  if (has_role) fields.text("role", master_of_replica(call) ? "replica" : "master");
   fields.named("modules").array(0);
 }
 

@@ -19,7 +19,9 @@ Flow position_if_current(Call& call) {
 Flow await(Call& call) {
   const Position wanted = commands::to_count(call.args[2]);
   if (call.clients.backend.applied() < wanted) {
-    return call.connection.wait_in_time(Wait::kProgress, "this node has not applied that position yet");
+    return call.connection.is_overdue()
+               ? call.connection.refuse_with_tryagain("this node has not applied that position yet")
+               : call.connection.wait(Wait::kProgress);
   }
   call.reply().ok();
   return Flow::kDone;

@@ -60,6 +60,9 @@ void Pipeline::complete(InFlight& request, View reply, const machine::Outcome& o
   if (request.writes) {
     unanswered_.note_irrevocable(request);
     unanswered_.note_version(request, outcome.version);
+    (request.asked && outcome.blocked) || outcome.refused_as_full
+        ? refusals_.on_write_without_effect()
+        : refusals_.on_write_answered(inbox_.received(), clients_.running_time());
   }
   current_until_ = request.received;
   Bytes receivers;
@@ -90,7 +93,6 @@ void Pipeline::note_applied(const InFlight& request, const machine::Outcome& out
     counters.write_wait_us += waited.count();
     counters.slow_writes += waited > kSlowWrite ? 1 : 0;
   }
-  if (request.writes && request.asked && outcome.blocked) refusals_.on_write_without_effect();
   reply_room_.on_reply(outcome.reply_weight, clients_.coarse_now());
 }
 
@@ -105,7 +107,7 @@ void Pipeline::refuse_from(InFlight& request, Refusal cause, View text) {
   while (next != nullptr) {
     Started& refused = *std::exchange(next, unanswered_.after(*next));
     refused.is_in_doubt = false;
-    fail(refused, refusal_reply(cause, text, watched));
+    fail(refused, refusal_reply(cause, text, watched || is_writer()));
   }
 }
 
@@ -132,7 +134,8 @@ void Pipeline::give_up(Started& start, const Started* end) {
     Started& request = *std::exchange(next, unanswered_.after(*next));
     if (request.is_settled) continue;
     if (request.is_logged && static_cast<InFlight&>(request).writes) {
-      refusals_.cover(cause, inbox_.received());  // it cannot be placed before or after this write any more
+      refusals_.on_write_answered(inbox_.received(), clients_.running_time());
+      cover_received(cause);  // it cannot be placed before or after this write any more
       unanswered_.note_irrevocable(static_cast<InFlight&>(request));
       doubted_ = true;
       ++home_->counters.in_doubt;
@@ -142,7 +145,7 @@ void Pipeline::give_up(Started& start, const Started* end) {
       request.is_in_doubt = !request.is_logged;
       fail(request, error_reply(refusals_.marked(kReadInDoubt)));
     } else {
-      fail(request, refusal_reply(cause, {}));
+      fail(request, refusal_reply(cause, {}, is_writer()));
     }
   }
 }
@@ -193,7 +196,7 @@ void Pipeline::send_settled() {
 
 void Pipeline::go_on_after_replies() {
   send_settled();
-  if (wait_ == Wait::kReplies || wait_ == Wait::kInput || refusals_.covering(inbox_.offset())) wake();
+  if (wait_ == Wait::kReplies || wait_ == Wait::kInput || covering()) wake();
 }
 
 void Pipeline::follow_scripts(const commands::ScriptTrace& trace, const TrackedKeys* cached) {

@@ -39,7 +39,7 @@ Connection::Connection(Clients& clients, std::unique_ptr<io::Socket> socket)
 void Connection::on_data(View bytes) {
   if (phase_ != Phase::kOpen) return;
   receive(bytes, bytes.size() >= Budget::kLeastBytes / 4 && bytes.size() == appetite(), age_of_input());
-  if (waits_for() != Wait::kSlice && waits_for() != Wait::kQuickSlice) return advance();
+  if (waits_for() != Wait::kSlice && waits_for() != Wait::kQuickSlice) return go_on();
   keep_input();
   account();
 }
@@ -70,6 +70,11 @@ size_t Connection::appetite() const {
 }
 
 void Connection::advance() {
+  set_now(std::nullopt);
+  go_on();
+}
+
+void Connection::go_on() {
   WaitHook::unlink();
   if (home().is_loop() && placement.has_leftovers) clients().threads.writes.submit_leftovers(*this);
   end_wait(!paused_);
@@ -152,8 +157,10 @@ void Connection::run_requests() {
   // Throwing a refused request away costs less than keeping it for another turn.
   if (home().turn_is_over() && !is_skipping()) return void(wait(was_quick_ ? Wait::kQuickSlice : Wait::kSlice));
   const Instant started = now();
+  const bool had_due_read = has_due_read();
   const bool may_start = run_due_reads(cornered_);
-  for (unsigned count = 1; may_start && !inbox().rest().empty(); ++count) {
+  unsigned count = 1;
+  for (; may_start && !inbox().rest().empty(); ++count) {
     if (phase_ == Phase::kDead || (phase_ == Phase::kClosing && !has_answer() && !leaving_)) break;
     if (!may_produce() || !run_next() || inbox().rest().empty()) break;
     if (count == kSliceRequests || now() - started > kSlice) {
@@ -163,7 +170,9 @@ void Connection::run_requests() {
     if (count % kRequestsPerLeaseCheck == 0) recheck_lease();
   }
   if (!inbox().rest().empty()) look_ahead();
-  const Duration took = home().loop.now() - started;
+  // The clock that was read at the end of a lone request will do.
+  if (had_due_read || count > 1 || !inbox().rest().empty()) set_now(std::nullopt);
+  const Duration took = now() - started;
   was_quick_ = took <= kSlice;
   home().spend(took);
   placement.account.charge(took + kSocketCost);
@@ -278,7 +287,12 @@ bool Connection::finished() const {
   if (phase_ == Phase::kClosing) return !leaving_ || inbox().rest().empty() || waits_for() == Wait::kInput;
   if (hung_up_) return waits_for() == Wait::kInput && sweeps_to_await_reset_ == 0;
   if (session().in_multi() || session().is_watching()) return false;  // EXEC would go on unguarded
-  return inbox().rest().empty() && !is_amid_pipeline();
+  return inbox().rest().empty();
+}
+
+bool Connection::has_delivered_replies() {
+  if (!last_reply_sent_by_ && replies_.unsent() == 0) last_reply_sent_by_ = socket_->sent();
+  return last_reply_sent_by_ && socket_->sent() >= *last_reply_sent_by_ + socket_->undelivered();
 }
 
 void Connection::account() {
@@ -330,6 +344,7 @@ void Connection::sweep(Instant now, Duration period, bool serving) {
   if (sweeps_to_await_reset_ == 1) wake();
   if (sweeps_to_await_reset_ > 0) --sweeps_to_await_reset_;
   replies_.sample();
+  if (replies_.unsent() > 0) note_replies_unsent();
   if (socket_->sent() != sent_at_sweep_) sent_at_ = now;
   // The kernel takes more only once a good part of its buffer has left, which may be megabytes.
   if (clients().draining()) {

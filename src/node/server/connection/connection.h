@@ -54,6 +54,11 @@ class Connection final : public WaitHook,
   bool is_reading_after_write(Instant now, Duration time) const {
     return wrote() && replies_.unsent() > 0 && now - sent_at_ < time;
   }
+  // For a node that stops.
+  bool has_write_under_way() const { return in_flight() > 0 || has_answer(); }
+  // Its client goes where it is told, and would then send again the writes whose replies it has not got.
+  bool may_resend_when_moved() const { return is_routed(session().port) && wrote(); }
+  bool has_delivered_replies();  // those that it had made when this was first asked
   // Just before it is destroyed. Null if no reply can be on its way to a client that might still send.
   std::unique_ptr<io::Socket> release_socket();
   void evict();  // closes it, whatever it is owed
@@ -82,10 +87,12 @@ class Connection final : public WaitHook,
   void on_replies_lost() override;
   bool is_deaf() override { return paused_ && !may_read(); }
   bool has_unread_input() const override { return paused_ && socket_->unread() > 0; }
+  size_t bytes_in_socket() const override { return socket_->unread(); }
   bool is_jammed() const override;
   void account() override;
 
   Duration age_of_input() const;
+  void go_on();  // as `advance`, but the clock has just been read
   void run_requests();
   bool may_produce();
   void abandon_overdue_upload();
@@ -100,7 +107,8 @@ class Connection final : public WaitHook,
   BufferAccount account_;
   uint64_t sent_at_sweep_ = 0;
   size_t undelivered_at_sweep_ = 0;
-  Instant sent_at_;           // the last sweep on the loop at which more had been sent
+  std::optional<uint64_t> last_reply_sent_by_;  // see `has_delivered_replies`
+  Instant sent_at_;                             // the last sweep on the loop at which more had been sent
   uint8_t still_sweeps_ = 0;  // in a row, at which nothing more had been sent or something could not be
   uint8_t sweeps_to_await_reset_ = 0;
   Phase phase_ = Phase::kOpen;

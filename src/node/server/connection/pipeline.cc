@@ -18,7 +18,7 @@ constexpr uint32_t kConnectionNumbers = 2'000'000;  // short in the log. Two tha
 constexpr Duration kGivenUpAfter = 3s;
 constexpr Duration kForgottenAfter = 12s;
 constexpr size_t kRecountedChannelBytesMax = 256;
-constexpr View kBarred = "an earlier command on this connection was refused; send this one again";
+constexpr View kBarred = "an earlier command on this connection got TRYAGAIN; send this one on a new connection";
 constexpr View kBarredWhileWatching =
     "an earlier command on this connection was refused; end the transaction by EXEC or UNWATCH, and begin it again";
 
@@ -31,7 +31,7 @@ Bytes Pipeline::error_reply(View text) {
 }
 
 Flow Pipeline::execute(const machine::Request& request, const Intent& intent) {
-  if (const auto cause = refusals_.covering(inbox_.offset())) return refuse(*cause);
+  if (const auto cause = covering()) return refuse(*cause);
   if (intent.writes || intent.logged) {
     if (const std::optional<Flow> flow = hold_back(intent)) return *flow;
     return submit(request, intent);
@@ -62,7 +62,7 @@ std::optional<Answer> Pipeline::ask(const machine::Request& request, const Inten
 }
 
 std::optional<Refusal> Pipeline::read_refusal() {
-  if (const auto cause = refusals_.covering(inbox_.offset())) return cause;
+  if (const auto cause = covering()) return cause;
   if (blocked() && is_deaf()) return Refusal::kTryAgain;
   if (serving_) return std::nullopt;
   const std::optional<Refusal> cause = home_->read_refusal();
@@ -72,11 +72,7 @@ std::optional<Refusal> Pipeline::read_refusal() {
 
 bool Pipeline::can_be_held() {
   if (hung_up() || clients_.draining()) refuse_received();
-  return !refusals_.covering(inbox_.offset());
-}
-
-bool Pipeline::is_amid_pipeline() const {
-  return clients_.awaits_pipelines() && refusals_.is_amid_pipeline(!inbox_.rest().empty(), home_->loop.now());
+  return !covering();
 }
 
 // One barrier serves all that had arrived when it was asked for.
@@ -93,8 +89,6 @@ std::optional<Flow> Pipeline::hold_back(const Intent& intent) {
   if (unanswered_.in_log().size() >= kInFlightPerConnectionMax) return wait(Wait::kReplies);
   // Those reads could otherwise no longer be refused, and the refusal behind them would wait for this write too.
   if (!unanswered_.empty() && unanswered_.first().place <= refused_behind_read_) return wait(Wait::kReplies);
-  // A client thread hears of an outage late. Had it passed the write on, that would be refused without listening.
-  if (unanswered_.empty() && !home_->is_loop() && read_refusal() && !require_loop()) return Flow::kLater;
   const std::optional<Refusal> cause = home_->write_refusal();
   if (cause && *cause != Refusal::kTryAgain) return refuse(*cause);
   if (intent.writes && refusals_.bars_writes()) return refuse_barred();
@@ -177,7 +171,7 @@ Flow Pipeline::submit(const machine::Request& request, const Intent& intent) {
   logged->brief = Brief(request, clients_.diagnostics.notes_fast_commands());
   const bool follows_reads = !unanswered_.empty() && !unanswered_.last().is_logged;
   InFlight& submitted = unanswered_.add(std::move(logged));
-  if (intent.writes) refusals_.on_write_logged(home_->note_write());
+  if (intent.writes) refusals_.on_write_logged();
   wrote_ = wrote_ || intent.writes;
   machine::Request own = request;
   own.reply_room = promise_room(submitted, 0).value_or(Budget::kLeastBytes);
@@ -192,7 +186,8 @@ Flow Pipeline::submit(const machine::Request& request, const Intent& intent) {
 Flow Pipeline::refuse_barred() {
   // Its library would connect again in silence, and go on to EXEC where nothing is watched.
   if (session_.is_watching()) return refuse(Refusal::kTryAgain, kBarredWhileWatching);
-  if (!refusals_.may_close(clients_.sweeps())) return refuse(Refusal::kTryAgain, kBarred);
+  // Only LOCKSTEP AWAIT bars a connection that has written. It has to be closed some time, on the plain port too.
+  if (refusals_.has_written_lately(clients_.running_time())) return refuse(Refusal::kTryAgain, kBarred);
   close();
   return Flow::kLater;
 }
@@ -216,7 +211,7 @@ Duration Pipeline::waited() { return home_->loop.now() - clock_start(); }
 bool Pipeline::has_waited(Duration length) { return now() - clock_start() + home_->haste >= length; }
 
 Flow Pipeline::wait_in_time(Wait reason, View refusal_text) {
-  return !first_.first_try && is_late() ? refuse(Refusal::kTryAgain, refusal_text) : wait(reason);
+  return is_overdue() ? refuse(Refusal::kTryAgain, refusal_text) : wait(reason);
 }
 
 bool Pipeline::is_late() {
@@ -243,26 +238,26 @@ bool Pipeline::can_move() {
   return refusals_.bars_writes() && (is_watch || refused_for >= kGivenUpAfter);
 }
 
+bool Pipeline::is_writer() const { return refusals_.has_written(session_.port, clients_.running_time()); }
+
 Flow Pipeline::refuse(Refusal cause, View text) {
   if (cause != Refusal::kTryAgain && !require_loop()) return Flow::kLater;  // only the loop knows the node's state
-  const bool is_in_outage = cause != Refusal::kTryAgain && !clients_.draining() && clients_.write_refusal();
-  if (is_in_outage && first_.bytes > 0 && unanswered_.empty() && !session_.is_watching() && waited() < kWriteWaitMax &&
-      refusals_.listens(is_routed(session_.port), home_->loop.now())) {
-    home_->note_write();  // which keeps up the sweeps that time its close
-    return wait(Wait::kProgress);
-  }
-  if (first_.bytes > 0 && inbox_.received() > end_of_first() && has_waited(kWriteWaitMax))
-    refusals_.on_timeout_ahead_of_input(is_routed(session_.port), home_->loop.now());
-  if (cause != Refusal::kTryAgain && can_move() && is_routed(session_.port) && !refusals_.covering(inbox_.offset()) &&
-      refusals_.may_close(clients_.sweeps()) && unanswered_.empty() &&
-      clients_.backend.state() != feed::NodeState::kServing) {
+  const bool has_written = is_writer();
+  if (cause != Refusal::kTryAgain && can_move() && is_routed(session_.port) && !has_written && !covering() &&
+      unanswered_.empty() && clients_.backend.state() != feed::NodeState::kServing) {
     close();
     return Flow::kLater;
   }
+  return refuse_first(cause, text, has_written);
+}
+
+Flow Pipeline::refuse_with_tryagain(View text) { return refuse_first(Refusal::kTryAgain, text, false); }
+
+Flow Pipeline::refuse_first(Refusal cause, View text, bool forbids_resend) {
   wrote_ = owes_write();
   first_.set_back = true;
   if (!unanswered_.empty() && !unanswered_.last().is_logged) refused_behind_read_ = unanswered_.last().place;
-  Bytes refusal = refusal_reply(cause, text);
+  Bytes refusal = refusal_reply(cause, text, forbids_resend);
   home_->count_error(View(refusal).substr(1), nullptr);
   if (first_.asking) {
     keep_answer(std::move(refusal), {});
@@ -275,13 +270,20 @@ Flow Pipeline::refuse(Refusal cause, View text) {
 
 // Under a watch no resend is invited. A library might send EXEC again on another connection, where nothing is watched.
 // And this one would be barred from writing, yet could not be closed, although many programs forget UNWATCH.
-Bytes Pipeline::refusal_reply(Refusal cause, View text, bool watched) {
+Bytes Pipeline::refusal_reply(Refusal cause, View text, bool forbids_resend) {
   using Resend = Refusals::Resend;
-  const Resend resend = watched || session_.is_watching() ? Resend::kNothing : Resend::kAnything;
+  const Resend resend = forbids_resend || session_.is_watching() ? Resend::kNothing : Resend::kAnything;
   ++home_->counters.refused;
   if (text.empty() && cause == Refusal::kTryAgain) text = home_->hindrance();
-  return error_reply(
-      refusals_.marked(refusals_.refuse(cause, text, resend, inbox_.offset(), inbox_.received(), home_->loop.now())));
+  cover_received(cause);
+  return error_reply(refusals_.refuse(cause, text, resend));
+}
+
+// With what waits in its socket. A refusal that only follows from an earlier one leaves that out, or a client that
+// keeps its socket full would be refused for ever.
+void Pipeline::cover_received(Refusal cause) {
+  const bool is_new = !covering() && refusals_.covered_until() < inbox_.received();
+  refusals_.cover(cause, std::max(refusals_.covered_until(), inbox_.received() + (is_new ? bytes_in_socket() : 0)));
 }
 
 }  // namespace lockstep::server

@@ -85,23 +85,24 @@ class Pipeline {
   Flow refuse_barred();  // one that bars writes: closes it, or refuses if it is too soon for that
   bool bars_watch() { return bars_writes() && !read_refusal(); }  // its transaction could not run here
   void keep_order(bool is_ordered) { refusals_.keep_order(is_ordered); }
-  bool follows_write() const { return refusals_.follows_write(); }
+  bool follows_write() const { return refusals_.follows_write(inbox_.offset()); }
+  bool is_writer() const;  // a connection that has written, in the sense of refusals.h
   bool has_ever_written() const { return refusals_.has_ever_written(); }
-  void note_try_without_effect() { refusals_.on_write_without_effect(); }
   bool has_job() const { return first_.job != nullptr; }
   std::optional<machine::Refusal> read_refusal();  // why a read would be refused now
   Flow refuse(machine::Refusal cause, View text = {});
-  bool strict_barrier_passed();  // asks for one if need be
+  Flow refuse_with_tryagain(View text);  // even if it has written
+  bool strict_barrier_passed();          // asks for one if need be
   Flow wait(Wait reason);
   bool require_loop(Wait reason = Wait::kLoop);       // returns whether it is there. If not, it waits to get there
   Flow wait_in_time(Wait reason, View refusal_text);  // refuses instead, once its deadline has come
+  bool is_overdue() { return !first_.first_try && is_late(); }
   Duration waited();
   void restart_clock() { clock_.restart(now()); }  // after a wait that the client asked for
   bool awaits_reader() const { return wait_ == Wait::kDrain; }
   bool is_stranger() const { return !was_let_in_ && !session_.logged_in; }  // so it can be owed no write's reply
   bool write_may_follow() { return preview_.write_may_follow(); }
   bool can_be_held();                        // by CLIENT PAUSE. If not, it is to go on, and is refused
-  bool is_amid_pipeline() const;             // for which a node that stops still waits
   bool doubted() const { return doubted_; }  // a write has ended as INDOUBT
   void end_doubt() { doubted_ = false; }
   template <typename T, typename... A>
@@ -178,7 +179,7 @@ class Pipeline {
   bool window_takes(size_t bytes) const;  // more of what is held behind requests in the log
   bool run_next();                        // returns whether the one behind it may follow
   void recheck_lease() { serving_ = false; }
-  void refuse_received() { refusals_.cover(machine::Refusal::kTryAgain, inbox_.received()); }
+  void refuse_received() { cover_received(machine::Refusal::kTryAgain); }
   void drop_first() { first_.clear(); }
 
   void excuse(Duration length) { clock_.excuse(length, now()); }
@@ -196,13 +197,15 @@ class Pipeline {
   bool wrote() const { return wrote_; }
   bool owes_write();
   void note_if_settled();
+  void note_replies_unsent();
 
  private:
   // What it has to know of its client.
   virtual bool is_deaf() = 0;                 // the node cannot read on, so it would not learn that its client has gone
   virtual bool has_unread_input() const = 0;  // which the node has left in the socket
-  virtual bool is_jammed() const = 0;         // each side waits for the other to read
-  virtual void account() = 0;                 // for the memory that it holds
+  virtual size_t bytes_in_socket() const = 0;
+  virtual bool is_jammed() const = 0;  // each side waits for the other to read
+  virtual void account() = 0;          // for the memory that it holds
 
   // requests.cc
   Instant read_clock();
@@ -258,7 +261,12 @@ class Pipeline {
   std::optional<uint64_t> promise_room(InFlight& request, size_t needed);
   Flow submit(const machine::Request& request, const Intent& intent);
   void submit_tracked(machine::Request request, InFlight& submitted);
-  Bytes refusal_reply(machine::Refusal cause, View text, bool watched = false);
+  std::optional<machine::Refusal> covering() const {  // the first request, which is then refused with an earlier one
+    return refusals_.covering(inbox_.offset() + std::max<uint32_t>(first_.bytes, 1));
+  }
+  void cover_received(machine::Refusal cause);
+  Flow refuse_first(machine::Refusal cause, View text, bool forbids_resend);
+  Bytes refusal_reply(machine::Refusal cause, View text, bool forbids_resend);
   static Bytes error_reply(View text);
 
   // answers.cc

@@ -200,7 +200,7 @@ TEST_F(Pipelines, ReadsThatMeetADeadlineAskTheLogForTheTimeOnceAndThenRunHere) {
   EXPECT_EQ(codes("GET a; GET b; SET a 1"), "nil nil OK");
   EXPECT_EQ(node_.submitted, 2);
   front_.stall_log();
-  EXPECT_EQ(codes("GET a; SET a 2", 1990ms), "TRYAGAIN TRYAGAIN");
+  EXPECT_EQ(codes("GET a; SET a 2", 1990ms), "NOTRUN NOTRUN");
 }
 
 TEST_F(Pipelines, AReadThatHasWaitedDoesNotTakeAWriteIntoASilentLog) {
@@ -543,7 +543,7 @@ TEST_F(Pipelines, ARefusalBehindAWriteHasAPrefixThatNobodyResends) {
   front_.world.run_for(10ms);
   front_.stall_log(false);
   EXPECT_EQ(codes(2), "1 NOTRUN");
-  EXPECT_EQ(codes("INCR n; GET n"), "CLUSTERDOWN CLUSTERDOWN");
+  EXPECT_EQ(codes("INCR n; GET n"), "NOTRUN NOTRUN");
 }
 
 TEST_F(Pipelines, OverloadDelaysWritesBeforeItRefusesThemAndAllBehindThem) {
@@ -552,8 +552,9 @@ TEST_F(Pipelines, OverloadDelaysWritesBeforeItRefusesThemAndAllBehindThem) {
   node_.overloaded = false;
   EXPECT_EQ(codes(1), "1");
   node_.overloaded = true;
-  EXPECT_EQ(codes("INCR n; GET n; MULTI; INCR n; EXEC", 1990ms), "TRYAGAIN TRYAGAIN OK QUEUED TRYAGAIN");
+  EXPECT_EQ(codes("INCR n; GET n; MULTI; INCR n; EXEC", 1990ms), "NOTRUN NOTRUN OK QUEUED NOTRUN");
   EXPECT_EQ(codes("GET n"), R"("1")");
+  EXPECT_THAT(front_.connect()("INCR n; GET n"), MatchesRegex("-TRYAGAIN.*; -TRYAGAIN.*"));
 }
 
 TEST_F(Pipelines, AFullClusterAnswersAsRedisDoesAndRunsWhatIsBehind) {
@@ -593,16 +594,14 @@ TEST_F(Pipelines, NoWriteRunsBehindAReplyThatInvitesAResendHoweverLateItComes) {
   EXPECT_EQ(codes("INCR n"), "1");
 }
 
+// Only LOCKSTEP AWAIT gives such a connection a reply that invites a resend.
 TEST_F(Pipelines, AConnectionIsNotClosedWhileAWriteThatRanMayBelongToThePipeline) {
   EXPECT_EQ(codes("INCR n"), "1");
-  node_.condition = NodeState::kCatchingUp;
-  EXPECT_EQ(codes("INCR n"), "LOADING");
-  node_.condition = NodeState::kServing;
-  EXPECT_EQ(codes("INCR n"), "TRYAGAIN");
+  EXPECT_EQ(codes("LOCKSTEP AWAIT 99; INCR n"), "TRYAGAIN NOTRUN");  // after 1.5 s
   front_.host.loop().step_clocks(1h);
-  front_.world.run_for(1980ms);
-  EXPECT_EQ(codes("INCR n"), "TRYAGAIN") << "a jump of the clock is no time for the client";
-  front_.world.run_for(200ms);
+  front_.world.run_for(8400ms);
+  EXPECT_EQ(codes("INCR n"), "NOTRUN") << "a jump of the clock is no time for the client";
+  front_.world.run_for(600ms);
   EXPECT_EQ(codes("INCR n"), "");
   EXPECT_TRUE(client_.closed);
   EXPECT_EQ(front_.connect()("GET n"), R"("1")");
@@ -625,7 +624,7 @@ TEST_F(Pipelines, AwaitEndsWithThePositionOrInTime) {
   front_.connect()("SET a 1");
   EXPECT_EQ(codes(2), R"(OK "1")");
   EXPECT_EQ(codes("SET a 2; LOCKSTEP POSITION; LOCKSTEP DIGEST AT 7"), R"(OK 3 [7, "00"])");
-  EXPECT_EQ(codes("LOCKSTEP AWAIT 99; GET a", 4990ms), "TRYAGAIN TRYAGAIN");
+  EXPECT_EQ(codes("LOCKSTEP AWAIT 99; GET a", 4990ms), "TRYAGAIN NOTRUN");
 }
 
 TEST_F(Pipelines, OnceWrapsCommandsAndTransactions) {
@@ -708,7 +707,9 @@ TEST_F(Pipelines, NoRefusalTakesAwayAWatchOrStopsItsConnectionsWrites) {
   EXPECT_EQ(codes("INCR n"), "1");
   EXPECT_EQ(codes("MULTI; SET k 0; EXEC"), "OK QUEUED nil");
   node_.condition = NodeState::kCutOff;
-  EXPECT_EQ(codes("GET k"), "CLUSTERDOWN");
+  EXPECT_EQ(codes("GET k"), "NOTRUN");
+  node_.condition = NodeState::kServing;
+  EXPECT_EQ(codes("INCR n"), "2");
 }
 
 TEST_F(Pipelines, NoRefusalInvitesAResendOfAWatchedTransaction) {

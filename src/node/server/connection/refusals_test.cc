@@ -11,6 +11,9 @@ namespace lockstep::server {
 namespace {
 
 using feed::NodeState;
+using ::testing::AllOf;
+using ::testing::Each;
+using ::testing::IsEmpty;
 using ::testing::StartsWith;
 
 const Bytes kIncrement = "*2\r\n$4\r\nINCR\r\n$1\r\nn\r\n";
@@ -47,40 +50,114 @@ TEST_F(LostLog, DoesNotCloseASlowPipelineWhosePacketsAllEndWithACommand) {
   EXPECT_EQ(client_.replies.back(), ":800\r\n");
 }
 
-TEST_F(LostLog, MovesAClientThatSendsOnePipelineAfterAnother) {
-  send_for(100ms, {increments(40)});
+// In one packet, in a packet for each command, and cut inside its commands.
+TEST_F(LostLog, MovesAWriterTenSecondsAfterItsLastWriteHoweverItsBytesAreCutOrPaced) {
+  const std::vector<std::vector<Bytes>> cuts{
+      {increments(40)}, {kIncrement}, {kIncrement.substr(0, 5), kIncrement.substr(5, 5), kIncrement.substr(10)}};
+  for (const Port port : {Port::kStrict, Port::kCluster, Port::kPlain}) {
+    for (const std::vector<Bytes>& packets : cuts) {
+      for (const Duration gap : {10ms, 150ms, 400ms, 1100ms}) {
+        SCOPED_TRACE(fmt::format("port {}, {} bytes, {} ms", static_cast<int>(port), packets[0].size(), gap / 1ms));
+        set_cut_off(false);
+        testing::Front::Client& client = front_.connect(0, port);
+        ASSERT_THAT(client("INCR n"), Not(StartsWith("-")));
+        const Duration replied = front_.world.now();
+        set_cut_off(true);
+        size_t sent = 0;
+        const auto send_until = [&](Duration time) {
+          for (; front_.world.now() - replied < time && !client.closed; front_.world.run_for(gap))
+            client.send_raw(packets[sent++ % packets.size()]);
+        };
+        send_until(10s);
+        EXPECT_FALSE(client.closed);
+        EXPECT_THAT(client.replies, AllOf(Not(IsEmpty()), Each(StartsWith("-NOTRUN"))));
+        send_until(11s + 6 * gap);
+        EXPECT_EQ(client.closed, port != Port::kPlain);
+        EXPECT_THAT(client.replies.back(), StartsWith(port == Port::kPlain ? "-NOTRUN" : "-CLUSTERDOWN"));
+      }
+    }
+  }
+}
+
+TEST_F(LostLog, KeepsAWriterOnThePlainPortForGoodAndRunsItsWritesAgain) {
+  testing::Front::Client& client = front_.connect(0, Port::kPlain);
+  EXPECT_EQ(client("PUBLISH news 1"), "0");
+  front_.world.run_for(1h);
+  for (const NodeState state : {NodeState::kCutOff, NodeState::kCatchingUp}) {
+    front_.node().condition = state;
+    for (const View command : {"GET n", "PING", "INCR n"}) EXPECT_THAT(client(command), StartsWith("-NOTRUN"));
+  }
+  set_cut_off(false);
+  EXPECT_EQ(client("INCR n"), "1");
+}
+
+TEST_F(LostLog, CountsTheTenSecondsFromTheReplyToAWriteInDoubt) {
+  front_.stall_log();
+  EXPECT_EQ(client_.receive(client_.send("INCR n"), 1s), "");
   set_cut_off(true);
-  send_for(9s, {increments(40)});
+  EXPECT_THAT(client_.receive(), StartsWith("-INDOUBT"));
+  send_for(10s, {kIncrement});
+  EXPECT_THAT(client_.replies, Each(StartsWith("-NOTRUN")));
+  send_for(1s, {kIncrement});
   EXPECT_TRUE(client_.closed);
 }
 
-TEST_F(LostLog, MovesAClientWhoseCommandsEachComeInPieces) {
-  const std::vector<Bytes> pieces_and_pause{kIncrement.substr(0, 10), kIncrement.substr(10), "", "", ""};
-  front_.stall_log();
-  send_for(500ms, pieces_and_pause);
+TEST_F(LostLog, CountsThemFromWhenThatReplyHasLeft) {
+  front_.data({"SET", "save", Bytes(kMiB, 'x')});
+  client_.stop_reading();
+  client_.send("GETDEL save");
+  front_.world.run_for(9s);
+  client_.stop_reading(false);
+  EXPECT_GT(client_.receive().size(), kMiB);
   set_cut_off(true);
-  send_for(11s, pieces_and_pause);  // 8 s from its first refusal, which follows those in doubt
-  EXPECT_TRUE(client_.closed);
+  send_for(9s, {kIncrement});
+  EXPECT_THAT(client_.replies, Each(StartsWith("-NOTRUN")));
 }
 
-TEST_F(LostLog, DoesNotCloseAPipelineWhoseCommandsComeInPiecesWithoutAPause) {
-  std::vector<Bytes> pieces;
-  for (size_t start = 0; start < kIncrement.size(); start += 3) pieces.push_back(kIncrement.substr(start, 3));
-  front_.stall_log();
-  send_for(500ms, pieces);
+TEST_F(LostLog, TakesAJumpOfTheClockForNoPartOfThem) {
+  EXPECT_EQ(client_("INCR n"), "1");
+  front_.host.loop().step_clocks(1h);
   set_cut_off(true);
-  send_for(12s, pieces);
-  EXPECT_FALSE(client_.closed);
-  EXPECT_THAT(client_.replies.back(), StartsWith("-NOTRUN"));
+  send_for(10s, {kIncrement});
+  EXPECT_THAT(client_.replies, Each(StartsWith("-NOTRUN")));
 }
 
-TEST_F(LostLog, DoesNotCloseAPipelineThatKeepsItsLinkBusyHoweverLongTheOutage) {
-  const std::vector<Bytes> pieces{kIncrement.substr(0, 5), kIncrement.substr(5, 5), kIncrement.substr(10)};
+TEST_F(LostLog, InvitesAResendByAClientWhoseWritesHaveHadNoEffect) {
+  front_.data.full = true;
+  EXPECT_THAT(client_("SET n 1"), StartsWith("-OOM"));
+  front_.data.full = false;
+  EXPECT_EQ(client_("BLPOP jobs 0.01"), "nil");
+  front_.world.run_for(1s);
   front_.stall_log();
-  send_for(500ms, pieces);
+  client_.send("INCR n");
+  front_.world.run_for(10ms);
+  front_.node().answer(0, {}, {.bounced = true});
+  EXPECT_THAT(client_.receive(), StartsWith("-TRYAGAIN"));
+}
+
+// It stops reading far behind a write that waits.
+TEST_F(LostLog, RefusesWhatWaitsInItsSocketBehindARefusal) {
+  EXPECT_EQ(client_("INCR n"), "1");
+  front_.stall_log();
+  client_.send_raw(increments(8000));
+  front_.world.run_for(10ms);
+  ASSERT_EQ(client_.unsent(), 0);
+  front_.node().answer(0, {}, {.bounced = true});
+  ASSERT_TRUE(front_.world.run_until([&] { return client_.replies.size() == 8000; }, 100ms));
+  EXPECT_THAT(client_.replies, Each(StartsWith("-NOTRUN")));
+}
+
+TEST_F(LostLog, ClosesAWorkerThatHasWrittenUnlessItsPopCameBehindAWriteInFlight) {
+  testing::Front::Client& worker = front_.connect(0, Port::kPlain);
+  EXPECT_EQ(worker("INCR n"), "1");
+  front_.stall_log();
+  client_.send("INCR n; BLPOP jobs 0");
+  front_.world.run_for(10ms);
   set_cut_off(true);
-  send_for(12s, pieces);
-  EXPECT_FALSE(client_.closed);
+  front_.stall_log(false);
+  EXPECT_THAT(client_.receive(2), StartsWith("2; -NOTRUN"));
+  EXPECT_EQ(worker("BLPOP jobs 0"), "");
+  EXPECT_TRUE(worker.closed && !client_.closed);
 }
 
 TEST_F(LostLog, InvitesNoResendOfAPipelineOfLongCommandsThatEachComeWhole) {
@@ -148,33 +225,7 @@ TEST_F(LostLog, DoesNotCloseAPipelineWhoseShortCommandsAreFarApart) {
     }
     is_cut |= client.closed;
   }
-  EXPECT_KNOWN_FAULT(is_cut, "they are taken for separate requests");
-}
-
-TEST_F(LostLog, InvitesAResendByAClientThatAwaitsItsReplies) {
-  EXPECT_EQ(client_("INCR n"), "1");
-  set_cut_off(true);
-  EXPECT_THAT(client_.receive(client_.send("INCR n"), 500ms), StartsWith("-CLUSTERDOWN"));
-}
-
-TEST_F(LostLog, InvitesAResendByAClientThatWritesOnATimer) {
-  for (int tick = 0; tick < 3; ++tick, front_.world.run_for(500ms)) {
-    set_cut_off(tick == 2);
-    client_.send("INCR n");
-  }
-  ASSERT_EQ(client_.replies.size(), 3);
-  EXPECT_THAT(client_.replies.back(), StartsWith("-CLUSTERDOWN"));
-}
-
-TEST_F(LostLog, MovesAClientThatNeverAwaitsItsReplies) {
-  for (const Duration gap : {10ms, 150ms, 400ms}) {
-    testing::Front::Client& client = front_.connect(0, Port::kStrict);
-    set_cut_off(false);
-    client("INCR n");
-    set_cut_off(true);
-    for (Duration time{0}; time < 6s && !client.closed; time += gap, front_.world.run_for(gap)) client.send("INCR n");
-    EXPECT_TRUE(client.closed) << gap.count();
-  }
+  EXPECT_FALSE(is_cut);
 }
 
 TEST_F(LostLog, ClosesAWatchingClientAtABlockingPopWhereItsWatchIsLeftBehind) {
@@ -265,25 +316,6 @@ class Stop : public LostLog {
   bool has_stopped_ = false;
 };
 
-TEST_F(Stop, DoesNotCloseASlowPipelineBetweenItsPackets) {
-  send_for(100ms, slow_link());
-  stop();
-  send_for(5s, slow_link());
-  EXPECT_FALSE(client_.closed);
-  EXPECT_TRUE(front_.world.run_until([&] { return has_stopped_; }, 500ms));
-  EXPECT_EQ(client_.replies.size(), 25'000);
-  EXPECT_EQ(std::ranges::count_if(client_.replies, [](View reply) { return reply.starts_with('-'); }), 0);
-}
-
-TEST_F(Stop, NorAtAHiccupInTheMiddleOfACommand) {
-  send_for(100ms, slow_link());
-  stop();
-  send_for(4s, slow_link());
-  client_.send_raw(slow_link().front());
-  front_.world.run_for(200ms);
-  EXPECT_FALSE(client_.closed);
-}
-
 TEST_F(Stop, RefusesNothingOfAClientThatSharesItsConnection) {
   testing::Front::Client& saver = front_.connect(0, Port::kStrict);
   for (int count = 0; count < 20; ++count, front_.world.run_for(20ms)) {
@@ -296,9 +328,7 @@ TEST_F(Stop, RefusesNothingOfAClientThatSharesItsConnection) {
 
 TEST_F(Stop, NorIfItsLinkCutsEachOfItsPipelinesInTwo) { EXPECT_TRUE(stops_soon_beside_cut_pipelines(18ms)); }
 
-TEST_F(Stop, KnownFaultItTakesLongIfThoseKeepTheLinkAlmostFull) {
-  EXPECT_KNOWN_FAULT(!stops_soon_beside_cut_pipelines(2ms), "they look like one slow pipeline");
-}
+TEST_F(Stop, NorIfThoseKeepTheLinkAlmostFull) { EXPECT_TRUE(stops_soon_beside_cut_pipelines(2ms)); }
 
 TEST_F(Stop, RefusesNothingOfAClientThatKeepsItsLinkAlmostFull) {
   const Bytes pipeline = increments(40);
@@ -327,7 +357,7 @@ TEST_F(Stop, RefusesNothingOfAClientThatSendsOnePipelineAfterAnother) {
 TEST_F(Stop, EndsBesideAPipelineThatDoesNot) {
   send_for(100ms, slow_link());
   stop();
-  send_for(9s, slow_link());
+  send_for(1s, slow_link());
   EXPECT_TRUE(client_.closed && has_stopped_);
 }
 
@@ -336,68 +366,17 @@ TEST_F(Stop, AlsoIfNoneOfItsPacketsEndsWithACommand) {
   client_.send_raw(kIncrement.substr(0, 10));
   send_for(100ms, packets);
   stop();
-  send_for(12s, packets);
+  send_for(4s, packets);
   EXPECT_TRUE(client_.closed && has_stopped_);
   const auto answered = std::ranges::count_if(client_.replies, [](View reply) { return reply.starts_with(':'); });
   EXPECT_EQ(front_.data({"GET", "n"}), fmt::format("\"{}\"", answered));
-}
-
-TEST_F(Stop, DoesNotCloseAPipelineWhosePacketsAllEndWithACommand) {
-  send_for(100ms, {increments(40)});
-  stop();
-  send_for(100ms, {increments(40)});
-  EXPECT_KNOWN_FAULT(client_.closed, "a node that stops takes these for separate requests");
-}
-
-TEST_F(Stop, KnownFaultItClosesASlowPipelineThatPausesBetweenTwoCommands) {
-  send_for(100ms, slow_link());
-  stop();
-  send_for(1s, slow_link());
-  ASSERT_FALSE(client_.closed);
-  front_.world.run_for(60ms);
-  EXPECT_KNOWN_FAULT(client_.closed, "that looks like its end");
-}
-
-TEST_F(Stop, KnownFaultOrThatPausesForLongInTheMiddleOfOne) {
-  const std::vector<Bytes> packets = slow_link();
-  const auto outlasts = [&](Duration pause) {
-    send_for(1ms, {packets.begin(), packets.end() - 1});
-    front_.world.run_for(pause);
-    send_for(1ms, {packets.back()});
-    return !client_.closed;
-  };
-  send_for(100ms, packets);
-  stop();
-  ASSERT_TRUE(outlasts(200ms));
-  EXPECT_KNOWN_FAULT(!outlasts(300ms), "its link no longer looks slow");
-}
-
-TEST_F(Stop, KnownFaultOrThatLastsForEightSeconds) {
-  send_for(100ms, slow_link());
-  stop();
-  send_for(7s, slow_link());
-  ASSERT_FALSE(client_.closed);
-  send_for(2s, slow_link());
-  EXPECT_KNOWN_FAULT(client_.closed, "a stop has to end");
-}
-
-TEST_F(Stop, KnownFaultOrOneOnAFastLink) {
-  const Bytes pipeline = increments(1000);
-  for (size_t start = 0; start < pipeline.size() && !client_.closed; start += 50) {
-    if (start == 1000) stop();
-    client_.send_raw(View(pipeline).substr(start, 50));
-    front_.world.run_for(300us);
-  }
-  ASSERT_FALSE(client_.replies.empty());
-  EXPECT_KNOWN_FAULT(client_.closed && client_.replies.size() < 1000,
-                     "only packets that are a millisecond apart are evidence of a pipeline");
 }
 
 TEST_F(LostLog, DoesNotCloseAPipelineWithAPacketForEachCommandInALongOutage) {
   send_for(100ms, {kIncrement});
   set_cut_off(true);
   send_for(8s, {kIncrement});
-  EXPECT_KNOWN_FAULT(client_.closed, "it is moved, as a shared connection has to be");
+  EXPECT_FALSE(client_.closed);
 }
 
 TEST(StoppingNode, ClosesAWaiterThatIsWatching) {

@@ -32,6 +32,7 @@ void ReplyClock::excuse(Duration length, Instant now) {
 }
 
 void ReplyClock::on_input(uint64_t offset, bool is_awaited, bool filled_buffer, Instant now, Duration age) {
+  filled_buffer_ = filled_buffer;
   if (is_old_input(offset, filled_buffer, now) || follows_refusal(offset, now)) return;
   const Instant arrival = std::max(now - age, std::min(marks_.back().at, now));
   if (is_awaited) return restart(arrival);

@@ -33,7 +33,10 @@ class ReplyClock {
   void on_reading_resumed(uint64_t offset, bool input_was_left, Instant now);
   // The node has given up on a request for which it had stopped reading. All that follows without a break is as old.
   void on_backlog_refused(uint64_t offset, Instant now);
-  void on_break() { refused_.reset(); }
+  // All input so far has been taken. That is a break, unless the socket held more.
+  void on_end_of_requests() {
+    if (!filled_buffer_) refused_.reset();
+  }
 
  private:
   struct Mark {
@@ -54,6 +57,7 @@ class ReplyClock {
   Instant headway_at_ = Instant::min();
   std::optional<Backlog> backlog_;
   std::optional<Mark> refused_;
+  bool filled_buffer_ = false;  // the last input
 };
 
 }  // namespace lockstep::server

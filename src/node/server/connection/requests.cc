@@ -24,17 +24,12 @@ void Pipeline::receive(View bytes, bool filled_buffer, Duration age) {
   note_if_settled();
   home_->counters.input_bytes += bytes.size();
   session_.last_active = clients_.coarse_now();
-  const bool is_mid_request = wait_ == Wait::kInput && !inbox_.rest().empty();
-  if (inbox_.rest().empty() && !parser_.skipping() && !refusals_.in_pipeline()) clock_.on_break();
-  refusals_.on_input({.from = inbox_.received(),
-                      .bytes = bytes.size(),
-                      .finds_idle = unanswered_.empty() && inbox_.rest().empty(),
-                      .continues = is_mid_request ? std::optional(inbox_.offset()) : std::nullopt,
-                      .filled_buffer = filled_buffer,
-                      .may_move = is_routed(session_.port)},
-                     now());
+  if (inbox_.rest().empty() && !parser_.skipping()) clock_.on_end_of_requests();
   clock_.on_input(inbox_.received(), wait_ == Wait::kInput, filled_buffer, now(), age);
   inbox_.add(bytes, parser_.awaited_bytes());
+  // What was in the socket at a refusal was counted with its TLS framing.
+  if (refusals_.covered_until() > inbox_.received() && bytes_in_socket() == 0)
+    refusals_.cover(refusals_.cause(), inbox_.received());
 }
 
 bool Pipeline::require_loop(Wait reason) {
@@ -48,8 +43,8 @@ bool Pipeline::is_ordinary() const {
   return session_.logged_in && session_.port != Port::kSentinel && session_.reply_mode == ReplyMode::kOn &&
          !session_.subscribed && !session_.monitoring && !session_.tracking && !session_.rdb_only &&
          (transaction == nullptr || (!transaction->logged_watch && !transaction->is_large())) &&
-         !refusals_.bars_writes() && !refusals_.covering(inbox_.offset()) && !first_.job && !first_.answer &&
-         !first_.waiter.hold && wait_ != Wait::kBarrier && !has_due_read();
+         !refusals_.bars_writes() && !covering() && !first_.job && !first_.answer && !first_.waiter.hold &&
+         wait_ != Wait::kBarrier && !has_due_read();
 }
 
 // Holds and barriers belong to one thread, so its reads begin again on the next.
@@ -66,7 +61,6 @@ void Pipeline::on_reading_resumed(bool input_was_left) {
 }
 
 void Pipeline::end_wait(bool can_read_on) {
-  now_.reset();
   set_shut_out(false);
   recheck_lease();
   if (std::exchange(wait_, Wait::kInput) != Wait::kPause) return;
@@ -137,7 +131,7 @@ bool Pipeline::run_next() {
   }
   if (first_.waiter.hold && first_.waiter.hold->is_huge()) restart_clock();  // it takes as long as it needs
   was_let_in_ = was_let_in_ || session_.logged_in;
-  const bool is_covered = refusals_.covering(inbox_.offset()).has_value();
+  const bool is_covered = covering().has_value();
   const bool is_only_queued =
       !unanswered_.empty() && first_.trial && first_.trial->verdict == TriedRead::Verdict::kShort;
   const bool hands_over = first_.answer && replies_.unsent() + first_.answer->reply.size() > kUnsentBytes;
@@ -195,7 +189,6 @@ void Pipeline::finish_request() {
   inbox_.take(std::exchange(first_.bytes, 0));
   ++session_.commands;
   session_.messages_due.reset();
-  if (!session_.in_multi()) refusals_.on_request();
   ++home_->counters.commands;
   clients_.memory.end_upload(connection_);
   replies_.drop_draft();
@@ -224,8 +217,12 @@ Bytes& Pipeline::out() {
 }
 
 void Pipeline::note_if_settled() {
-  if (replies_.settle()) wrote_ = wrote_ && (!inbox_.rest().empty() || !refusals_.may_close(clients_.sweeps()));
+  if (!replies_.settle()) return;
+  refusals_.on_replies_sent();
+  wrote_ = wrote_ && (!inbox_.rest().empty() || refusals_.has_written_lately(clients_.running_time()));
 }
+
+void Pipeline::note_replies_unsent() { refusals_.on_replies_unsent(clients_.running_time()); }
 
 // A write's reply may be all that is left of what it popped, and libraries resend a whole pipeline after a close.
 bool Pipeline::owes_write() {

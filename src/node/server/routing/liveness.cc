@@ -163,7 +163,7 @@ void Liveness::send_notes() {
 }
 
 bool Liveness::send_answer() {
-  if (!owes_answer_ || !announcer_.post(Up{latest_probe_, own_ports_})) return false;
+  if (!owes_answer_ || loop_.now() < silent_until_ || !announcer_.post(Up{latest_probe_, own_ports_})) return false;
   owes_answer_ = false;
   return true;
 }

@@ -39,7 +39,9 @@ class Liveness {
   void check(feed::Incarnation node);  // asks a node that is up, unless it has been heard a moment ago
 
   bool is_joining() const;  // the others have yet to learn that this node serves
-  void leave();             // declares this node down, for good
+  void keep_silent_for(Duration length) { silent_until_ = loop_.now() + length; }  // its answers to probes wait
+  void leave();                                                                    // declares this node down, for good
+  bool has_left() const { return has_left_; }
   bool is_leaving() const;  // the others have yet to learn that, and may still
 
   void on_probe(feed::Incarnation origin, const Probe& probe);
@@ -95,6 +97,7 @@ class Liveness {
   bool has_been_up_ = false;
   bool has_left_ = false;
   Instant leaving_until_;
+  Instant silent_until_ = Instant::min();
 };
 
 }  // namespace lockstep::server

@@ -69,6 +69,13 @@ std::optional<feed::Incarnation> Locator::node_for(View host, Port port) {
   return first.empty() ? std::nullopt : std::optional(first.front()->incarnation);
 }
 
+std::optional<io::Address> Locator::master_elsewhere(View host) {
+  const std::optional<feed::Incarnation> master = node_for(host, Port::kCluster);
+  if (!master || master == backend_.incarnation()) return std::nullopt;
+  if (!liveness_.is_up(*master)) return io::Address{};
+  return io::Address::parse(liveness_.ports_of(*master).cluster).value_or(io::Address{});
+}
+
 const feed::Member* Locator::own_member() {
   const auto own = std::ranges::find(members(), backend_.incarnation(), &feed::Member::incarnation);
   return own == members_.end() ? nullptr : &*own;

@@ -57,6 +57,9 @@ class Locator {
   // The first node for an address, which may be one that nothing is known of yet.
   std::optional<feed::Incarnation> node_for(View host, Port port);
   bool is_named_here(View host, Port port) { return node_for(host, port) == backend_.incarnation(); }
+  // The master of the cluster map for that address, if it is another node. Its address is empty until it has been
+  // heard.
+  std::optional<io::Address> master_elsewhere(View host);
   const feed::Member* own_member();  // null until this node has joined
   static Bytes id_of(const feed::Member& member);
 

@@ -247,20 +247,59 @@ TEST(Locator, TheOldNodeHoldsTheWritesOfAnAddressWhileItsSubscribersHearOfAnothe
   EXPECT_EQ(neighbour("GET resent"), "nil");
 }
 
-TEST(Locator, KnownFaultOneThatStopsDoesNot) {
+// At the news, a library closes its connection and sends again what was unanswered.
+TEST(Locator, ANodeThatStopsIsNamedUntilItRunsNoMoreWritesAndHasAnsweredThoseThatRan) {
   Front front(2);
+  front.log_delay = 30ms;
   const Bytes from = resident_of(front, 1);
   Client& listener = subscriber(front, 0, from);
   Client& follower = front.connect(1, Port::kStrict, from);
-  follower.send_raw("INCR ");  // so it is not idle
+  const auto send_until = [&](const std::function<bool()>& is_done) {
+    for (int count = 0; count < 1000 && !is_done(); ++count, front.world.run_for(5ms)) follower.send_raw("n\r\nINCR ");
+  };
+  follower.send_raw("INCR ");  // so it is never idle
   front.world.run_for(10ms);
+  const Duration began = front.world.now();
   front.node(1).drain([] {});
-  front.world.run_for(30ms);
-  follower.send_raw("resent\r\n");
-  front.world.run_for(30ms);
-  EXPECT_TRUE(front.world.run_until([&] { return !listener.replies.empty(); }, 300ms));
-  follower.close();
-  EXPECT_KNOWN_FAULT(front.data({"GET", "resent"}) != "nil", "it runs writes that their library may send again");
+  send_until([&] { return !listener.replies.empty(); });
+  EXPECT_THAT(listener.receive(), HasSubstr("7001 servers 7000"));
+  EXPECT_LT(front.world.now() - began, 2s);
+  const auto answered = std::ranges::count_if(follower.replies, [](View reply) { return reply.starts_with(':'); });
+  EXPECT_GT(answered, 0);
+  send_until([&] { return follower.closed; });
+  EXPECT_TRUE(follower.closed);
+  EXPECT_EQ(front.data({"GET", "n"}), fmt::format("\"{}\"", answered));
+}
+
+TEST(Locator, ANodeThatStopsIsNamedUntilItsRepliesToWritesHaveArrivedOrForEightSeconds) {
+  for (const auto& [port, unread_for, named_for] :
+       {std::tuple(Port::kStrict, 3s, 3s), {Port::kCluster, 60s, 8s}, {Port::kPlain, 60s, 1s}}) {
+    Front front(2);
+    const Bytes from = resident_of(front, 1);
+    Client& listener = subscriber(front, 0, from);
+    Client& writer = front.connect(1, port, from);
+    front.data({"SET", "save", Bytes(kMiB, 'x')});
+    writer.stop_reading();
+    writer.send("GETDEL save");
+    front.world.run_for(100ms);
+    front.node(1).drain([] {});
+    EXPECT_EQ(listener.receive(1, named_for), "");
+    writer.stop_reading(unread_for > named_for);
+    EXPECT_THAT(listener.receive(1, 500ms), HasSubstr("7001 servers 7000"));
+  }
+}
+
+TEST(Locator, AClientThatAsksWhileItsNodeStopsWaitsForTheNextOne) {
+  for (const bool is_busy : {false, true}) {
+    Front front(2);
+    const Bytes from = resident_of(front, 1);
+    front.connect(1, Port::kStrict, from).send_raw(is_busy ? "INCR " : "");
+    front.world.run_for(10ms);
+    const Duration began = front.world.now();
+    front.node(1).drain([] {});
+    EXPECT_EQ(named(front, 0, from), 0);
+    EXPECT_LT(front.world.now() - began, is_busy ? 1200ms : 100ms);
+  }
 }
 
 TEST(Locator, ANodeThatStopsAnswersASubscribersWritesThoughItFinishesSending) {
@@ -277,20 +316,26 @@ TEST(Locator, ANodeThatStopsAnswersASubscribersWritesThoughItFinishesSending) {
   EXPECT_EQ(follower.receive(1, 100ms), "1");
 }
 
-TEST(Locator, ANodeThatStopsDoesNotCloseASubscribersSlowPipeline) {
-  Front front(2);
+TEST(Locator, OnTheClusterPortOnlyTheMasterOfAClientsMapSaysThatItIsOne) {
+  Front front(3);
   const Bytes from = resident_of(front, 1);
-  subscriber(front, 1, from);
-  Client& writer = front.connect(1, Port::kStrict, from);
-  for (int count = 0; count < 100; ++count) {  // every third packet ends with a command
-    if (count == 10) front.node(1).drain([] {});
-    for (const char* packet : {"INCR n\r\nIN", "CR n\r\nINCR", " n\r\n"}) {
-      ASSERT_FALSE(writer.closed) << count;
-      writer.send_raw(packet);
-      front.world.run_for(4ms);
+  for (const size_t node : mapped(front, 0, from)) {
+    const Bytes replies = ask(front, node, Port::kCluster, from, "ROLE; INFO replication; HELLO 2");
+    if (node == 1) {
+      EXPECT_THAT(replies,
+                  AllOf(StartsWith(R"(["master")"), HasSubstr("role:master"), HasSubstr(R"("role", "master")")));
+    } else {
+      EXPECT_THAT(replies, AllOf(StartsWith(R"(["slave", "servers", 9001, "connected", )"),
+                                 HasSubstr("role:slave\r\nmaster_host:servers\r\nmaster_port:9001\r\n"),
+                                 HasSubstr(R"("role", "replica")")));
     }
+    for (const Port port : {Port::kPlain, Port::kStrict})
+      EXPECT_THAT(ask(front, node, port, from, "ROLE"), StartsWith(R"(["master")"));
   }
-  EXPECT_EQ(front.data({"GET", "n"}), R"("300")");
+  front.node(1).kill();
+  front.world.run_for(1s);
+  const size_t heir = mapped(front, 0, from).front();
+  EXPECT_THAT(ask(front, heir, Port::kCluster, from, "ROLE"), StartsWith(R"(["master")"));
 }
 
 TEST(Locator, SubscribersDoNotHearOfAnAbsenceThatIsAlreadyOver) {
@@ -541,6 +586,23 @@ TEST(Redirection, ProgramsAtOneAddressDoNotUseUpEachOthersWarning) {
   EXPECT_THAT(ask(front, 0, Port::kCluster, from, "INCR foo"), StartsWith("-MOVED"));
   move_to_node_0_and_back([&] { scanner("DBSIZE"); });
   EXPECT_THAT(ask(front, 0, Port::kCluster, from, "DBSIZE"), StartsWith("-CLUSTERDOWN"));
+}
+
+TEST(Redirection, AWarningThatWouldBeNotrunStaysOwed) {
+  Front front(2);
+  const Bytes from = resident_of(front, 1);
+  front.node(1).condition = feed::NodeState::kCatchingUp;
+  EXPECT_THAT(mapped(front, 0, from), ElementsAre(0));
+  Client& writer = front.connect(0, Port::kCluster, from);
+  EXPECT_EQ(writer("DEL foo"), "0");
+  front.node(1).condition = feed::NodeState::kServing;
+  front.world.run_for(2s);
+  EXPECT_EQ(writer("DBSIZE"), "0") << "it has only this master";
+  EXPECT_THAT(writer("INCR foo"), StartsWith("-MOVED"));
+  for (int count = 0; count < 2; ++count) EXPECT_THAT(writer("DBSIZE"), StartsWith("-NOTRUN"));
+  front.world.run_for(9s);
+  EXPECT_THAT(writer("DBSIZE"), StartsWith("-CLUSTERDOWN"));
+  EXPECT_EQ(writer("DBSIZE"), "0");
 }
 
 TEST(Redirection, ANodeThatHasRestartedTellsEachAddressOfAnotherNodeOnce) {

@@ -78,6 +78,9 @@ bool Redirection::take_warning(const Call& call) {
   if (!covers_all_keys || warning_ == Warning::kGiven || call.session.transaction) return false;
   int& count = unwarned(call.clients.backend.has_restarted() ? 1 : 0);
   if (count == 0 && warning_ != Warning::kOwed) return false;
+  // Its refusal would be NOTRUN, at which no library fetches the map. So the warning stays owed, and it is refused only
+  // if its client may have two masters.
+  if (call.connection.is_writer()) return count > 0;
   if (was_sent_away_ || warning_ == Warning::kNone) count = std::max(count - 1, 0);  // or it would be another's
   warning_ = Warning::kGiven;
   return true;

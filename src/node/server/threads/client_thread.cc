@@ -92,7 +92,6 @@ bool ClientThread::is_strict_by_default() const { return clients_.threads.condit
 uint32_t ClientThread::behaviour() const { return clients_.threads.conditions().behaviour; }
 int64_t ClientThread::databases() const { return clients_.threads.conditions().databases; }
 int64_t ClientThread::history() const { return clients_.threads.conditions().history; }
-uint64_t ClientThread::note_write() { return clients_.sweeps(); }
 
 void ClientThread::submit(Connection& connection, const machine::Request& request, uint64_t request_number) {
   machine::encode_with_open_terms(request, operation_);

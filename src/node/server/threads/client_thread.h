@@ -57,7 +57,6 @@ class ClientThread final : public Home {
   View hindrance() const override { return {}; }
   size_t spool_room() const override;
   void submit(Connection& connection, const machine::Request& request, uint64_t request_number) override;
-  uint64_t note_write() override;
   Tally& own(Tally& tally) override { return counts_->tallies[&tally]; }
 
  private:

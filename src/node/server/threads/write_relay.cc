@@ -85,7 +85,6 @@ void WriteRelay::submit_group(std::span<const uint64_t> connections) {
     if (!taken.requests.empty() && !refuse_if_hopeless(*connection))
       batches.push_back({id, connection, std::move(taken.requests)});
   }
-  if (!batches.empty()) clients_.note_write();
   while (!batches.empty()) std::erase_if(batches, [this](Batch& batch) { return submit_round(batch); });
   clients_.threads.publish_conditions();
   // It may only be on its way to another thread.
