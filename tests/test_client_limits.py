@@ -90,9 +90,10 @@ def test_many_clients_move_the_largest_values_at_once(node):
     def work(_):
         with ExitStack() as clients:
             client = clients.enter_context(node.client())
-            for command, expected in (("SET", "big", VALUE), "OK"), (("GET", "big"), VALUE):
+            steps = (("SET", "big", VALUE), "OK", "TRYAGAIN"), (("GET", "big"), VALUE, "NOTRUN")
+            for command, expected, refusal in steps:
                 while isinstance(reply := client.ask(*command), Error):
-                    assert reply.prefix == "TRYAGAIN" and client("ECHO", "in step") == b"in step"
+                    assert reply.prefix == refusal and client("ECHO", "in step") == b"in step"
                     if command[0] == "SET":  # that connection takes no more writes
                         client = clients.enter_context(node.client())
                 if reply != expected:

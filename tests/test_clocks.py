@@ -46,5 +46,5 @@ def test_a_step_back_of_a_nodes_clocks_stops_no_timer(make_cluster, tmp_path):
             client.ask("PING")
         wait_until(lambda: client("SET", "visits", 1), "a write")
         cluster.logs[0].pause()
-        assert client.ask("INCR", "visits").prefix in ("INDOUBT", "CLUSTERDOWN")
+        assert client.ask("INCR", "visits").prefix in ("INDOUBT", "NOTRUN")
         cluster.logs[0].resume()

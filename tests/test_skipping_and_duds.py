@@ -355,7 +355,7 @@ def test_skipping_what_made_no_difference_gives_the_clusters_data(make_cluster, 
 
     def send(*commands):
         nonlocal client
-        if {getattr(reply, "prefix", "") for reply in client.pipeline(commands)} & {"TRYAGAIN", "INDOUBT"}:
+        if {getattr(reply, "prefix", "") for reply in client.pipeline(commands)} & {"TRYAGAIN", "NOTRUN", "INDOUBT"}:
             client = incident.cluster.client()  # a connection that has been refused takes no more writes
 
     for number in range(1, 3000):
