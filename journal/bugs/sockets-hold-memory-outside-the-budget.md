@@ -24,6 +24,13 @@ Input that waits while reading is paused is measured by the same timer. The sum 
 
 A node refuses a `--memory` above the limit of any of its cgroups.
 
+With a full cache in 256 MB and 1,500 clients that read nothing, the peak of resident memory and the sockets' queues together was, in one run each:
+
+| each client asks for | 0.6.0 | now |
+| --- | --- | --- |
+| 300 KB | 462 MB | 224 MB |
+| 400 times 1 KB | 604 MB | 226 MB |
+
 **Left.**
 - Input is counted and not bounded, since a window cannot be taken back. Thousands of clients that all send more than the node takes can each hold 128 KB, or more if they were fast before.
 - What is in flight is not counted, nor are the members' sockets.
