@@ -140,7 +140,7 @@ def test_an_export_stops_before_a_database_that_the_target_lacks(make_cluster, t
     assert standby.agreed_digest() == cluster.agreed_digest()
 
 
-def test_an_effect_that_is_too_large_for_a_standby_arrives_once_in_parts(make_cluster, tmp_path):
+def test_an_effect_that_is_too_large_for_a_standby_arrives_once_its_limit_is_raised(make_cluster, tmp_path):
     cluster, standby = make_cluster(logs=1, nodes=1), make_cluster(logs=1, nodes=1)
     client, target = cluster.client(), standby.client()
     client("SADD", "crowd", *range(50_000))
@@ -149,8 +149,8 @@ def test_an_effect_that_is_too_large_for_a_standby_arrives_once_in_parts(make_cl
         await_output(export, "following")
         target("CONFIG", "SET", "work-limit-units", 1000)
         client.ask("EVAL", pushes + "redis.call('COPY', 'crowd', 'twin') " + pushes, 0)
-        assert export.wait() == 1 and "too much work" in export.output()  # for the COPY alone
-        assert target("LLEN", "queue:0") == 1500
+        assert export.wait() == 1 and "too much work" in export.output()
+        assert target("LLEN", "queue:0") == 0
         target("CONFIG", "SET", "work-limit-units", 1_000_000)
         client("SETBIT", "seen", 110_000_000, 1)
         client.ask("BITOP", "NOT", "unseen", "seen")

@@ -36,8 +36,14 @@ class Gate:
     def pass_on(self, client):
         unsent = bytearray()
         with suppress(OSError), client, socket.create_connection(("127.0.0.1", self.port)) as target:
-            while data := (ready := select.select([client, target], [], [])[0][0]).recv(1 << 20):
-                if ready is target:
+            while True:
+                if not (readable := select.select([client, target], [], [], 1)[0]):
+                    target.sendall(unsent)  # the start of a large transaction, whose replies the export awaits
+                    unsent.clear()
+                    continue
+                if not (data := readable[0].recv(1 << 20)):
+                    return
+                if readable[0] is target:
                     client.sendall(data)
                     continue
                 unsent += data

@@ -348,15 +348,6 @@ def test_a_claim_keeps_a_deleted_entry_pending_if_the_source_does(redis_server, 
     assert client("STRICT", "XPENDING", "jobs", "team") == source("XPENDING", "jobs", "team")
 
 
-def test_a_transaction_past_the_limits_arrives_in_parts(redis_server, shared_cluster, following):
-    source = redis_server.client()
-    with following(redis_server) as importer:
-        source.pipeline([("MULTI",), *(("SET", key, os.urandom(1 << 20)) for key in range(14)), ("EXEC",)])
-        cut_over(importer)
-        assert "applied in parts" in importer.output()
-    assert held(shared_cluster) == contents(source)
-
-
 def test_a_source_that_has_restarted_is_not_asked_where_its_writes_end(redis_server, following):
     with following(redis_server) as importer:
         assert redis_server.client().pipeline([("INCR", "gold"), ("WAIT", 1, 60_000)]) == [1, 1]

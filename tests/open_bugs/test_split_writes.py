@@ -4,9 +4,9 @@ import time
 
 import pytest
 
-from exporting import await_output, exporter, feed, finish, lines_of
+from exporting import await_output, feed, lines_of
 from harness import PROGRAM, ROOT, Process, RedisServer, wait_until
-from importing import addresses, cut_over, start_following
+from importing import cut_over, start_following
 from test_export_faults import PASS, Gate
 
 from . import expect, open_bug
@@ -17,43 +17,6 @@ MANY = [("SET", number, 1) for number in range(10_000)]
 
 def transaction(commands):
     return [("MULTI",), ("SET", "first", 1), *commands, ("EXEC",)]
-
-
-def expect_one_write(changes):
-    def lines_with(key):
-        return [number for number, line in enumerate(lines_of(changes)) if any(key in c for c in line["commands"])]
-
-    last = wait_until(lambda: lines_with("last"), "the last change")
-    expect(lines_with("first") == last, "it has arrived in parts")
-
-
-@open_bug("A standby gets a write that is past its limits in parts, so a lost region can leave half of it")
-def test_a_standby_gets_a_large_write_whole(make_cluster, tmp_path):
-    cluster, standby = make_cluster(logs=1, nodes=1), make_cluster(logs=1, nodes=1)
-    insist(standby.nodes[0], "CONFIG", "SET", "work-limit-units", 5000)
-    with feed(standby, tmp_path, "feed") as changes, exporter(cluster, addresses(standby), tmp_path) as export:
-        await_output(changes, "printing")
-        await_output(export, "following")
-        cluster.client().pipeline(transaction([*MANY, ("SET", "last", 1)]))
-        finish(export)
-        expect_one_write(changes)
-
-
-def follow_import(commands, cluster, source, tmp_path):
-    source.client()("RPUSH", "list", 2, 1)
-    with feed(cluster, tmp_path, "feed") as changes, start_following(source, cluster, tmp_path) as importer:
-        await_output(changes, "printing")
-        await_output(importer, "following")
-        source.client().pipeline(transaction(commands))
-        cut_over(importer)
-        expect_one_write(changes)
-
-
-@open_bug("Readers see half of a source's transaction that is past the cluster's limits")
-def test_an_import_keeps_a_large_transaction_whole(make_cluster, redis_server, tmp_path):
-    cluster = make_cluster(logs=1, nodes=1)
-    insist(cluster.nodes[0], "CONFIG", "SET", "work-limit-units", 5000)
-    follow_import([*MANY, ("SET", "last", 1)], cluster, redis_server, tmp_path)
 
 
 @open_bug("Readers see a wrong value after SORT ... STORE while an import is far behind")
@@ -73,28 +36,6 @@ def test_nor_one_that_it_cannot_hold_back(make_cluster, redis_server, tmp_path):
             await_output(changes, '"end"')
             wrong = [line for line in lines_of(changes) if [0, "RPUSH", "names", "foreign"] in line["commands"]]
     expect(all([0, "RPUSH", "names", ""] in line["commands"] for line in wrong), "it was replaced later")
-
-
-@open_bug("A standby shows what a late write made of nothing, until a large key has been sent again")
-def test_a_standby_shows_no_part_of_a_large_key(make_cluster, tmp_path):
-    cluster, standby = make_cluster(logs=1, nodes=1), make_cluster(logs=1, nodes=1)
-    (node,), (target,) = cluster.nodes, standby.nodes
-    insist(node, "SADD", "crowd", *(f"{number:0100}" for number in range(50_000)))
-    with exporter(cluster, target.address, tmp_path) as export:
-        await_output(export, "following")
-        with feed(standby, tmp_path, "feed") as changes:
-            await_output(changes, "printing")
-            insist(node, "EXPIRE", "crowd", 3)
-            wait_until(lambda: insist(target, "TTL", "crowd") > 0)
-            export.pause()
-            assert node.client().pipeline([("SADD", "crowd", "late"), ("PERSIST", "crowd")]) == [1, 1]
-            wait_until(lambda: not insist(target, "EXISTS", "crowd"))
-            export.resume()
-            finish(export)
-            await_output(changes, '"RENAME"')
-            writes = [line["commands"] for line in lines_of(changes)]
-    late = next(write for write in writes if [0, "SADD", "crowd", "late"] in write)
-    expect(any(command[1] == "RENAME" for command in late), "it was replaced later")
 
 
 @open_bug("Readers see a wrong value until an import has fetched a hash whose field expired before a write arrived")

@@ -19,6 +19,7 @@ std::span<const Family> families() {
       database_family(),
       echo_family(),
       publish_family(),
+      staged_family(),
 
       // Collections.
       hash_family(),

@@ -20,6 +20,7 @@ Family deadline_family();
 Family database_family();
 Family echo_family();
 Family publish_family();
+Family staged_family();
 
 // Collections.
 Family hash_family();

@@ -99,7 +99,10 @@ Status Rules::add_commands(bool allows, View name) {
     rule.categories = category_named(name.substr(1)).value_or(0);
     if (rule.categories == 0) return failure("there is no such category");
   } else {
-    if (find_command(name) == nullptr && subcommands(name).empty()) return failure("there is no such command");
+    const Command* command = find_command(name);
+    if (command == nullptr && subcommands(name).empty()) return failure("there is no such command");
+    // Rules go into the log with a script, where a node of behaviour 5 could not parse that name.
+    if (command != nullptr && command->has(kSince6)) return failure("that command cannot be named in a rule");
     rule.name = name;
   }
   commands_.push_back(std::move(rule));

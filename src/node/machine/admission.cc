@@ -27,6 +27,12 @@ uint8_t scale_above(uint64_t units) {
   return std::clamp<uint8_t>(std::bit_width(units) - 1 + kScaleStep, kModestScale, Terms::kOrdinaryScale);
 }
 
+// Such a write gets a long preflight at once. Finding that out by attempts in the log may use up all its time.
+bool is_known_large(const Request& request) {
+  return names_many_keys(request) ||
+         std::ranges::any_of(request.steps, [](const Step& step) { return is_commit(*step.command); });
+}
+
 }  // namespace
 
 Admission::Admission(const DryRun::Ground& ground, Listener& listener)
@@ -58,7 +64,7 @@ void Admission::submit(Request request, uint64_t ticket, Outbox& outbox) {
   if (preflighted || must_queue(request.connection, now)) {
     Waiting waiting{submission, operation_of(request)};
     if (preflighted)
-      waiting.preflight = preflighter_.preflight(request, is_resent || names_many_keys(request), submission.seed);
+      waiting.preflight = preflighter_.preflight(request, is_resent || is_known_large(request), submission.seed);
     Queue& queue = queue_of(request.connection);
     return wait(queue, queue.waiting.size(), std::move(waiting));
   }
@@ -102,7 +108,7 @@ uint8_t Admission::first_scale(uint8_t wanted) {
 }
 
 bool Admission::needs_preflight(const Request& request) {
-  const bool foreseen = names_many_keys(request) || (hides_keys(request) && strays_.spend(Depths::kind_of(request)));
+  const bool foreseen = is_known_large(request) || (hides_keys(request) && strays_.spend(Depths::kind_of(request)));
   return foreseen || chaos_.sometimes("a write is preflighted");
 }
 
@@ -251,7 +257,7 @@ void Admission::on_voided(Submission& own, View operation) {
   if (waiting.submission.preflighted && !waiting.submission.needs_quiet_preflight) {
     CHECK(operation_.decode(operation));
     waiting.preflight =
-        preflighter_.preflight(operation_.request, queue.returned == 0 || names_many_keys(operation_.request),
+        preflighter_.preflight(operation_.request, queue.returned == 0 || is_known_large(operation_.request),
                                waiting.submission.seed, waiting.submission.loan != Submission::Loan::kFailed);
   }
   wait(queue, queue.returned++, std::move(waiting));

@@ -9,9 +9,12 @@ inline bool hides_keys(const Request& request) {
   return std::ranges::any_of(request.steps, [](const Step& step) { return step.command->has(commands::kHidden); });
 }
 
+// It is flagged as a script is, but always ends.
+inline bool is_commit(const commands::Command& command) { return command.name == "lockstep|commit"; }
+
 inline bool has_script(const Request& request) {
   return std::ranges::any_of(request.steps, [](const Step& step) {
-    return step.command->has(commands::kHidden) && step.command->has(commands::kNoScript);
+    return step.command->has(commands::kHidden) && step.command->has(commands::kNoScript) && !is_commit(*step.command);
   });
 }
 

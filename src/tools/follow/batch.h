@@ -15,6 +15,7 @@ struct Batch {
   const keyspace::Effects::Write* write = nullptr;
   size_t first = 0;
   size_t end = 0;
+  bool is_staged = false;  // a standby has them already, on a list
 
   size_t size() const { return end - first; }
   // Places count from `first`. It goes on until `visit` returns false.
@@ -27,6 +28,12 @@ struct Staging {
 
   // `open` is that of the batch before. `goes_on`: the batch ends in the middle of a write or of a key.
   static Staging of(Batch batch, const std::optional<Key>& open, bool goes_on);
+
+  // Whether all its commands build one new value, so that cutting it shows no part.
+  static bool is_one_value(Batch batch, const std::optional<Key>& open) {
+    const Staging staging = of(batch, open, true);
+    return staging.open && staging.open_first == 0 && !staging.finished;
+  }
 
   bool covers(size_t place) const { return (finished && place < finished_end) || (open && place >= open_first); }
 

@@ -8,6 +8,7 @@
 #include "tools/follow/key_commands.h"
 #include "tools/follow/stale_keys.h"
 #include "tools/follow/target.h"
+#include "tools/transfer/staged.h"
 
 namespace lockstep::follow {
 namespace {
@@ -16,7 +17,8 @@ using transfer::fail;
 using transfer::must;
 
 constexpr size_t kQuickTransactionBytes = 64 * kKiB;
-constexpr Duration kBetweenBookmarks = 1s;  // while nothing is written
+constexpr size_t kSureTransactionBytes = kMiB;  // the least client-query-buffer-limit
+constexpr Duration kBetweenBookmarks = 1s;      // while nothing is written
 constexpr Duration kBetweenVitals = 10s;
 constexpr int64_t kKeysScannedAtEndMax = 100'000;  // the application's writers are waiting then
 constexpr Duration kBetweenRepairsMin = 100ms;     // and the longest that writes are held back for one
@@ -157,6 +159,7 @@ class LiveExport {
     vitals_ = sent_->vitals;
     others_ = sent_->others;
     earlier_failures_ = read_vitals();
+    if (target_.is_standby()) target_.drop_staged(sent_->note());
     if (sent_->staged_in < 0 || sent_->commands_of_next > 0) return;
     gather({{sent_->staged_in, {"DEL", target_.staging_key()}}});  // of a repair, which begins anew
     send_gathered();
@@ -375,13 +378,18 @@ class LiveExport {
       size_t bytes = wholes_[first].bytes;
       while (last + 1 < wholes_.size() && bytes < transaction_bytes_) bytes += wholes_[++last].bytes;
       const Batch batch{&gathered_, first_command, wholes_[last].end};
-      const bool may_shrink = last > first || (batch.size() > 1 && target_.is_standby());
+      const bool may_shrink = last > first || (target_.is_standby() ? batch.size() > 1 : bytes > kSureTransactionBytes);
       const std::span<const Whole> wholes = std::span(wholes_).subspan(first, last + 1 - first);
-      const Status status = send(batch, wholes, may_shrink ? Target::Retry::kNo : Target::Retry::kYes);
+      Status status = send(batch, wholes, may_shrink ? Target::Retry::kNo : Target::Retry::kYes);
       aborts = absl::IsAborted(status) ? aborts + 1 : 0;
       if (aborts > 0 && aborts < (last > first ? kAbortsBeforeHalving : kAbortsBeforeCutting)) continue;
       const bool is_too_much = aborts > 0 || absl::IsOutOfRange(status);
-      if (last == first) is_too_much&& batch.size() > 1 ? cut(first, batch.size() / 2) : must(status);
+      if (last == first && !is_too_much) must(status);
+      if (last == first && is_too_much) {
+        const bool may_cut = batch.size() > 1 && (wholes[0].version == 0 || Staging::is_one_value(batch, staged_));
+        may_cut ? cut(first, batch.size() / 2) : send_staged(batch, wholes[0], std::exchange(status, {}));
+        aborts = may_cut ? aborts : 0;
+      }
       transaction_bytes_ = status.ok()
                                ? std::min({transaction_bytes_max_, quick_bytes_, transaction_bytes_ / 64 * 65 + 64})
                                : std::min(bytes, transaction_bytes_) / 2;
@@ -395,6 +403,22 @@ class LiveExport {
     gathered_bytes_ = 0;
     has_late_ = false;
     bookmark_due_ = errand_.now() + kBetweenBookmarks;
+  }
+
+  // No reader may see a part of a write, nor may a lost region leave one.
+  void send_staged(Batch batch, const Whole& whole, const Status& refusal) {
+    if (!target_.is_standby()) {
+      fail(
+          "{} hangs up on a large write, so it has none of it. Raise its client-query-buffer-limit and "
+          "proto-max-bulk-len, and run this again",
+          target_.address());
+    }
+    if (batch.size() == 1) transfer::fail_for_large_write(target_.address(), message_of(refusal));
+    const Bytes note = sent_ ? sent_->note() : Bytes(kCopying);
+    target_.stage(batch, Staging::of(batch, staged_, false), note);
+    batch.is_staged = true;
+    if (const Status status = send(batch, {&whole, 1}, Target::Retry::kYes); !status.ok())
+      target_.give_up_staged(status, note);
   }
 
   // An effect can be far larger than its write: one ZUNIONSTORE gives a ZADD of every member.

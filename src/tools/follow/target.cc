@@ -4,6 +4,7 @@
 #include "common/base/numbers.h"
 #include "tools/transfer/bookmark.h"
 #include "tools/transfer/effect.h"
+#include "tools/transfer/staged.h"
 
 namespace lockstep::follow {
 namespace {
@@ -13,21 +14,18 @@ using transfer::fail;
 using transfer::parse;
 
 constexpr Duration kPatience = 60s;
-constexpr Duration kNodeSilenceMax = 3s;  // a node answers a write within 2
-constexpr Duration kStalenessMax = 2s;    // of what a Lockstep node shows
-constexpr auto kErrorsOfSize = std::to_array<View>(
-    {"-ERR request too large", "-ERR too much work", "-ERR transaction too large", "-OOM one command"});
+constexpr Duration kNodeSilenceMax = 3s;      // a node answers a write within 2
+constexpr Duration kStalenessMax = 2s;        // of what a Lockstep node shows
 constexpr size_t kUnsentBytesMax = 4 * kMiB;  // of a write that is too large to be in memory
 constexpr char kAfterCount = '+';
 constexpr size_t kOwn = SIZE_MAX;
 constexpr size_t kOwnRename = SIZE_MAX - 1;
 
-class Transaction {
+// Encodes what goes between MULTI and EXEC.
+class Steps {
  public:
-  Transaction(View key, Bytes staging_key, const Staging& staging, bool is_admitted)
+  Steps(View key, Bytes staging_key, const Staging& staging)
       : key_(key), staging_key_(std::move(staging_key)), staging_(staging) {
-    encode_request({"MULTI"}, requests);
-    if (is_admitted) add_own({"LOCKSTEP", "SET", "admitted", "yes"});
     rename_if_finished(0);
   }
 
@@ -45,7 +43,6 @@ class Transaction {
     own_writes += 1 + (is_for_standby ? 0 : writes_);
     add_own({"SET", key_, fmt::format("{}{}{}", own_writes, kAfterCount, bookmark)});
     add_own({"TIME"});
-    encode_request({"EXEC"}, requests);
   }
 
   Bytes requests;
@@ -84,10 +81,6 @@ void encode_watch(View key, Bytes& out) {
 }
 
 bool is_error(const Bytes& reply) { return reply.starts_with('-'); }
-
-bool is_among(View reply, std::span<const View> errors) {
-  return std::ranges::any_of(errors, [&](View start) { return reply.starts_with(start); });
-}
 
 Bytes note_in(const Bytes& bookmark) { return bookmark.substr(bookmark.find(' ') + 1); }
 
@@ -258,8 +251,32 @@ std::vector<Bytes> Target::types_of(std::span<const Staging::Key> keys) {
   return types;
 }
 
+void Target::stage(Batch batch, const Staging& staging, View note) {
+  const auto push = [&](View piece) { run_for_staged({"RPUSH", staged_list(), Bytes(piece)}, note); };
+  drop_staged(note);
+  Steps steps(key_, staging_key(), staging);
+  batch.each([&](const keyspace::Effects::Command& command, size_t place) {
+    steps.add(command, place);
+    transfer::take_pieces(steps.requests, place + 1 == batch.size(), push);
+    return true;
+  });
+}
+
+void Target::run_for_staged(std::vector<Bytes> words, View note) {
+  const bool is_push = words[0] == "RPUSH";
+  const keyspace::Effects::Write write{.commands = {{.words = std::move(words)}}};
+  const Result<Outcome> outcome = run({&write, 0, 1}, {}, note);
+  if (is_push && !outcome.ok()) give_up_staged(outcome.status(), note);
+}
+
+void Target::give_up_staged(const Status& cause, View note) {
+  drop_staged(note);
+  transfer::fail_for_large_write(address(), message_of(cause));
+}
+
 Result<Target::Outcome> Target::run(Batch batch, const Staging& staging, View note, Retry retry) {
   const Bytes next = next_bookmark(note);
+  is_committing_ = batch.is_staged;
   bool was_sent = false;
   for (bool has_looked_twice = false;;) {
     const std::optional<Bytes> found = watch();
@@ -329,25 +346,31 @@ std::optional<Status> Target::check_database(int database) {
 // Only an administrator may use a standby's reserve, so that is not asked for until it is needed.
 std::optional<Result<Target::Outcome>> Target::refusal_of(const Bytes& error) {
   Status refusal = failure("{} refused a write: {}", address(), quoted(parse(error).text));
-  if (is_among(error, kErrorsOfSize)) return absl::OutOfRangeError(refusal.message());
+  if (transfer::is_error_of_size(error)) return absl::OutOfRangeError(refusal.message());
   if (error.starts_with("-OOM ") && may_admit_ && !std::exchange(has_been_full_, true)) return std::nullopt;
   return refusal;
 }
 
 std::optional<Result<Target::Outcome>> Target::transact(Batch batch, const Staging& staging, const Bytes& bookmark) {
-  Transaction transaction(key_, staging_key(), staging, may_admit_ && has_been_full_);
+  const size_t own_steps = may_admit_ && has_been_full_ ? 1 : 0;  // before the batch's
+  Bytes requests;
+  encode_request({"MULTI"}, requests);
+  if (own_steps > 0) encode_request({"LOCKSTEP", "SET", "admitted", "yes"}, requests);
+  Steps steps(key_, staging_key(), staging);
   watched_.reset();
   std::optional<std::vector<Bytes>> replies;
   size_t answered = 0;
-  const auto send_up_to = [&](size_t requests) {  // and returns whether all went well
-    replies = exchange(std::exchange(transaction.requests, {}), requests - std::exchange(answered, requests));
+  const auto send_up_to = [&](size_t count) {  // and returns whether all went well
+    requests += std::exchange(steps.requests, {});
+    replies = exchange(std::exchange(requests, {}), count - std::exchange(answered, count));
     return replies && std::ranges::none_of(*replies, is_error);
   };
   bool goes_well = true;
   batch.each([&](const keyspace::Effects::Command& command, size_t place) {
-    transaction.add(command, place);
-    return goes_well = batch.write->shelved.empty() || transaction.requests.size() < kUnsentBytesMax ||
-                       send_up_to(1 + transaction.places.size());
+    steps.add(command, place);
+    if (batch.is_staged) steps.requests.clear();
+    return goes_well = batch.write->shelved.empty() || steps.requests.size() < kUnsentBytesMax ||
+                       send_up_to(1 + own_steps + steps.places.size());
   });
   if (!goes_well) {
     client_.reset();  // which ends the transaction
@@ -355,15 +378,25 @@ std::optional<Result<Target::Outcome>> Target::transact(Batch batch, const Stagi
     return refusal_of(*std::ranges::find_if(*replies, is_error));
   }
   int64_t own_writes = own_writes_;
-  transaction.finish(bookmark, own_writes, is_standby());
-  encode_watch(key_, transaction.requests);  // for the next one
-  const size_t steps = transaction.places.size();
-  if (send_up_to(steps + 4)) note_watched(parse(replies->back()).text);
+  steps.finish(bookmark, own_writes, is_standby());
+  const size_t count = steps.places.size();
+  if (batch.is_staged) {  // the bookmark joins the list, so it is set only if that runs
+    encode_request({"RPUSH", staged_list(), std::exchange(steps.requests, {})}, requests);
+    encode_request({"LOCKSTEP", "COMMIT", staged_list(), fmt::to_string(count)}, requests);
+  }
+  encode_request({"EXEC"}, steps.requests);
+  encode_watch(key_, steps.requests);  // for the next one
+  if (send_up_to(own_steps + (batch.is_staged ? 2 : count) + 4)) note_watched(parse(replies->back()).text);
   if (!replies) return std::nullopt;
   if (const auto error = std::ranges::find_if(*replies, is_error); error < replies->end() - 2)
     return refusal_of(*error);
-  const std::vector<resp::Value> results = parse(replies->end()[-3]).items;
-  if (results.size() != steps || results.back().items.size() != 2)
+  const resp::Value reply = parse(replies->end()[-3]);
+  std::span<const resp::Value> results = std::span(reply.items).subspan(std::min(own_steps, reply.items.size()));
+  if (batch.is_staged && !results.empty()) {
+    if (results.back().type == resp::Type::kError) return failure("{}", results.back().text);
+    results = results.back().items;
+  }
+  if (results.size() != count || results.back().items.size() != 2)
     return reconnect(failure("{} discards this export's transactions", address()));
 
   failing_since_.reset();
@@ -371,8 +404,8 @@ std::optional<Result<Target::Outcome>> Target::transact(Batch batch, const Stagi
   if (batch.size() > 0) node_silence_max_ = kNodeSilenceMax;
   note_time(results.back().items);
   Outcome outcome;
-  for (size_t step = 0; step < steps; ++step) {
-    const size_t place = transaction.places[step];
+  for (size_t step = 0; step < count; ++step) {
+    const size_t place = steps.places[step];
     if (results[step].type == resp::Type::kError && (place != kOwnRename || results[step].text != "ERR no such key"))
       outcome.errors.emplace(place, results[step].text);
   }
@@ -427,7 +460,11 @@ std::nullopt_t Target::reconnect(const Status& cause, View reply) {
   if (!has_been_reached && current_ + 1 == destination_.nodes.size()) transfer::must(cause);
   if (!failing_since_) log_warning("{}; trying again", message_of(cause));
   failing_since_ = failing_since_.value_or(errand_.now());
-  if (errand_.now() - *failing_since_ > kPatience) transfer::must(cause);
+  if (errand_.now() - *failing_since_ > kPatience) {
+    // A write that reaches the work limit after its deadline gets only INDOUBT.
+    fail("{}{}", message_of(cause),
+         is_committing_ ? ". A large write may be past its work limit: raise work-limit-units or --memory there" : "");
+  }
   client_.reset();
   watched_.reset();
   current_ = destination_.node_after(current_, reply);

@@ -30,6 +30,11 @@ class Target {
   // Runs the commands and leaves the note, all at once. After a failure none has run. OutOfRange means that they are
   // too much for one transaction, and Aborted that a passing fault came between, and they were not sent again.
   Result<Outcome> run(Batch batch, const Staging& staging, View note, Retry retry = Retry::kYes);
+  // For a batch that is too much for one transaction of a standby, and that is then run with `is_staged`. The note is
+  // the last one again. See transfer/staged.h.
+  void stage(Batch batch, const Staging& staging, View note);
+  void drop_staged(View note) { run_for_staged({"DEL", staged_list()}, note); }
+  [[noreturn]] void give_up_staged(const Status& cause, View note);
   void condemn(View note);  // leaves a last note, or else no bookmark
   // Fails if these writes are by an export from the target. A bookmark in a copy may be of one that ended long ago.
   void expect_no_loop(Batch logged) const;
@@ -64,6 +69,8 @@ class Target {
   std::nullopt_t reconnect(const Status& cause, View reply = {});
 
   Bytes ask(std::initializer_list<View> args);  // until it is answered
+  Bytes staged_list() const { return key_ + ":commands"; }
+  void run_for_staged(std::vector<Bytes> words, View note);
   bool connect();
   bool is_write(const Bytes& command);  // by the target's own account
   bool is_known_empty();
@@ -81,6 +88,7 @@ class Target {
   bool may_admit_ = false;  // it knows LOCKSTEP SET admitted
   bool was_empty_ = false;
   bool has_been_full_ = false;
+  bool is_committing_ = false;
   Bytes bookmark_;
   int64_t own_writes_ = 0;  // that the target has counted of exports, as of the bookmark that was last read or written
   std::optional<Bytes> watched_;  // what the key held when this connection began to watch it

@@ -9,6 +9,7 @@
 #include "node/data/keyspace/catalog.h"
 #include "node/machine/once.h"
 #include "tools/transfer/effect.h"
+#include "tools/transfer/staged.h"
 
 namespace lockstep::transfer {
 namespace {
@@ -16,7 +17,7 @@ namespace {
 // A transaction of this size holds up the cluster's other writes for a few milliseconds.
 constexpr size_t kBatchBytes = 256 * kKiB;
 constexpr size_t kBatchElements = 4000;
-constexpr size_t kWholeBytesMax = machine::kRequestBytesMax - kMiB;
+constexpr View kStagedLifeSeconds = "3600";  // for what a killed import leaves
 constexpr int64_t kKeysPerScan = 1000;
 constexpr Duration kPatience = 60s;
 constexpr Duration kSilenceMax = 10s;  // a node answers a write within 2
@@ -254,11 +255,7 @@ void Uploader::add(int database, resp::Args args, size_t elements, bool watched)
   resp::encode_request(args, encoded);
   const Bond bond = std::exchange(next_bond_, whole_ ? Bond::kWhole : Bond::kNone);
   const size_t bytes = gathered_bytes_ + encoded.size();
-  if (bond == Bond::kNone ? bytes > kBatchBytes || gathered_elements_ + elements > kBatchElements
-                          : bond == Bond::kWhole && bytes > kWholeBytesMax) {
-    note_parted(bond);
-    send_gathered();
-  }
+  if (bond == Bond::kNone && (bytes > kBatchBytes || gathered_elements_ + elements > kBatchElements)) send_gathered();
   gathered_bytes_ += encoded.size();
   gathered_elements_ += elements + 1;
   gathered_.push_back({bond, database, watched, std::move(encoded), is_reported_});
@@ -269,17 +266,12 @@ void Uploader::then(std::function<void()> task) {
   last.empty() ? task() : last.back().then.push_back(std::move(task));
 }
 
-void Uploader::note_parted(Bond bond) {
-  if (bond != Bond::kWhole || std::exchange(has_parted_, true)) return;
-  log_warning("a transaction is past the cluster's limits, so it is applied in parts, which readers may see");
-}
-
-// The place to part them: of several that are equally weak, the nearest to the middle. 0 if all are tied.
-size_t Uploader::weakest_bond(Commands commands) {
-  const auto strength = [&](size_t at) { return std::pair(commands[at].bond, std::max(at, commands.size() - at)); };
+// The place to part them that is nearest to the middle, or 0 if they have to stay together.
+size_t Uploader::place_to_part(Commands commands) {
+  const auto larger_part = [&](size_t at) { return std::max(at, commands.size() - at); };
   size_t best = 0;
   for (size_t at = 1; at < commands.size(); ++at) {
-    if (commands[at].bond != Bond::kTied && (best == 0 || strength(at) < strength(best))) best = at;
+    if (commands[at].bond == Bond::kNone && larger_part(at) < larger_part(best)) best = at;
   }
   return best;
 }
@@ -297,21 +289,26 @@ void Uploader::send_gathered() {
 }
 
 // The connection stays in database 0 between transactions, since the database is part of what a number stands for.
-Uploader::Attempt Uploader::send(Commands commands, uint64_t number) {
-  Bytes out;
-  Attempt attempt{number, commands.size() + 2};
+size_t Uploader::encode(Commands commands, Bytes& out) {
+  size_t steps = commands.size();
   int selected = 0;
   const auto select = [&](int database) {
     if (std::exchange(selected, database) == database) return;
     resp::encode_request({"SELECT", IntegerText(database).view()}, out);
-    ++attempt.replies;
+    ++steps;
   };
-  resp::encode_request({"MULTI"}, out);
   for (const Command& command : commands) {
     select(command.database);
     out += command.encoded;
   }
   select(0);
+  return steps;
+}
+
+Uploader::Attempt Uploader::send(Commands commands, uint64_t number) {
+  Bytes out;
+  resp::encode_request({"MULTI"}, out);
+  const Attempt attempt{number, encode(commands, out) + 2};
   resp::encode_request({"ONCE", id_, IntegerText(static_cast<int64_t>(number)).view(), "EXEC"}, out);
   client().send(out);
   return attempt;
@@ -372,17 +369,53 @@ bool Uploader::withdraw(uint64_t number) {
   return !is_used(reply);
 }
 
+// Gives the reply to one command, or why it has not run.
+Bytes Uploader::run_alone(std::initializer_list<View> args) {
+  Command command{.bond = Bond::kNone, .database = 0, .watched = false};
+  resp::encode_request(args, command.encoded);
+  const Bytes reply = checked_outcome({&command, 1}, send({&command, 1}, ++last_number_));
+  return reply.starts_with('*') ? reply.substr(reply.find('\n') + 1) : reply;
+}
+
+// Gives what EXEC would.
+Bytes Uploader::run_staged(Commands commands) {
+  const Bytes list = "lockstep:staged:" + id_;
+  const auto run = [&](std::initializer_list<View> args) {
+    Bytes reply = run_alone(args);
+    if (!reply.starts_with('-') || is_used(reply)) return reply;
+    run_alone({"DEL", list});
+    fail_for_large_write(client().address(), parse(reply).text);
+  };
+  Bytes encoded;
+  const IntegerText steps(static_cast<int64_t>(encode(commands, encoded)));
+  run({"DEL", list});
+  take_pieces(encoded, true, [&](View piece) {
+    run({"RPUSH", list, piece});
+    run({"EXPIRE", list, kStagedLifeSeconds});
+  });
+  return run({"LOCKSTEP", "COMMIT", list, steps.view()});
+}
+
+Bytes Uploader::checked_outcome(Commands commands, Attempt attempt) {
+  Bytes reply = outcome(commands, attempt);
+  if (reply.starts_with("-NOPERM")) fail("the cluster refused: {}", parse(reply).text);
+  if (is_used(reply) && is_used(run_nothing(++last_number_))) fail("{}", kOvertaken);
+  return reply;
+}
+
 void Uploader::settle(Commands commands, Attempt attempt) {
-  const Bytes bytes = outcome(commands, attempt);
-  const resp::Value reply = parse(bytes);
-  if (reply.text.starts_with("NOPERM")) fail("the cluster refused: {}", reply.text);
-  if (is_used(bytes) && is_used(run_nothing(++last_number_))) fail("{}", kOvertaken);
-  const size_t middle = reply.type == resp::Type::kError ? weakest_bond(commands) : 0;
+  Bytes bytes = checked_outcome(commands, attempt);
   // With STALESEQ it ran, but its replies were too large to be kept.
-  if (reply.type == resp::Type::kError && (middle == 0 || reply.text.starts_with("STALESEQ"))) {
+  const bool is_refused = bytes.starts_with('-') && !bytes.starts_with("-STALESEQ");
+  const size_t middle = is_refused ? place_to_part(commands) : 0;
+  if (is_refused && middle == 0 && std::ranges::count(commands.subspan(1), Bond::kWhole, &Command::bond) > 0) {
+    if (!is_error_of_size(bytes)) fail("the cluster refused a transaction: {}", parse(bytes).text);
+    bytes = run_staged(commands);
+  }
+  const resp::Value reply = parse(bytes);
+  if (reply.type == resp::Type::kError && middle == 0) {
     for (const Command& command : commands) report(command, reply);
   } else if (reply.type == resp::Type::kError) {  // refused whole, for one command or for its work
-    note_parted(commands[middle].bond);
     for (const Commands half : {commands.first(middle), commands.subspan(middle)}) {
       settle(half, send(half, ++last_number_));
     }

@@ -49,7 +49,8 @@ class Uploader {
   void then(std::function<void()> task);
   void set_reported(bool is_reported) { is_reported_ = is_reported; }  // or else a failure of later commands throws
 
-  // The commands between these are applied at once, unless the cluster cannot take them so.
+  // The commands between these are applied at once, however many they are. If the cluster's limits forbid that, it
+  // throws.
   void begin_whole() { whole_ = true; }
   void end_whole() {
     whole_ = false;
@@ -91,11 +92,14 @@ class Uploader {
   void finish_closed();                         // all but an open whole, which stays gathered
   // Gives what has broken it off, if anything has.
   std::optional<Result<Bytes>> scan_once(int database, Visitor<void(View key)> visit, Instant& progressed);
-  static size_t weakest_bond(Commands commands);
-  void note_parted(Bond bond);
+  static size_t place_to_part(Commands commands);
+  static size_t encode(Commands commands, Bytes& out);  // returns how many requests they take
   void send_gathered();
   Attempt send(Commands commands, uint64_t number);
   void settle(Commands commands, Attempt attempt);
+  Bytes run_staged(Commands commands);
+  Bytes run_alone(std::initializer_list<View> args);
+  Bytes checked_outcome(Commands commands, Attempt attempt);  // fails if it is forbidden or overtaken
   Bytes outcome(Commands commands, Attempt attempt);
   Bytes await_outcome(Commands commands, Attempt attempt);
   void expect_history();
@@ -124,7 +128,6 @@ class Uploader {
   bool is_reported_ = true;
   bool whole_ = false;
   Bond next_bond_ = Bond::kNone;
-  bool has_parted_ = false;
   std::vector<Command> gathered_;
   size_t gathered_bytes_ = 0;
   size_t gathered_elements_ = 0;
