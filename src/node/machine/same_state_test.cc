@@ -3,8 +3,6 @@
 
 #include <set>
 
-#include "node/storage/catchup/donor.h"
-#include "node/storage/catchup/legacy/fetch.h"
 #include "testing/machine_rig.h"
 #include "testing/random_operations.h"
 
@@ -17,30 +15,11 @@ constexpr int kEntries = 150;
 
 // Replaces the receiver's copy, whatever it holds, as a node does that has fallen off the log.
 void fetch_snapshot(MachineRig& giver, MachineRig& receiver) {
-  const auto listening = wire::make_endpoint(giver.env.loop, giver.env.network);
-  const auto calling = wire::make_endpoint(receiver.env.loop, receiver.env.network);
-  catchup::Donor donor(giver.env.loop,
-                       {.applied = [&] { return giver.machine->state().position; },
-                        .checkpoint = [&](auto done) { giver.machine->checkpoint(std::move(done)); },
-                        .stored_bytes = [&] { return giver.machine->cache().stored_bytes(); }},
-                       kGiB);
-  const Bytes address = fmt::format("{}:{}", giver.host, 1 + giver.machine->checkpoints());
-  ASSERT_TRUE(listening->listen(address).ok());
-  listening->serve(wire::Service::kSnapshot, [&](auto link) { donor.accept_legacy(std::move(link)); });
-
+  bool is_written = false;
+  giver.machine->checkpoint([&](const auto& /*snapshot*/) { is_written = true; });
+  ASSERT_TRUE(giver.world.run_until([&] { return is_written; }, 100s));
   receiver.machine.reset();
-  std::optional<Status> result;
-  std::optional<catchup::legacy::Fetch> fetch;
-  fetch.emplace(
-      receiver.env.loop, calling->connect(address, wire::Service::kSnapshot),
-      [&]() -> Result<std::unique_ptr<store::Store>> {
-        return std::make_unique<testing::MemoryStore>(receiver.env.loop, testing::MemoryStore::Options{},
-                                                      receiver.image);
-      },
-      0, [&](const Status& status) { result = status; });
-  ASSERT_TRUE(giver.world.run_until([&] { return result.has_value(); }, 100s));
-  ASSERT_EQ(result, Status());
-  fetch.reset();
+  *receiver.image = *giver.image;
   receiver.restart();
 }
 

@@ -5,10 +5,8 @@
 
 namespace lockstep::node {
 
-// Before this behaviour, a node may still go back to release 0.4.0, or have to copy with one. So its store keeps no
-// history, and it copies as storage/catchup/legacy does.
-constexpr uint32_t kBehaviourWithHistory = 4;
-// Release 0.5.0 leaves the cluster out of its marks, and could share no difference with a node that puts it in.
+// A mark from an earlier behaviour has no cluster, which tells that old releases may have given orders since. See
+// store::Mark::may_descend_from.
 constexpr uint32_t kBehaviourWithClusterInMarks = 5;
 
 inline store::Mark mark_of(raft::Stamp stamp) {
@@ -17,7 +15,7 @@ inline store::Mark mark_of(raft::Stamp stamp) {
 
 inline store::Mark mark_of_checkpoint(View bytes) {
   const Result<machine::Checkpoint> state = machine::Checkpoint::decode(bytes);
-  if (!state.ok() || state->catalog.behaviour < kBehaviourWithHistory) return {};
+  if (!state.ok()) return {};
   store::Mark mark = mark_of({state->roster.bookmark().stamp.term, state->position});
   if (state->catalog.behaviour >= kBehaviourWithClusterInMarks) mark.cluster = state->cluster;
   return mark;

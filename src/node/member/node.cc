@@ -75,7 +75,7 @@ Status Node::start() {
     catchup::Donor& donor = copy_->donor();
     // A full store under load is always making room, so that alone is no reason to decline.
     if (donor.has_just_hung_up() && copy_->machine().usage().is_making_room) return;
-    behaviour() >= kBehaviourWithHistory ? donor.accept(std::move(link)) : donor.accept_legacy(std::move(link));
+    donor.accept(std::move(link));
   });
   endpoint_.serve(wire::Service::kRoom, [this](std::unique_ptr<wire::Link> link) {
     if (!usable()) return;
@@ -366,10 +366,9 @@ void Node::review_probation() {
   }
 }
 
-// Release 0.4.0 would take the word for a reason to wait.
 void Node::say_too_slow() {
   const Instant now = env_.loop.now();
-  if (!probation_.is_on() || now < said_too_slow_at_ + Throttle::kTooSlowPeriod || behaviour() < 4) return;
+  if (!probation_.is_on() || now < said_too_slow_at_ + Throttle::kTooSlowPeriod) return;
   said_too_slow_at_ = now;
   if (outbox_ && outbox_->operations() < kUnappliedSignalsMax)
     outbox_->add_signal(machine::Kind::kStrain, Throttle::kTooSlow);

@@ -2,8 +2,6 @@
 
 #include "common/base/logging.h"
 #include "node/member/size_check.h"
-#include "node/storage/catchup/legacy/fetch.h"
-#include "node/storage/catchup/range_fetch.h"
 
 namespace lockstep::node {
 namespace {
@@ -44,7 +42,7 @@ void Seeker::retire_fetch() {
 }
 
 Result<store::Options> Seeker::on_offer() {
-  log_info("fetching the data from {}", asked_[progress().first_donor]);
+  log_info("fetching the data from {}", donors_[progress().first_donor]);
   const auto state = machine::Checkpoint::decode(offer());
   const uint64_t bytes = state.ok() ? total_of(state->sizes).stored_bytes() : catchup::kLargeDataBytes;
   Duration patience = bytes < catchup::kLargeDataBytes ? kDonorPatienceOnSmallData : kDonorPatience;
@@ -61,23 +59,22 @@ void Seeker::try_next() {
       const auto alive = weak.lock();
       if (!alive) return;
       Seeker& self = **alive;
-      self.donors_.assign(donors.begin(), donors.end());
+      self.donors_ = donors;
       std::erase(self.donors_, self.self_.peer_address);
       self.way_ = self.self_.zone.empty() ? Way::kAllZones : Way::kOwnZone;
       self.retry_->after(self.donors_.empty() ? kPauseBetweenRounds : 0ms);
     });
   }
   gate_ = file_jobs_.make_gate();
-  const Way way = std::exchange(way_, way_ == Way::kOwnZone ? Way::kAllZones : Way::kLegacy);
-  way == Way::kLegacy ? fetch_as_legacy() : fetch_ranges(way == Way::kOwnZone ? self_.zone : View());
+  const Way way = std::exchange(way_, Way::kAllZones);
+  fetch_ranges(way == Way::kOwnZone ? self_.zone : View());
   fetch_->set_patience(way == Way::kOwnZone ? kOfferPatienceInOwnZone : kDonorPatience * patience_factor_);
 }
 
 void Seeker::fetch_ranges(View zone) {
-  asked_ = donors_;
   std::vector<std::unique_ptr<wire::Link>> links;
-  links.reserve(asked_.size());
-  for (const Bytes& donor : asked_) links.push_back(endpoint_.connect(donor, wire::Service::kSnapshot));
+  links.reserve(donors_.size());
+  for (const Bytes& donor : donors_) links.push_back(endpoint_.connect(donor, wire::Service::kSnapshot));
   const auto find_files = [this](catchup::RangeFetch& fetch) {
     const auto options = on_offer();
     RETURN_IF_ERROR(options.status());
@@ -93,51 +90,36 @@ void Seeker::fetch_ranges(View zone) {
       way_ = Way::kOwnZone;
       return retry_->this_turn();
     }
-    const bool has_garbage = static_cast<catchup::RangeFetch&>(*fetch_).has_garbage();
-    if (!absl::IsResourceExhausted(status) || !has_garbage || progress().keeps_old_checkpoint) return fetched(status);
+    const bool has_garbage = fetch_->has_garbage();
+    if (!absl::IsResourceExhausted(status) || !has_garbage || progress().keeps_old_checkpoint)
+      return fetched(status, asks_all);
     log_info("the changes do not fit beside what this node holds, so it fetches all the data afresh");
     old_.is_in_the_way = true;
     donors_.clear();
     retry_->this_turn();
   };
-  const auto fetch = std::make_shared<catchup::RangeFetch>(gate_->env(), std::move(links),
-                                                           catchup::Ask{at_least_, Bytes(zone)}, find_files, done);
-  if (asks_for_difference_) fetch->take_only_differences();
-  fetch_ = fetch;
+  fetch_ = std::make_shared<catchup::RangeFetch>(gate_->env(), std::move(links), catchup::Ask{at_least_, Bytes(zone)},
+                                                 find_files, done);
+  if (asks_for_difference_) fetch_->take_only_differences();
 }
 
-// Only donors that are being upgraded from release 0.4.0 answer this, and those answer nothing else.
-void Seeker::fetch_as_legacy() {
-  asked_ = {std::move(donors_.front())};
-  donors_.pop_front();
-  const auto open = [this]() -> FileJobs::Opened {
-    auto& fetch = static_cast<catchup::legacy::Fetch&>(*fetch_);
-    const auto options = on_offer();
-    RETURN_IF_ERROR(options.status());
-    if (old_.must_stay) fetch.keep_old_state();
-    file_jobs_.open_store(gate_, *options, [&fetch](FileJobs::Opened store) { fetch.fill(std::move(store)); });
-    return nullptr;
-  };
-  fetch_ = std::make_shared<catchup::legacy::Fetch>(gate_->env().loop,
-                                                    endpoint_.connect(asked_.front(), wire::Service::kSnapshot), open,
-                                                    at_least_, [this](const Status& status) { fetched(status); });
-}
-
-void Seeker::fetched(const Status& status) {
+void Seeker::fetched(const Status& status, bool asked_all) {
   if (status.ok()) {
     log_info("fetched {} MB, from {} of the peers", bytes_received() / kMiB, progress().donors_used);
     patience_->cancel();
     return tell_(Result::kInstalled);
   }
   if (fetch_->offered()) {
-    log_warning("fetching the data from {} failed: {}", asked_[progress().first_donor], message_of(status));
+    log_warning("fetching the data from {} failed: {}", donors_[progress().first_donor], message_of(status));
   }
   if (absl::IsDeadlineExceeded(status)) patience_factor_ *= 2;
   if (absl::IsOutOfRange(status)) return tell_(Result::kTooLarge);
   if (const auto usage = store_usage(); absl::IsResourceExhausted(status) && usage && usage->overfull)
     return tell_(progress().keeps_old_checkpoint ? Result::kNoRoomForBoth : Result::kNoRoom);
   if (fetch_->offered() && absl::IsDataLoss(status)) tell_(Result::kStoreDamaged);
-  retry_->after(donors_.empty() ? kPauseBetweenRounds : 0ms);
+  // Donors that have failed are asked for afresh, unless only those of its own zone have been tried.
+  if (asked_all) donors_.clear();
+  retry_->after(asked_all ? kPauseBetweenRounds : 0ms);
 }
 
 void Seeker::check_patience() {

@@ -4,7 +4,7 @@
 
 #include "log/feed/log_client.h"
 #include "node/member/file_jobs.h"
-#include "node/storage/catchup/fetch.h"
+#include "node/storage/catchup/range_fetch.h"
 #include "node/storage/store/intake.h"
 
 namespace lockstep::node {
@@ -36,15 +36,16 @@ class Seeker {
   std::optional<store::Usage> store_usage() const { return progress().usage; }
 
  private:
-  enum class Way : uint8_t { kOwnZone, kAllZones, kLegacy };
+  enum class Way : uint8_t { kOwnZone, kAllZones };
 
-  catchup::Fetch::Progress progress() const { return fetch_ ? fetch_->progress() : catchup::Fetch::Progress(); }
+  catchup::RangeFetch::Progress progress() const {
+    return fetch_ ? fetch_->progress() : catchup::RangeFetch::Progress();
+  }
   void try_next();
   void fetch_ranges(View zone);
-  void fetch_as_legacy();
   void retire_fetch();
   lockstep::Result<store::Options> on_offer();
-  void fetched(const Status& status);
+  void fetched(const Status& status, bool asked_all);
   void check_patience();
 
   io::Env& env_;
@@ -58,8 +59,7 @@ class Seeker {
   Callback<void(Result)> tell_;
 
   std::shared_ptr<Seeker*> alive_ = std::make_shared<Seeker*>(this);
-  std::deque<Bytes> donors_;
-  std::deque<Bytes> asked_;
+  std::vector<Bytes> donors_;
   Way way_ = Way::kOwnZone;  // of the next try with these donors
   // A difference from any zone is better than a whole copy from this one. So the first round takes no whole copy.
   bool asks_for_difference_ = !self_.zone.empty();
@@ -68,7 +68,7 @@ class Seeker {
   int64_t patience_factor_ = 1;
   uint64_t bytes_received_ = 0;
   std::shared_ptr<Gate> gate_;
-  std::shared_ptr<catchup::Fetch> fetch_;
+  std::shared_ptr<catchup::RangeFetch> fetch_;
   std::unique_ptr<io::Alarm> retry_;
   std::unique_ptr<io::Alarm> patience_;
 };

@@ -4,7 +4,6 @@
 #include "common/base/size.h"
 #include "log/feed/backfill.h"
 #include "log/raft/reckoning.h"
-#include "node/storage/catchup/legacy/fetch.h"
 #include "node/storage/catchup/range_fetch.h"
 
 namespace lockstep::transfer {
@@ -13,9 +12,9 @@ namespace {
 constexpr Duration kLeaderPatience = 5s;
 constexpr Duration kDonorPatience = 30s;
 
-std::unique_ptr<catchup::Fetch> fetch_ranges(io::Env& env, std::unique_ptr<wire::Link> donor,
-                                             const store::Options& store, Position at_least,
-                                             Callback<void(const Status&)> done) {
+std::unique_ptr<catchup::RangeFetch> fetch_ranges(io::Env& env, std::unique_ptr<wire::Link> donor,
+                                                  const store::Options& store, Position at_least,
+                                                  Callback<void(const Status&)> done) {
   std::vector<std::unique_ptr<wire::Link>> donors;
   donors.push_back(std::move(donor));
   const auto fill = [&env, store](catchup::RangeFetch& fetch) {
@@ -23,14 +22,6 @@ std::unique_ptr<catchup::Fetch> fetch_ranges(io::Env& env, std::unique_ptr<wire:
     return Status();
   };
   return std::make_unique<catchup::RangeFetch>(env, std::move(donors), catchup::Ask{at_least}, fill, std::move(done));
-}
-
-// For a cluster that still has nodes of release 0.4.0.
-std::unique_ptr<catchup::Fetch> fetch_as_legacy(io::Env& env, std::unique_ptr<wire::Link> donor,
-                                                const store::Options& store, Position at_least,
-                                                Callback<void(const Status&)> done) {
-  return std::make_unique<catchup::legacy::Fetch>(
-      env.loop, std::move(donor), [&env, store] { return store::open(env, store); }, at_least, std::move(done));
 }
 
 log::Survey await_survey(Errand& errand, log::Admin& admin) {
@@ -111,19 +102,16 @@ machine::Checkpoint Origin::fetch(View directory, Position at_least) const {
     std::vector<Bytes> donors;
     search.find([&](std::vector<Bytes> found) { donors = std::move(found); });
     errand.wait([&] { return !donors.empty() || errand.now() >= deadline; });
-    for (size_t attempt = 0; attempt < 2 * donors.size(); ++attempt) {
-      const Bytes& donor = donors[attempt / 2];
-      const bool as_legacy = attempt % 2 == 1;
+    for (const Bytes& donor : donors) {
       std::optional<Status> outcome;
-      std::unique_ptr<catchup::Fetch> fetch = (as_legacy ? fetch_as_legacy : fetch_ranges)(
-          env, endpoint.connect(donor, wire::Service::kSnapshot), store_in(directory), at_least,
-          [&](const Status& status) { outcome = status; });
+      std::unique_ptr<catchup::RangeFetch> fetch =
+          fetch_ranges(env, endpoint.connect(donor, wire::Service::kSnapshot), store_in(directory), at_least,
+                       [&](const Status& status) { outcome = status; });
       while (!outcome) {
         errand.sleep(20ms);
         errand.progress([&] { return fmt::format("copying from {}: {}", donor, rough_size(fetch->progress().bytes)); });
       }
       if (fetch->progress().bytes > 0) deadline = errand.now() + kDonorPatience;
-      if (as_legacy && !fetch->offered()) continue;
       fetch.reset();
       if (outcome->ok()) {
         return must(machine::Checkpoint::decode(must(store::open(env, store_in(directory)))->snapshot()->checkpoint()));

@@ -1,7 +1,6 @@
 #include "node/storage/catchup/donor.h"
 
-#include "node/storage/catchup/legacy/transfer.h"
-#include "node/storage/catchup/range_transfer.h"
+#include "node/storage/catchup/transfer.h"
 
 namespace lockstep::catchup {
 namespace {
@@ -48,12 +47,7 @@ void Donor::hang_up() {
 }
 
 void Donor::accept(std::unique_ptr<wire::Link> link) {
-  if (transfers_.size() < kReceiversMax) transfers_.push_back(std::make_shared<RangeTransfer>(*this, std::move(link)));
-}
-
-void Donor::accept_legacy(std::unique_ptr<wire::Link> link) {
-  if (transfers_.size() < kReceiversMax)
-    transfers_.push_back(std::make_shared<legacy::Transfer>(*this, std::move(link)));
+  if (transfers_.size() < kReceiversMax) transfers_.push_back(std::make_shared<Transfer>(*this, std::move(link)));
 }
 
 }  // namespace lockstep::catchup

@@ -30,7 +30,6 @@ class Donor {
 
   // With too many receivers already it hangs up, and the peer tries another donor.
   void accept(std::unique_ptr<wire::Link> link);
-  void accept_legacy(std::unique_ptr<wire::Link> link);  // see legacy/messages.h
   void on_entry_applied();
   void hang_up();  // on the receivers that have snapshots, which frees the disk space that those keep
   bool has_just_hung_up() const { return loop_.now() < rests_until_; }

@@ -6,7 +6,7 @@
 #pragma once
 
 #include "common/wire/link.h"
-#include "node/storage/catchup/legacy/messages.h"
+#include "node/storage/store/store.h"
 
 namespace lockstep::catchup {
 
@@ -32,9 +32,11 @@ struct Want {
 };
 struct Written {};  // one more chunk
 struct Alive {};
-// Release 0.4.0 knows the first five. It hangs up on a conversation that begins with the seventh.
-using Message = std::variant<legacy::Ask, legacy::Offer, legacy::Marks, legacy::Want, legacy::Records, Alive, Offer,
-                             Ask, Want, store::Chunk, Written>;
+// Keeps the place of a kind that only earlier releases send.
+template <int Kind>
+struct Retired {};
+using Message = std::variant<Retired<0>, Retired<1>, Retired<2>, Retired<3>, Retired<4>, Alive, Offer, Ask, Want,
+                             store::Chunk, Written>;
 
 // One end of the exchange. It ends itself if the other end falls silent, and keeps from seeming silent.
 class Conversation : private wire::Link::Handler {

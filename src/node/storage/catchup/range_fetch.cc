@@ -49,7 +49,7 @@ void RangeFetch::set_patience(Duration patience) {
   for (Lane& lane : lanes_) lane.set_patience(patience);
 }
 
-Fetch::Progress RangeFetch::progress() const {
+RangeFetch::Progress RangeFetch::progress() const {
   return {bytes_received_,
           chunks_received_,
           first_donor_.value_or(0),

@@ -7,15 +7,23 @@
 
 #include <deque>
 
-#include "node/storage/catchup/fetch.h"
 #include "node/storage/catchup/lane.h"
 
 namespace lockstep::catchup {
 
 inline Duration time_of_whole_copy(uint64_t bytes) { return Duration(1ms) * (bytes / (256 * kKiB)); }  // roughly
 
-class RangeFetch final : public Fetch, private Lane::Owner, private store::Intake::Owner {
+class RangeFetch final : private Lane::Owner, private store::Intake::Owner {
  public:
+  struct Progress {
+    uint64_t bytes = 0;
+    uint64_t chunks = 0;
+    size_t first_donor = 0;  // to offer, by its place among them
+    size_t donors_used = 0;
+    std::optional<store::Usage> usage;  // once the store is open
+    bool keeps_old_checkpoint = false;
+  };
+
   // `on_offer` is called at the first one, and unless it fails, `fill` must follow. `done` is called once, and must not
   // destroy this: with OK when a donor's checkpoint is durable here, with DataLoss if the local store turned out to be
   // damaged, with ResourceExhausted if it has no room.
@@ -26,12 +34,13 @@ class RangeFetch final : public Fetch, private Lane::Owner, private store::Intak
   void take_only_differences() { may_start_over_ = false; }                   // or else end with FailedPrecondition
   bool has_garbage() const { return intake_ && !intake_->has_no_garbage(); }  // so a whole copy would take less room
 
-  void abandon() override;
-  bool offered() const override { return first_donor_.has_value(); }
-  View offer() const override { return lanes_[*first_donor_].offer().checkpoint; }
-  void limit_chunks(size_t bytes) override { chunk_bytes_max_ = bytes; }
-  void set_patience(Duration patience) override;
-  Progress progress() const override;
+  void abandon();  // hangs up, and no outcome follows
+  bool offered() const { return first_donor_.has_value(); }
+  View offer() const { return lanes_[*first_donor_].offer().checkpoint; }  // the first checkpoint that was offered
+  void limit_chunks(size_t bytes) { chunk_bytes_max_ = bytes; }            // a larger one ends it with OutOfRange
+  // A donor that owes a message for so long is given up, with DeadlineExceeded. It may only have a hung disk.
+  void set_patience(Duration patience);
+  Progress progress() const;
 
  private:
   void on_offer(Lane& lane) override;

@@ -153,7 +153,7 @@ struct Rig {
   Peer receiver{world, "receiver", log};
   std::optional<Status> outcome;
   std::optional<RangeFetch> fetch;
-  Fetch::Progress progress;
+  RangeFetch::Progress progress;
   uint64_t peak_disk_bytes = 0;
 };
 

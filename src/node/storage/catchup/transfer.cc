@@ -17,8 +17,29 @@ constexpr Duration kLatenessMax = 5ms;
 constexpr size_t kLongReadingBytes = kMiB;
 constexpr Duration kLatenessOfIdleLoop = 200us;
 constexpr size_t kUnsentBytesMax = kMiB;
+constexpr size_t kChunksPerWindowMin = 4;
 
 }  // namespace
+
+// A worker reads it, and may outlast the transfer.
+struct Transfer::Walk {
+  Donor::SnapshotPtr snapshot;
+  Want want;
+  std::unique_ptr<store::Outflow> outflow;
+  std::vector<store::Chunk> chunks;  // read and not yet sent
+
+  Result<size_t> read(size_t enough_bytes) {
+    if (!outflow) outflow = snapshot->changes(want.range, want.since);
+    const size_t chunk_bytes = std::min(want.window_bytes / kChunksPerWindowMin, kChunkBytesMax);
+    size_t bytes = 0;
+    do {
+      Result<store::Chunk> chunk = outflow->read(chunk_bytes);
+      RETURN_IF_ERROR(chunk.status());
+      bytes += chunks.emplace_back(*std::move(chunk)).records.size();
+    } while (!chunks.back().last && !chunks.back().records.empty() && bytes + chunk_bytes <= enough_bytes);
+    return bytes;
+  }
+};
 
 Transfer::Transfer(Donor& donor, std::unique_ptr<wire::Link> link)
     : Conversation(donor.loop_, std::move(link)),
@@ -29,12 +50,32 @@ Transfer::Transfer(Donor& donor, std::unique_ptr<wire::Link> link)
       rest_(donor.loop_.alarm([this] { await_turn(); })) {}
 
 // A receiver that has stalled must not stop the others, and by then the node has made room for what it holds.
-size_t Transfer::held_bytes() const { return now() < read_at_ + kStalledAfter ? kept_bytes() + unsent() : 0; }
+size_t Transfer::held_bytes() const { return now() < read_at_ + kStalledAfter ? unsent() : 0; }
 
-void Transfer::prepare_snapshot(Position at_least) {
-  at_least_ = at_least;
-  waiting_ = true;
-  checkpoint_if_due();
+bool Transfer::take(const Message& message) {
+  return std::visit(Cases{
+                        [&](const Ask& ask) {
+                          const View zone = donor_.source_.zone;
+                          if (at_least_ || (!ask.zone.empty() && !zone.empty() && ask.zone != zone)) return false;
+                          at_least_ = ask.at_least;
+                          waiting_ = true;
+                          checkpoint_if_due();
+                          return true;
+                        },
+                        [&](const Want& want) {
+                          if (walk_ || !stock_.history.covers(want.since)) return false;
+                          walk_ = std::make_shared<Walk>(snapshot_, want);
+                          return true;
+                        },
+                        [&](const Written&) {
+                          if (chunk_bytes_.empty()) return false;
+                          unwritten_bytes_ -= chunk_bytes_.front();
+                          chunk_bytes_.pop_front();
+                          return true;
+                        },
+                        [](const auto&) { return false; },
+                    },
+                    message);
 }
 
 void Transfer::checkpoint_if_due() {
@@ -45,7 +86,8 @@ void Transfer::checkpoint_if_due() {
     const auto self = weak.lock();
     if (!self) return;
     self->snapshot_ = std::move(snapshot);
-    self->offer();
+    self->stock_ = self->snapshot_->stock();
+    self->send(Offer{Bytes(self->snapshot_->checkpoint()), self->stock_});
     self->advance();
   });
 }
@@ -53,13 +95,8 @@ void Transfer::checkpoint_if_due() {
 void Transfer::on_received(Message message) { take(message) ? advance() : end(failure("the peer spoke out of turn")); }
 
 void Transfer::on_ended(const Status& cause) {
-  if (is_unfinished()) log_warning("stopped sending a copy of the data: {}", message_of(cause));
+  if (walk_) log_warning("stopped sending a copy of the data: {}", message_of(cause));
   donor_.transfers_.remove(shared_from_this());
-}
-
-void Transfer::count_chunk(size_t bytes) {
-  if (bytes > kMiB && donor_.source_.on_large_chunk) donor_.source_.on_large_chunk(bytes);
-  ++donor_.chunks_sent_;
 }
 
 bool Transfer::shares_disk() {
@@ -68,15 +105,22 @@ bool Transfer::shares_disk() {
   return now() < shares_disk_until_;
 }
 
-void Transfer::give(Message message) {
-  const size_t bytes = send(std::move(message));
-  donor_.bytes_sent_ += bytes;
-  if (rests_ && shares_disk())
-    paced_until_ = std::max(paced_until_, now() - kPoll) + Duration(bytes * 1'000'000 / donor_.bytes_per_second_);
+void Transfer::send_chunks() {
+  for (store::Chunk& chunk : std::exchange(walk_->chunks, {})) {
+    const size_t record_bytes = chunk.records.size();
+    unwritten_bytes_ += chunk_bytes_.emplace_back(record_bytes);
+    if (record_bytes > kMiB && donor_.source_.on_large_chunk) donor_.source_.on_large_chunk(record_bytes);
+    if (chunk.last) walk_.reset();
+    const size_t bytes = send(std::move(chunk));
+    ++donor_.chunks_sent_;
+    donor_.bytes_sent_ += bytes;
+    if (rests_ && shares_disk())
+      paced_until_ = std::max(paced_until_, now() - kPoll) + Duration(bytes * 1'000'000 / donor_.bytes_per_second_);
+  }
 }
 
 void Transfer::advance() {
-  if (busy_ || !snapshot_ || !wants_to_read()) return;
+  if (busy_ || !walk_ || unwritten_bytes_ >= walk_->want.window_bytes) return;
   busy_ = true;
   const Instant at = now();
   rested_at_ = std::max({rested_at_, paced_until_, at});
@@ -95,24 +139,23 @@ void Transfer::await_turn() {
 
 void Transfer::read_chunks() {
   const bool has_clients = shares_disk() || lateness_ > kLatenessOfIdleLoop;
-  Reading reading = next_reading(rests_ && has_clients ? kChunkBytesMax : kLongReadingBytes);
+  const size_t enough = std::min(rests_ && has_clients ? kChunkBytesMax : kLongReadingBytes, walk_->want.window_bytes);
   auto bytes = std::make_shared<Result<size_t>>();
   io::Worker& worker = rests_ ? *donor_.worker_ : *donor_.prompt_worker_;
-  worker.run(
-      [bytes, job = std::move(reading.job)]() mutable { *bytes = job(); },
-      [&donor = donor_, weak = weak_from_this(), bytes, send = std::move(reading.send), began = now()]() mutable {
-        donor.reading_ = false;
-        donor.turn_->this_turn();
-        const auto self = weak.lock();
-        if (!self) return;
-        if (!bytes->ok()) {
-          donor.source_.on_damage(bytes->status());
-          return self->end(bytes->status());
-        }
-        self->on_read(**bytes, began);
-        send();
-        self->advance();
-      });
+  worker.run([bytes, walk = walk_, enough] { *bytes = walk->read(enough); },
+             [&donor = donor_, weak = weak_from_this(), bytes, began = now()] {
+               donor.reading_ = false;
+               donor.turn_->this_turn();
+               const auto self = weak.lock();
+               if (!self) return;
+               if (!bytes->ok()) {
+                 donor.source_.on_damage(bytes->status());
+                 return self->end(bytes->status());
+               }
+               self->on_read(**bytes, began);
+               self->send_chunks();
+               self->advance();
+             });
 }
 
 // While others read the disk, it also rests for as long as it read, which leaves the disk to them for half the time.

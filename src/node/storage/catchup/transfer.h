@@ -1,12 +1,12 @@
-// A donor's conversation with one receiver. It makes a checkpoint, and reads from that no faster than the node's
-// clients can bear. What is read and said is left to a subclass.
+// The donor's side of protocol.h, for one receiver. It makes a checkpoint, and streams one range after another from
+// that, no faster than the node's clients can bear.
 #pragma once
 
 #include "node/storage/catchup/donor.h"
 
 namespace lockstep::catchup {
 
-class Transfer : public Conversation, public std::enable_shared_from_this<Transfer> {
+class Transfer final : public Conversation, public std::enable_shared_from_this<Transfer> {
  public:
   Transfer(Donor& donor, std::unique_ptr<wire::Link> link);
 
@@ -15,43 +15,29 @@ class Transfer : public Conversation, public std::enable_shared_from_this<Transf
   void checkpoint_if_due();
   void read_chunks();  // when the donor gives it a turn
 
- protected:
-  struct Reading {
-    Callback<Result<size_t>()> job;  // for a worker, and it may outlast the transfer. Returns the bytes of its chunks
-    Task send;
-  };
-
-  virtual bool take(const Message& message) = 0;  // false: it is out of turn
-  virtual void offer() = 0;                       // the snapshot
-  virtual bool is_unfinished() const = 0;
-  virtual bool wants_to_read() const = 0;
-  virtual Reading next_reading(size_t enough_bytes) = 0;
-  virtual size_t kept_bytes() const { return 0; }  // of chunks in memory
-
-  void prepare_snapshot(Position at_least);
-  bool was_asked() const { return at_least_.has_value(); }
-  const Donor::SnapshotPtr& snapshot() const { return snapshot_; }
-  void release_snapshot() { snapshot_.reset(); }
-  View zone() const { return donor_.source_.zone; }
-  size_t receivers() const { return donor_.transfers_.size(); }
-  void count_chunk(size_t bytes);
-  void give(Message message);
-
  private:
-  void on_received(Message message) final;
-  void on_ended(const Status& cause) final;
+  struct Walk;
 
+  void on_received(Message message) override;
+  void on_ended(const Status& cause) override;
+
+  bool take(const Message& message);  // false: it is out of turn
   Instant now() const { return donor_.loop_.now(); }
   bool shares_disk();
   void advance();
   void await_turn();
   void on_read(size_t bytes, Instant began);
+  void send_chunks();
 
   Donor& donor_;
   const bool rests_;
   std::optional<Position> at_least_;
   bool waiting_ = false;  // for the moment of its checkpoint
   Donor::SnapshotPtr snapshot_;
+  store::Stock stock_;
+  std::shared_ptr<Walk> walk_;      // until the range's last chunk is sent
+  std::deque<size_t> chunk_bytes_;  // of those that the receiver has yet to write
+  uint64_t unwritten_bytes_ = 0;
   bool busy_ = false;  // resting or reading
   uint64_t disk_reads_ = 0;
   Instant shares_disk_until_;

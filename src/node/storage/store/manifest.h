@@ -22,7 +22,7 @@ struct Manifest {
 
   std::vector<RunEntry> runs;  // newest first
   Bytes checkpoint;
-  // Without a mark none of the following is saved, and the manifest has format 1, which release 0.4.0 can read.
+  // Without a mark none of the following is saved, and the manifest has format 1.
   History history;
   std::set<Space> spaces;            // at least those that have records in force
   std::optional<Coverage> coverage;  // of an unfinished copy
