@@ -161,7 +161,7 @@ std::vector<feed::Member> Front::Node::members() const {
     members.push_back({.peer_address = address,
                        .client_address = address,
                        .zone = node.zone,
-                       .behaviour_version = node.known_behaviour,
+                       .behaviour_version = machine::kBehaviourVersion,
                        .incarnation = node.incarnation()});
   }
   return members;

@@ -76,7 +76,6 @@ class Front {
 
     feed::NodeState condition = feed::NodeState::kServing;
     Bytes zone;
-    uint32_t known_behaviour = machine::kBehaviourVersion;
     bool served = true;
     bool restarted = false;
     bool is_member = true;

@@ -13,6 +13,7 @@ namespace lockstep::commands {
 namespace {
 
 constexpr size_t kTextBytesMax = 4 * kKiB;  // it travels with each of the user's scripts
+// In logs of behaviour 3, this in front of rules says that the words for commands of behaviour 4 were left out.
 constexpr char kAbridged = ' ';
 
 // Matching is not charged as work, so it gets a few steps for each byte, and enough for any pattern on an ordinary
@@ -38,11 +39,6 @@ bool is_publish(const Command& command) { return command.name == "publish" || co
 // Their channels are declared as keys, for clients that route by slot.
 bool names_shard_channels(const Command& command) {
   return command.name == "ssubscribe" || command.name == "sunsubscribe";
-}
-
-bool names_command_since_4(View word) {
-  const Command* command = word.starts_with('+') || word.starts_with('-') ? find_command(word.substr(1)) : nullptr;
-  return command != nullptr && command->has(kSince4);
 }
 
 }  // namespace
@@ -84,11 +80,6 @@ Status Rules::add(View word) {
     return failure("that is no rule");
   }
   allows_once_ = -1;
-  if (names_command_since_4(lower)) {
-    if (!text_before_4_) text_before_4_ = kAbridged + text_;
-  } else if (text_before_4_) {
-    text_before_4_->append(" ").append(word);
-  }
   text_.append(text_.empty() ? "" : " ").append(word);
   return {};
 }

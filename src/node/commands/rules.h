@@ -15,8 +15,6 @@ class Rules {
   Status add(View word);
 
   const Bytes& text() const { return text_; }
-  // What goes into the log with a script, where every node must be able to parse it.
-  View logged_text(uint32_t behaviour) const { return behaviour < 4 && text_before_4_ ? *text_before_4_ : text_; }
   // The NOPERM error, unless they allow the command with these keys and channels. A script gives the version in force.
   std::optional<Bytes> forbidden(const Command& command, Args args, uint32_t behaviour = UINT32_MAX) const;
   bool allows_key(View key, bool writes, uint32_t behaviour = UINT32_MAX) const;
@@ -42,8 +40,6 @@ class Rules {
   bool allows_channels(const Command& command, Args args, uint32_t behaviour) const;
 
   Bytes text_;
-  // If it names commands that came with behaviour 4: without those words, and behind a space that says so.
-  std::optional<Bytes> text_before_4_;
   std::vector<CommandRule> commands_;  // the last that applies decides
   std::vector<KeyRule> keys_;
   std::vector<Bytes> channels_;

@@ -318,7 +318,6 @@ void Clients::on_gap() {
   census.on_gap();
   tracker.invalidate_all();
   liveness.on_gap();
-  watch_keeper.announced.on_gap();
   for (auto& [id, connection] : connections_) {
     if (connection.placement.thread == nullptr && connection.session().subscribed) connection.leave();
   }
@@ -326,10 +325,10 @@ void Clients::on_gap() {
 
 void Clients::follow_request_limits() {
   const uint64_t memory_bytes = std::min<uint64_t>(options.memory_bytes, backend.least_memory_bytes());
-  const auto limits = transaction_limits_in(memory_bytes, backend.behaviour());
+  const auto limits = transaction_limits_in(memory_bytes);
   if (limits.bytes == options.transaction_limits.bytes) return;
   const ClientThreads::Hold hold(threads);
-  options.request_limits = request_limits_in(memory_bytes, backend.behaviour());
+  options.request_limits = command_limits_in(memory_bytes);
   options.transaction_limits = limits;
 }
 
@@ -372,12 +371,8 @@ void Clients::on_note(uint64_t origin, View note, const machine::Outcome& outcom
             [&](const RoundTrip& trip) { waiters.on_round_trip(origin, trip); },
             [&](const Author& author) { tracker.set_author(origin == backend.incarnation() ? author.client : 0); },
             [&](const Probe& probe) { liveness.on_probe(origin, probe); },
-            [&](const Up& up) { liveness.on_up(origin, up); },
-            [&](const Down& down) { liveness.on_down(down); },
+            [&](const Up& up) { liveness.on_up(origin, up); }, [&](const Down& down) { liveness.on_down(down); },
             [&](const Handover& handover) { sentinel_events.on_handover(handover); },
-            [&](const Watching& watching) { watch_keeper.announced.on_note(watching); },
-            [&](const WatchesWanted& question) { watch_keeper.announced.on_question(origin, question); },
-            [&](const KnownWatches& answer) { watch_keeper.announced.on_answer(origin, answer); },
             [&](const Ping&) { pings.on_question(origin); },
             [&](const Pong& pong) { pings.on_answer(origin, pong.ping); },
             [&](const NamesWanted&) { named_clients.roll_call.on_question(origin); },
@@ -387,8 +382,7 @@ void Clients::on_note(uint64_t origin, View note, const machine::Outcome& outcom
               census.on_list_wanted(origin, wanted, outcome.time);
               if (wanted.nodes.empty()) waiters.on_wanted(origin);
             },
-            [&](const Silent& silent) { census.on_silent(silent); },
-            [](const Survivors&) {},
+            [&](const Silent& silent) { census.on_silent(silent); }, [](const Survivors&) {},
             []<int Kind>(const Retired<Kind>&) {}},
       *parsed);
 }

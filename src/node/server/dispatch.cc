@@ -75,7 +75,7 @@ std::optional<Bytes> objection(const Call& call, const Handler& handler) {
   const Session& session = call.session;
   if (!session.logged_in && !handler.has(kAnonymous)) return "NOAUTH Authentication required.";
   if (std::optional<Bytes> error = objection_of_port(call)) return error;
-  if (call.command->has(commands::kSince4) && !call.command->is_known_in(call.connection.home().behaviour()) &&
+  if (call.command->has(commands::kSince6) && !call.command->is_known_in(call.connection.home().behaviour()) &&
       !call.connection.read_refusal()) {
     return fmt::format("ERR unknown command '{}' until every node has been upgraded", call.command->name);
   }
@@ -116,7 +116,7 @@ bool is_new_to_home(const Call& call) {
   const int64_t database =
       call.command->name == "select" ? parse_integer(call.args[1]).value_or(0) : call.session.database;
   return (database >= keyspace::kDatabasesMin && database >= home.databases()) ||
-         (call.command->has(commands::kSince4) && !call.command->is_known_in(home.behaviour()));
+         (call.command->has(commands::kSince6) && !call.command->is_known_in(home.behaviour()));
 }
 
 // It may just have been added through another node, and what follows a refused SELECT runs in the wrong database.

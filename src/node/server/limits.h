@@ -15,13 +15,13 @@ constexpr resp::RequestLimits kRequestLimits = limits_of(machine::kRequestBytesM
 constexpr resp::RequestLimits request_limits_in(uint64_t memory_bytes) {
   return limits_of(std::min<uint64_t>(kRequestLimits.bytes, keyspace::work_bytes_in(memory_bytes) / 2 - kKiB));
 }
-// From behaviour 4 a request can go through the log in parts. A single command has to fit half of the client buffers.
-constexpr resp::RequestLimits request_limits_in(uint64_t memory_bytes, uint32_t behaviour) {
-  return limits_of(std::max<uint64_t>(request_limits_in(memory_bytes).bytes, behaviour >= 4 ? memory_bytes / 32 : 0));
+// A larger request goes through the log in parts. A single command has to fit half of the client buffers.
+constexpr resp::RequestLimits command_limits_in(uint64_t memory_bytes) {
+  return limits_of(std::max<uint64_t>(request_limits_in(memory_bytes).bytes, memory_bytes / 32));
 }
-constexpr resp::RequestLimits transaction_limits_in(uint64_t memory_bytes, uint32_t behaviour) {
-  if (behaviour < 4 || memory_bytes < keyspace::kMemoryBytesMin) return request_limits_in(memory_bytes);
-  return {.arguments = request_limits_in(memory_bytes, behaviour).arguments,
+constexpr resp::RequestLimits transaction_limits_in(uint64_t memory_bytes) {
+  if (memory_bytes < keyspace::kMemoryBytesMin) return request_limits_in(memory_bytes);
+  return {.arguments = command_limits_in(memory_bytes).arguments,
           .bytes = keyspace::work_bytes_in(memory_bytes) / 2 - kKiB};
 }
 constexpr resp::RequestLimits kLimitsOfAccepted = limits_of(SIZE_MAX / 2);  // for parsing a request a second time

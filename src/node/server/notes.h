@@ -123,50 +123,14 @@ struct Handover {
   FIELDS(node, host)
 };
 
-// These three are for announced_watches.h. That client watches keys of these slots too, or none any more.
-struct Watching {
-  feed::Incarnation node = 0;
-  uint64_t client = 0;
-  uint8_t library = 0;
-  std::vector<uint16_t> slots;
-  std::vector<uint64_t> keys;  // their hashes. If there are none, it may be any keys
-  FIELDS(node, client, library, slots, keys)
-};
-
-// These nodes are to answer with their KnownWatches.
-struct WatchesWanted {
-  std::vector<feed::Incarnation> nodes;
-  FIELDS(nodes)
-};
-
-struct KnownWatches {
-  struct MapUser {
-    uint8_t library = 0;
-    std::optional<uint64_t> age_ms;
-    FIELDS(library, age_ms)
-  };
-  struct Watch {
-    Watching note;
-    bool is_relayed = false;
-    uint64_t age_ms = 0;
-    FIELDS(note, is_relayed, age_ms)
-  };
-  feed::Incarnation asker = 0;
-  Position question = 0;
-  bool is_complete = false;  // so no other answer is needed
-  std::vector<MapUser> map_users;
-  std::vector<Watch> watches;
-  FIELDS(asker, question, is_complete, map_users, watches)
-};
-
 // Keeps the place of a kind that only earlier releases send.
 template <int Kind>
 struct Retired {};
 
 using Note =
     std::variant<Attempt, Departure, Retired<2>, Retired<3>, Author, Retired<5>, Ping, Pong, NamesWanted, Names,
-                 Subscriptions, ListWanted, Retired<12>, Retired<13>, Retired<14>, Watching, Retired<16>, WatchesWanted,
-                 KnownWatches, Probe, Up, Down, Handover, KnownWaiters, RoundTrip, Survivors, Silent>;
+                 Subscriptions, ListWanted, Retired<12>, Retired<13>, Retired<14>, Retired<15>, Retired<16>,
+                 Retired<17>, Retired<18>, Probe, Up, Down, Handover, KnownWaiters, RoundTrip, Survivors, Silent>;
 static_assert(std::is_same_v<std::variant_alternative_t<Subscriptions::kNoteKind, Note>, Subscriptions>);
 static_assert(std::is_same_v<std::variant_alternative_t<Survivors::kNoteKind, Note>, Survivors>);
 

@@ -38,7 +38,7 @@ Reach reach_of(const commands::Command& command, const Handler& handler) {
 View Call::rules_for(std::span<const machine::Step> steps) const {
   const auto needs_them = [](const machine::Step& step) { return reaches_beyond_arguments(*step.command); };
   if (session.rules == nullptr || std::ranges::none_of(steps, needs_them)) return {};
-  return session.rules->logged_text(connection.home().behaviour());
+  return session.rules->text();
 }
 
 void Call::run(void (*handler)(Call&), size_t held_bytes) {

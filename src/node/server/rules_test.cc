@@ -185,23 +185,15 @@ TEST(Rules, AOnceIdFromBeforeTheUpgradeGoesOn) {
   EXPECT_EQ(node.app("ONCE id 1 INCR n; ONCE id 2 INCR n"), "1; 2");
 }
 
-TEST(Rules, TheLogGetsNoWordThatAMemberMayNotKnow) {
-  const commands::Rules rules = *commands::Rules::parse("~* +@all -DELEX -del +lockstep|imports");
-  EXPECT_EQ(rules.logged_text(3), " ~* +@all -del");
-  EXPECT_EQ(rules.logged_text(4), rules.text());
-  EXPECT_EQ(commands::Rules::parse("~delex +@all")->logged_text(3), "~delex +@all");
-}
-
-TEST(Rules, AScriptThatCrossesTheSwitchGainsNoCommandByThat) {
-  Guarded node("~* +@all -delex");
-  node.data.catalog.behaviour = node.node().behaviour_in_force = 3;
-  node.admin("SET gold 5");
-  node.stall_log();
-  node.app.send("EVAL return(redis.call('DELEX','gold')) 0; EVAL return(redis.call('INCR','gold')) 0");
-  node.world.run_for(5ms);
-  node.data.catalog.behaviour = node.node().behaviour_in_force = machine::kBehaviourVersion;
-  node.stall_log(false);
-  EXPECT_THAT(node.app.receive(2), MatchesRegex(".*no permissions to run the 'delex' command.*; 6"));
+TEST(Rules, ThoseThatWereLoggedUnderBehaviour3AllowNoLaterCommand) {
+  Guarded node("~* +@all");
+  const auto replay = [&](View script) {
+    const std::vector<View> args{"EVAL", script, "0"};
+    const machine::Step step{commands::lookup(args), args};
+    return node.data.run({.steps = {&step, 1}, .rules = " ~* +@all"});
+  };
+  EXPECT_THAT(replay("return redis.call('DELEX', 'gold')"), HasSubstr("no permissions to run the 'delex' command"));
+  EXPECT_EQ(replay("return redis.call('INCR', 'gold')"), ":1\r\n");
 }
 
 TEST(Rules, ASubscriptionThatIsInTheLogAsItsChannelIsRevokedHearsNothing) {

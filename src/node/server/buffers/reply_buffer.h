@@ -26,7 +26,6 @@ class ReplyBuffer {
   ReplyBuffer(Owner& owner, io::Socket& socket, BufferPool& pool, Unanswered& unanswered)
       : owner_(owner), socket_(socket), pool_(pool), unanswered_(unanswered) {}
 
-  uint64_t end_offset() const { return socket_.written() + bytes_behind_socket(); }    // in the socket's output
   size_t unsent() const { return socket_.unsent() + (queue_ ? queue_->bytes() : 0); }  // that are ready to leave
   size_t bytes() const { return socket_.unsent() + bytes_behind_socket(); }            // and those that are not
   size_t stowed_bytes() const { return queue_ ? queue_->stowed_bytes() : 0; }          // spooled or compressed

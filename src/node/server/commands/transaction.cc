@@ -11,12 +11,6 @@ using machine::Step;
 
 constexpr size_t kLocalStepsMax = 4096;  // they are not counted as work
 constexpr View kNoPoint = "ERR that is not a point that LOCKSTEP WATCH gave";
-constexpr View kWatchedElsewhere =
-    "the cluster is being upgraded, and one of its keys has a watch that this client may have left behind on another "
-    "connection. Begin again at WATCH";
-constexpr View kSentBefore =
-    "INDOUBT the cluster is being upgraded, and this address has just sent the same transaction under a watch, which "
-    "may have run, so it was not run again";
 
 Transaction& transaction_of(Session& session) {
   if (!session.transaction) session.transaction = std::make_unique<Transaction>();
@@ -103,9 +97,7 @@ Flow watch(Call& call) {
   if (now->failed()) return call.forward(*now);
   add_watches(call, keys, now->version, now->time);
   if (TellsPoint) {
-    const Home& home = call.connection.home();
-    const Bytes point = fmt::format("{}-{}", now->version, now->time);
-    call.reply().bulk(home.behaviour() >= 5 ? fmt::format("{}-{}", point, home.history()) : point);
+    call.reply().bulk(fmt::format("{}-{}-{}", now->version, now->time, call.connection.home().history()));
   } else {
     if (Transaction& transaction = *call.session.transaction; !std::exchange(transaction.bound, true)) {
       transaction.first_watch_at = call.connection.input_offset();
@@ -158,13 +150,11 @@ Flow run_watched(Call& call, const machine::Request& request, const Intent& inte
   return answer ? call.forward(*answer) : Flow::kLater;
 }
 
-// A point of another history may lie past changes that came after it. So its keys count as changed. Before
-// behaviour 5 the log cannot say that, and they are watched from the beginning of time.
+// A point of another history may lie past changes that came after it. So its keys count as changed.
 std::vector<keyspace::Watch> watches_of(const Transaction& transaction, const Home& home) {
   std::vector<keyspace::Watch> watches = transaction.watches();
   if (transaction.history && *transaction.history != home.history()) {
-    const keyspace::Version version = home.behaviour() >= 5 ? keyspace::Watch::kOfOtherHistory : 0;
-    for (keyspace::Watch& watch : watches) watch = {watch.database, watch.key, version, 0};
+    for (keyspace::Watch& watch : watches) watch = {watch.database, watch.key, keyspace::Watch::kOfOtherHistory, 0};
   }
   return watches;
 }
@@ -189,13 +179,11 @@ Flow run_transaction(Call& call, const Transaction& transaction) {
   if (!call.connection.has_written()) {
     using Finding = WatchKeeper::Finding;
     const Finding finding = call.clients.watch_keeper.look_over(call.connection, request);
-    if (finding == Finding::kDiscarded) refuse(discarded_for(kWatchedElsewhere));
-    if (finding == Finding::kMayHaveRun) refuse(kSentBefore);
-    if (finding == Finding::kTooEarly || finding == Finding::kNeedsBarrier) {
+    if (finding == Finding::kTooEarly) {
       const std::optional<machine::Refusal> cause = call.connection.read_refusal();
       if (cause || call.connection.waited() >= kWriteWaitMax)
         return call.connection.refuse(cause.value_or(machine::Refusal::kTryAgain));
-      return call.connection.wait(finding == Finding::kTooEarly ? Wait::kProgress : Wait::kBarrier);
+      return call.connection.wait(Wait::kProgress);
     }
     intent.logged = finding == Finding::kWatchesMet;
   }
@@ -236,7 +224,7 @@ Flow queue_in_transaction(Call& call, const Handler& handler) {
   if (is_too_large && call.connection.read_refusal() != machine::Refusal::kLoading)
     return reject(call.connection, too_large(limits));
   const bool is_too_new =
-      call.command->has(commands::kSince4) && !call.command->is_known_in(call.connection.home().behaviour());
+      call.command->has(commands::kSince6) && !call.command->is_known_in(call.connection.home().behaviour());
   if (is_too_large || is_too_new) transaction.shed();
   if (call.command->has(commands::kLocal) && transaction.local_steps() >= kLocalStepsMax) {
     return reject(

@@ -113,7 +113,7 @@ void Connection::note_need_of_loop() {
 bool Connection::can_leave_loop() const {
   return placement.stay.is_over(session().commands, unanswered()) && is_ordinary() && still_sweeps_ <= 1 &&
          !was_jammed_ && !cornered_ && !replies_.is_queued() && !replies_.has_draft() && !UploadHook::is_linked() &&
-         !clients().memory.favoured(*this) && !clients().watch_keeper.needs_on_loop(*this);
+         !clients().memory.favoured(*this);
 }
 
 void Connection::leave_home() {

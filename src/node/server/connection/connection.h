@@ -29,7 +29,6 @@ class Connection final : public WaitHook,
   ~Connection() override { drop_first(); }  // its job may still use the connection
 
   const io::Socket& socket() const { return *socket_; }
-  uint64_t end_of_output() const { return replies_.end_offset(); }
   bool hung_up() const override { return hung_up_ || phase_ != Phase::kOpen; }
   bool is_hanging_up() const { return socket_->peer_has_finished(); }  // perhaps before the loop has heard of it
   // Its client has closed it after all replies had arrived. Had it left one unread, its system would have sent a reset.

@@ -32,11 +32,11 @@ Bytes reply_across_change(testing::Front& front, const Bytes& commands, View use
 TEST(DecideOnce, ATransactionRunsOnceWhileTheBehaviourRises) {
   testing::Front front;
   auto& client = front.connect();
-  front.node().behaviour_in_force = 1;
+  front.node().behaviour_in_force = machine::kOldestServedBehaviour;
   front.stall_log();
   client.send("MULTI; INCR gold; PUBLISH news paid; EXEC; GET gold");
   front.world.run_for(10ms);
-  front.node().behaviour_in_force = 2;
+  front.node().behaviour_in_force = machine::kBehaviourVersion;
   front.stall_log(false);
   EXPECT_EQ(client.receive(5), R"(OK; QUEUED; QUEUED; [1, 0]; "1")");
 }

@@ -230,10 +230,8 @@ bool Pipeline::can_move() {
   if (transaction->refused_at <= clients_.served_at()) transaction->refused_at = now();
   const Duration refused_for = transaction->open ? 0us : now() - transaction->refused_at;
   const bool is_watch = session_.last_command->name == "watch";
-  if (is_watch && transaction->was_turned_down) {
-    // Before behaviour 4, a watch left behind does not guard a transaction that has a watch of its own.
-    return !transaction->repeats_further_watch() || (refused_for >= kGivenUpAfter && clients_.backend.behaviour() >= 4);
-  }
+  if (is_watch && transaction->was_turned_down)
+    return !transaction->repeats_further_watch() || refused_for >= kGivenUpAfter;
   if (transaction->bound) return refused_for >= kForgottenAfter;
   return refusals_.bars_writes() && (is_watch || refused_for >= kGivenUpAfter);
 }

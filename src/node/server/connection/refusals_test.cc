@@ -272,14 +272,6 @@ TEST_F(LostLog, MovesAWatchingClientThatRetriesAWatchForSeconds) {
   }
 }
 
-TEST_F(LostLog, NotWhileThatWatchWouldEndTheGuardOfItsFirst) {
-  front_.node().behaviour_in_force = 3;
-  EXPECT_EQ(client_("WATCH gold"), "OK");
-  set_cut_off(true);
-  for (int second = 0; second < 6; ++second, front_.world.run_for(1100ms))
-    EXPECT_THAT(client_("WATCH hat"), StartsWith("-NOTRUN"));
-}
-
 TEST_F(LostLog, GivesAWatchingClientItsTimeAgainInASecondOutage) {
   EXPECT_EQ(client_("WATCH gold"), "OK");
   for (int outage = 0; outage < 2; ++outage) {

@@ -1,5 +1,4 @@
 // How a pipeline takes its input, and goes from one request to the next.
-#include "node/machine/behaviour.h"
 #include "node/server/clients.h"
 #include "node/server/connection/pipeline.h"
 #include "node/server/dispatch.h"
@@ -154,8 +153,7 @@ bool Pipeline::run_next() {
 // again.
 bool Pipeline::answer_oversized() {
   const resp::RequestLimits& limits = clients_.options.request_limits;
-  const bool may_rise =
-      limits.bytes < request_limits_in(clients_.options.memory_bytes, machine::kBehaviourVersion).bytes;
+  const bool may_rise = limits.bytes < command_limits_in(clients_.options.memory_bytes).bytes;
   first_.is_oversized = true;
   if (session_.logged_in && may_rise && !require_loop()) return false;
   if (!session_.logged_in) {

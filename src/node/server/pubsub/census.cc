@@ -103,7 +103,6 @@ void Census::on_local_change(TopicKind kind, View topic) {
 
 // Or the log would count the subscribers of a node's earlier process beside those that subscribe again.
 void Census::name_survivors() {
-  if (backend_.behaviour() < 5) return;
   Survivors note{backend_.incarnation()};
   for (const feed::Member& member : backend_.members()) {
     note.nodes.push_back(member.incarnation);

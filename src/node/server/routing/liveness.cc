@@ -7,7 +7,6 @@
 namespace lockstep::server {
 namespace {
 
-constexpr uint32_t kFirstBehaviourWithProbes = 4;
 constexpr Duration kCheckPeriod = 400ms;
 constexpr int kSuspectedAtProbe = 3;
 constexpr Duration kWellApart = Liveness::kProbePeriod * 4 / 5;
@@ -45,7 +44,7 @@ Liveness::State Liveness::state_of(const feed::Member& member) const {
     return peer->second.is_up ? State::kUp : State::kDown;
   // An incarnation is the position at which its node joined. This node has seen every note of one that joined later.
   const bool was_followed = member.incarnation > std::max(backend_.incarnation(), gap_ended_at_);
-  return was_followed || member.behaviour_version < kFirstBehaviourWithProbes ? State::kDown : State::kUnknown;
+  return was_followed ? State::kDown : State::kUnknown;
 }
 
 void Liveness::ask(feed::Incarnation node, Position past) {

@@ -390,13 +390,11 @@ TEST(Locator, ANodeThatHasMissedNotesAgreesWithTheOthersAgain) {
   for (const size_t node : {0, 1, 2}) EXPECT_EQ(named(front, node, from), 2);
 }
 
-TEST(Locator, NodesWithoutThePortOrOfTheLastReleaseOrCatchingUpAreNotNamed) {
+TEST(Locator, NodesWithoutThePortOrSilentOrCatchingUpAreNotNamed) {
   Front front(1);
   front.add_node(Port::kStrict);
   front.add_node(Port::kCluster);
-  Front::Node& old = front.add_node();
-  old.known_behaviour = 3;
-  old.kill();  // so it sends none of the notes
+  front.add_node().kill();  // so it sends none of the notes
   front.add_node().condition = feed::NodeState::kCatchingUp;
   front.world.run_for(2s);
   front.node(1).skip_operations();

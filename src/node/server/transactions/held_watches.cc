@@ -16,12 +16,12 @@ constexpr Duration kPollPeriod = 50ms;
 constexpr Duration kPulsePeriod = 250ms;
 constexpr Duration kReviewPeriod = 500ms;
 constexpr Duration kCloseMax = 400ms;  // a close that has not proved clean by then counts as a break
+constexpr uint64_t kFirstIdMax = uint64_t{1} << 55;
 
 }  // namespace
 
-HeldWatches::HeldWatches(Clients& clients, AnnouncedWatches& announced)
+HeldWatches::HeldWatches(Clients& clients)
     : clients_(clients),
-      announced_(announced),
       news_alarm_(clients.loop.alarm([this] { send_news(); })),
       pulse_alarm_(clients.loop.alarm([this] {
         leave_all_if_away();
@@ -29,10 +29,9 @@ HeldWatches::HeldWatches(Clients& clients, AnnouncedWatches& announced)
         if (probed_from && clients_.loop.now() - *probed_from >= kPulsePeriod) leave_unreachable();
         if (!all_.empty()) pulse_alarm_->after(kPulsePeriod);
       })),
-      receipt_alarm_(clients.loop.alarm([this] { withdraw_delivered(); })),
-      last_id_(clients.run_id % (AnnouncedWatches::kIdsMax / 2)) {}
+      last_id_(clients.run_id % kFirstIdMax) {}
 
-uint64_t HeldWatches::begin(Connection& connection, uint64_t address, bool is_announced) {
+uint64_t HeldWatches::begin(Connection& connection, uint64_t address) {
   const std::vector<uint64_t> earlier = held_by(connection);
   const uint64_t offset = connection.received_bytes() - connection.input_bytes();
   for (size_t index = 0; index + kFinishedOfConnectionMax < earlier.size(); ++index) {
@@ -43,7 +42,7 @@ uint64_t HeldWatches::begin(Connection& connection, uint64_t address, bool is_an
     absence_.emplace(clients_.backend, clients_.loop.now());
     pulse_alarm_->after(kPulsePeriod);
   }
-  all_.emplace_hint(all_.end(), ++last_id_, Held{&connection, address, is_announced});
+  all_.emplace_hint(all_.end(), ++last_id_, Held{&connection, address});
   by_connection_.emplace(&connection, last_id_);
   if (absence_->cut_off_at()) connection.socket().probe_peer(true);
   return last_id_;
@@ -60,43 +59,18 @@ void HeldWatches::finish(uint64_t id) {
   const Connection& connection = *held.connection;
   held.finished_at = connection.received_bytes();
   held.was_closing = connection.hung_up() || connection.is_hanging_up();
-  if (held.is_announced) {
-    if (!held.writes) return end(id);
-    if (held.commands) announced_.finish(id, *held.commands);
-    if (connection.session().port != Port::kCluster) return;
-    receipts_.try_emplace(id, connection.socket(), connection.end_of_output());
-    if (!receipt_alarm_->pending()) receipt_alarm_->after(kNewsPeriod);
-  } else if (!held.writes) {
-    // The table sees no EXEC that only reads, and could not be told of one before behaviour 5.
-    if (clients_.backend.behaviour() < 5) return end(id);
+  if (!held.writes) {  // the table sees no EXEC that only reads
     held_news_.only_read[id] = *held.commands;
     if (!news_alarm_->pending()) news_alarm_->after(kNewsPeriod);
   }
 }
 
-// An announcement by slot discards strangers' transactions even while nothing breaks, so it cannot wait for more.
-void HeldWatches::withdraw_delivered() {
-  std::erase_if(receipts_, [&](const auto& entry) {
-    const auto& [id, receipt] = entry;
-    const Connection& connection = *all_.at(id).connection;
-    if (is_left_behind(id) || all_.at(id).was_closing) return true;
-    if (!receipt.has_come(connection.socket(), connection.end_of_output())) return false;
-    announced_.withdraw_slots(id);
-    return true;
-  });
-  if (!receipts_.empty()) receipt_alarm_->after(kNewsPeriod);
-}
-
 void HeldWatches::end(uint64_t id) {
   const Held& held = all_.at(id);
   if (held.is_in_doubt && is_left_behind(id)) return;
-  if (held.is_announced) {
-    announced_.withdraw(id);
-  } else {
-    news_.ended.push_back(id);
-    if (!news_alarm_->pending()) news_alarm_->after(kNewsPeriod);
-    is_news_urgent_ = is_news_urgent_ || is_left_behind(id);
-  }
+  news_.ended.push_back(id);
+  if (!news_alarm_->pending()) news_alarm_->after(kNewsPeriod);
+  is_news_urgent_ = is_news_urgent_ || is_left_behind(id);
   forget(id);
 }
 
@@ -167,9 +141,7 @@ void HeldWatches::leave_unreachable() {
 
 void HeldWatches::leave_behind(uint64_t id, Held& held) {
   held.is_leaving = true;
-  if (held.is_announced) return announced_.leave_behind(id);
-  const bool stays_held = !held.is_broken && clients_.backend.behaviour() >= 5;
-  (stays_held ? held_news_.left_behind : news_.left_behind).push_back(id);
+  (held.is_broken ? news_.left_behind : held_news_.left_behind).push_back(id);
   is_news_urgent_ = true;
   news_alarm_->this_turn();
 }
@@ -184,7 +156,6 @@ const WatchTable::Watch* HeldWatches::entry_of(uint64_t id) const {
 Connection* HeldWatches::connection_of(uint64_t id) const {
   return all_.contains(id) ? all_.at(id).connection : nullptr;
 }
-bool HeldWatches::is_announced(uint64_t id) const { return all_.contains(id) && all_.at(id).is_announced; }
 bool HeldWatches::is_finished(uint64_t id) const { return all_.contains(id) && all_.at(id).finished_at; }
 
 bool HeldWatches::is_left_behind(uint64_t id) const {
@@ -205,13 +176,7 @@ std::vector<uint64_t> HeldWatches::held_by(const Connection& connection) const {
   return ids;
 }
 
-bool HeldWatches::follows_output_of(const Connection& connection) const {
-  return std::ranges::any_of(receipts_, [&](const auto& entry) { return connection_of(entry.first) == &connection; });
-}
-
 void HeldWatches::forget(uint64_t id) {
-  receipts_.erase(id);
-  announced_.disown(id);
   const Connection* connection = all_.extract(id).mapped().connection;
   by_connection_.erase({connection, id});
   if (absence_->cut_off_at() && held_by(*connection).empty()) connection->socket().probe_peer(false);
@@ -319,16 +284,16 @@ void HeldWatches::review(const WatchTable& table) {
       held.is_leaving = held.is_leaving && !entry->left_at;
     } else if (!held.finished_at) {
       restore(id, held);
-    } else if (!held.is_announced) {
+    } else {
       forget(id);
     }
   }
 }
 
-// The table lacks a watch that began during an upgrade, and drops one whose node is silent for a minute.
+// The table drops a watch whose node is silent for a minute.
 void HeldWatches::restore(uint64_t id, Held& held) {
   const Transaction& transaction = *held.connection->session().transaction;
-  if (clients_.backend.behaviour() < 5 || !transaction.bound || held.commands) return;
+  if (!transaction.bound || held.commands) return;
   machine::RestoredWatch restored{id, held.address};
   size_t bytes = 0;
   for (const keyspace::Watch& watch : transaction.watches()) {
@@ -338,7 +303,6 @@ void HeldWatches::restore(uint64_t id, Held& held) {
   }
   if (bytes > WatchTable::kKeyBytesOfWatchMax) restored.keys.clear();
   send(std::move(restored));
-  if (std::exchange(held.is_announced, false)) announced_.withdraw(id);
   if (held.is_leaving) leave_behind(id, held);
 }
 

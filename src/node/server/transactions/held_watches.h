@@ -7,11 +7,11 @@
 // and a lack of room.
 #pragma once
 
+#include <set>
+
 #include "common/io/loop.h"
 #include "node/machine/watch_table.h"
 #include "node/server/transactions/absence.h"
-#include "node/server/transactions/announced_watches.h"
-#include "node/server/transactions/receipt.h"
 
 namespace lockstep::server {
 
@@ -24,10 +24,10 @@ class HeldWatches {
   // So that those of a node's last start fit beside its new ones, without the table dropping any.
   static constexpr size_t kRoomOfFinished = machine::WatchTable::kKeyBytesMax / 3;
 
-  HeldWatches(Clients& clients, AnnouncedWatches& announced);
+  explicit HeldWatches(Clients& clients);
 
-  uint64_t begin(Connection& connection, uint64_t address, bool is_announced);  // returns its id
-  void finish(uint64_t id);                                                     // once the reply has been made
+  uint64_t begin(Connection& connection, uint64_t address);  // returns its id
+  void finish(uint64_t id);                                  // once the reply has been made
   void end(uint64_t id);
   // Its client has shown that it will send none of these again: those that were answered before that much input came.
   void end_finished(const Connection& connection, uint64_t offset = UINT64_MAX);
@@ -39,15 +39,13 @@ class HeldWatches {
 
   // Each of these is also for a watch that this node does not hold.
   Connection* connection_of(uint64_t id) const;
-  bool is_announced(uint64_t id) const;
   bool is_finished(uint64_t id) const;
   bool is_left_behind(uint64_t id) const;  // perhaps before the log has that
   bool awaits_reset(uint64_t id) const;    // its connection's close looks clean so far
   void leave_if_broken(uint64_t id, bool polls);
   void leave_all_if_away();  // see absence.h
 
-  bool follows_output_of(const Connection& connection) const;  // so that has to stay on the loop
-  uint32_t own_map();                                          // see machine::Guard
+  uint32_t own_map();  // see machine::Guard
   void ask(const machine::WatchQuestion& question);
   void flush_news();  // so that it is ahead of the next request
 
@@ -55,8 +53,7 @@ class HeldWatches {
   struct Held {
     Connection* connection = nullptr;
     uint64_t address = 0;
-    bool is_announced = false;  // and not in the table
-    bool is_leaving = false;    // it is left behind, and the table has not been seen to say so
+    bool is_leaving = false;  // it is left behind, and the table has not been seen to say so
     bool is_broken = false;
     bool has_moved = false;    // since its last WATCH
     bool is_in_doubt = false;  // its EXEC is, so its client may send that again whatever it has read
@@ -77,7 +74,6 @@ class HeldWatches {
   void leave_behind(uint64_t id, Held& held);
   void leave_unreachable();
   void forget(uint64_t id);
-  void withdraw_delivered();
   void answer(const machine::WatchTable& table);
   void defer(const machine::WatchQuestion& question, const std::vector<uint64_t>& watches);
   void answer_deferred();
@@ -88,13 +84,10 @@ class HeldWatches {
   void send(const machine::WatchNote& note);
 
   Clients& clients_;
-  AnnouncedWatches& announced_;
   std::unique_ptr<io::Alarm> news_alarm_;
   std::unique_ptr<io::Alarm> pulse_alarm_;
-  std::unique_ptr<io::Alarm> receipt_alarm_;
   std::map<uint64_t, Held> all_;
   std::set<std::pair<const Connection*, uint64_t>> by_connection_;
-  std::map<uint64_t, Receipt> receipts_;  // for the finished ones that are still announced by slot
   std::vector<DeferredQuestion> deferred_;
   machine::WatchNews news_;
   machine::HeldWatchNews held_news_;

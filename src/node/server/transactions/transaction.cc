@@ -75,10 +75,10 @@ std::vector<machine::Step> Transaction::steps(std::vector<View>& args) const {
 }
 
 // ioredis sends a script's text once on each connection, and then its digest. So either has to give the same hash.
-uint64_t Transaction::hash_of_commands(int database, uint32_t behaviour) const {
+uint64_t Transaction::hash_of_commands(int database) const {
   uint64_t hash = lengths_.size() * keyspace::kDatabasesMax + database;
   const auto is_script = [](const commands::Command* command) { return command->name.starts_with("eval"); };
-  if (behaviour < 5 || std::ranges::none_of(queued_, is_script, &Queued::command)) return hash64(text_, hash);
+  if (std::ranges::none_of(queued_, is_script, &Queued::command)) return hash64(text_, hash);
   std::vector<View> all_args;
   for (auto [command, args] : steps(all_args)) {
     if (is_script(command)) {

@@ -16,7 +16,6 @@ struct TransactionHistory {
   // The watches that have discarded a transaction here, and will not again.
   std::vector<uint64_t> spent_on_watched;
   std::vector<uint64_t> spent_on_unwatched;  // but they go on guarding their very keys
-  std::vector<uint64_t> spent_announced;
 };
 
 class Transaction {
@@ -38,8 +37,6 @@ class Transaction {
   // These are for WatchKeeper.
   std::optional<uint64_t> logged_watch;
   std::optional<keyspace::Version> newest_awaited_watch;
-  std::optional<uint64_t> newest_awaited_announcement;
-  std::optional<Position> pinged_after;
   // Offsets in its connection's input: where its first WATCH began, and how much had come when that was answered.
   uint64_t first_watch_at = 0;
   uint64_t first_reply_at = 0;
@@ -68,7 +65,7 @@ class Transaction {
   bool writes() const {
     return std::ranges::any_of(queued_, [](const Queued& one) { return one.command->has(commands::kWrite); });
   }
-  uint64_t hash_of_commands(int database, uint32_t behaviour) const;
+  uint64_t hash_of_commands(int database) const;
   size_t watched() const { return watches_.size(); }
   size_t size() const { return queued_.size(); }
   size_t local_steps() const { return local_steps_; }

@@ -10,8 +10,6 @@ namespace {
 using machine::WatchedKeys;
 using machine::WatchTable;
 
-constexpr Duration kPingPeriod = 5ms;
-constexpr Duration kAnswerMax = std::chrono::milliseconds(WatchTable::kAnswerMs);
 constexpr size_t kSendersMax = 1024;        // one that is forgotten gets one more discard
 constexpr Duration kOvertakingMax = 250ms;  // Linux sends a lost FIN again after 200 ms
 
@@ -45,12 +43,10 @@ bool may_use_unnamed_keys(const machine::Request& request) {
 
 }  // namespace
 
-WatchKeeper::WatchKeeper(Clients& clients)
-    : announced(clients.loop, clients.backend, clients.announcer), clients_(clients), held_(clients, announced) {}
+WatchKeeper::WatchKeeper(Clients& clients) : clients_(clients), held_(clients) {}
 
 const WatchTable* WatchKeeper::table_for(const Connection& connection) const {
-  const bool is_logged = is_routed(connection.session().port) && clients_.backend.behaviour() >= 4;
-  return is_logged ? clients_.backend.watch_table() : nullptr;
+  return is_routed(connection.session().port) ? clients_.backend.watch_table() : nullptr;
 }
 
 bool WatchKeeper::has_room(const Connection& connection) const {
@@ -59,18 +55,12 @@ bool WatchKeeper::has_room(const Connection& connection) const {
 }
 
 View WatchKeeper::note_for(Connection& connection, resp::Args keys) {
-  const bool announces = is_routed(connection.session().port) && clients_.backend.behaviour() == 3;
-  if (table_for(connection) == nullptr && !announces) return {};
+  if (table_for(connection) == nullptr) return {};
   Transaction& transaction = *connection.session().transaction;
   const uint64_t command = connection.session().commands;
   if (std::exchange(transaction.noted_command, command) == command) return transaction.note;
-  if (!transaction.logged_watch) transaction.logged_watch = held_.begin(connection, address_of(connection), announces);
+  if (!transaction.logged_watch) transaction.logged_watch = held_.begin(connection, address_of(connection));
   held_.on_further_watch(*transaction.logged_watch);
-  if (held_.is_announced(*transaction.logged_watch)) {
-    if (connection.session().port == Port::kCluster) announced.announce_slots(*transaction.logged_watch, keys);
-    return transaction.note = announced.announce(*transaction.logged_watch, address_of(connection),
-                                                 connection.session().database, keys);
-  }
   WatchedKeys watching{*transaction.logged_watch, address_of(connection),
                        static_cast<uint32_t>(connection.session().database)};
   size_t bytes = 0;
@@ -82,7 +72,7 @@ View WatchKeeper::note_for(Connection& connection, resp::Args keys) {
 std::optional<machine::Guard> WatchKeeper::guard_for(Connection& connection) {
   Transaction& transaction = *connection.session().transaction;
   if (!is_routed(connection.session().port)) return std::nullopt;
-  const uint64_t commands = transaction.hash_of_commands(connection.session().database, clients_.backend.behaviour());
+  const uint64_t commands = transaction.hash_of_commands(connection.session().database);
   const std::optional<uint64_t> own = transaction.watched() > 0 ? transaction.logged_watch : std::nullopt;
   if (own) {
     held_.on_exec(*own, commands, transaction.writes());
@@ -103,69 +93,7 @@ std::optional<machine::Guard> WatchKeeper::guard_for(Connection& connection) {
 WatchKeeper::Finding WatchKeeper::look_over(Connection& connection, const machine::Request& request) {
   if (!is_routed(connection.session().port)) return Finding::kNothing;
   held_.leave_all_if_away();
-  const Finding finding = look_over_announced(connection, request);
-  return finding == Finding::kNothing && request.guard ? look_over_table(connection, request) : finding;
-}
-
-WatchKeeper::Finding WatchKeeper::look_over_announced(Connection& connection, const machine::Request& request) {
-  if (!announced.may_guard() || request.once || !connection.session().transaction->writes()) return Finding::kNothing;
-  if (!connection.strict_barrier_passed()) return Finding::kNeedsBarrier;
-  if (!announced.is_informed()) return Finding::kTooEarly;
-  std::vector<uint64_t> discarding;
-  Finding finding = judge_by_address(connection, request, discarding);
-  if (finding == Finding::kNothing) finding = judge_by_slot(connection, request, discarding);
-  if (finding != Finding::kNothing || discarding.empty()) return finding;
-  std::ranges::copy(discarding, std::back_inserter(history_of(connection).spent_announced));
-  return Finding::kDiscarded;
-}
-
-WatchKeeper::Finding WatchKeeper::judge_by_slot(Connection& connection, const machine::Request& request,
-                                                std::vector<uint64_t>& discarding) {
-  if (connection.session().port != Port::kCluster) return Finding::kNothing;
-  const std::vector<uint64_t>& spent = history_of(connection).spent_announced;
-  std::optional<uint64_t>& awaited = connection.session().transaction->newest_awaited_announcement;
-  uint64_t newest = 0;
-  for (const AnnouncedWatches::Met& met : announced.met_by_slot(request)) {
-    held_.leave_if_broken(met.id, true);
-    if (held_.is_announced(met.id) && !held_.is_left_behind(met.id)) continue;
-    if (met.number <= awaited.value_or(met.number) && std::ranges::count(spent, met.number) == 0)
-      newest = std::max(newest, met.number);
-  }
-  if (newest == 0) return Finding::kNothing;
-  awaited = newest;
-  discarding.push_back(newest);
-  return connection.waited() < kOvertakingMax ? Finding::kTooEarly : Finding::kNothing;
-}
-
-WatchKeeper::Finding WatchKeeper::judge_by_address(Connection& connection, const machine::Request& request,
-                                                   std::vector<uint64_t>& discarding) {
-  if (!request.watches.empty()) return Finding::kNothing;
-  Transaction& transaction = *connection.session().transaction;
-  const uint64_t commands = transaction.hash_of_commands(request.database, clients_.backend.behaviour());
-  uint64_t newest = 0;
-  for (const AnnouncedWatches::Met& met :
-       announced.met_by_address(request, address_of(connection), commands, may_use_unnamed_keys(request))) {
-    if (!met.is_finished && std::ranges::count(history_of(connection).spent_announced, met.number) > 0) continue;
-    held_.leave_if_broken(met.id, !met.is_finished);
-    if (!met.is_left_behind && !held_.is_left_behind(met.id)) {
-      if (held_.is_announced(met.id) || has_answered(met.holder, transaction)) continue;
-      if (connection.waited() < kAnswerMax) return Finding::kTooEarly;
-    }
-    if (met.is_finished) return Finding::kMayHaveRun;
-    newest = std::max(newest, met.number);
-  }
-  if (newest != 0) discarding.push_back(newest);
-  return Finding::kNothing;
-}
-
-// A node announces what it has left behind ahead of its answer to a later ping.
-bool WatchKeeper::has_answered(feed::Incarnation holder, Transaction& transaction) {
-  RollCall& pings = clients_.pings;
-  if (!transaction.pinged_after) transaction.pinged_after = clients_.backend.shown();
-  if (pings.latest_own().position > *transaction.pinged_after)
-    return pings.answered(holder, {.position = *transaction.pinged_after + 1});
-  if (pings.claim_question(kPingPeriod)) clients_.announcer.post(Ping{});
-  return false;
+  return request.guard ? look_over_table(connection, request) : Finding::kNothing;
 }
 
 // A library that replaces its connection may get its EXEC here before the old one's close has come. So a connection's
@@ -238,11 +166,6 @@ void WatchKeeper::on_discard(const machine::Guard& guard, uint64_t watch) {
   clients_.threads.fetch(*connection);
   std::vector<uint64_t>& spent = spent_watches(*connection, guard);
   if (std::ranges::count(spent, watch) == 0) spent.push_back(watch);
-}
-
-void WatchKeeper::on_progress() {
-  announced.on_progress();
-  held_.on_progress();
 }
 
 }  // namespace lockstep::server

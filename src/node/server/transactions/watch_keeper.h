@@ -21,10 +21,6 @@ class WatchKeeper {
     kNothing,
     kWatchesMet,  // so even a transaction that only reads has to get its verdict from the log
     kTooEarly,    // ask again later
-    // These come only of `announced`.
-    kNeedsBarrier,
-    kDiscarded,
-    kMayHaveRun,
   };
   // It first logs what this node has left behind of the watches that the request meets.
   Finding look_over(Connection& connection, const machine::Request& request);
@@ -38,19 +34,11 @@ class WatchKeeper {
   void on_close(const Connection& connection) { held_.on_close(connection); }
   void on_contest(const machine::Guard& guard, std::span<const feed::Incarnation> holders);
   void on_discard(const machine::Guard& guard, uint64_t watch);
-  void on_progress();
-
-  bool needs_on_loop(const Connection& connection) const { return held_.follows_output_of(connection); }
-
-  AnnouncedWatches announced;
+  void on_progress() { held_.on_progress(); }
 
  private:
   const machine::WatchTable* table_for(const Connection& connection) const;  // null unless its watches are logged
   Finding look_over_table(Connection& connection, const machine::Request& request);
-  Finding look_over_announced(Connection& connection, const machine::Request& request);
-  Finding judge_by_slot(Connection& connection, const machine::Request& request, std::vector<uint64_t>& discarding);
-  Finding judge_by_address(Connection& connection, const machine::Request& request, std::vector<uint64_t>& discarding);
-  bool has_answered(feed::Incarnation holder, Transaction& transaction);
 
   Clients& clients_;
   HeldWatches held_;

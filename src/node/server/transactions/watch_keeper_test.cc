@@ -640,22 +640,5 @@ TEST_F(WatchLeftBehind, OfTooManyKeysToListGuardsEveryKey) {
   EXPECT_EQ(buy(connect(1)), kDiscarded);
 }
 
-TEST(AnnouncedWatch, ThatIsFinishedGuardsHoweverLongAgoTheUpgradeEnded) {
-  testing::Front front(2);
-  testing::Front::Client& other = front.connect(1, Port::kStrict);
-  const auto run_under = [&](uint32_t behaviour, int seconds) {
-    for (const size_t node : {0, 1}) front.node(node).behaviour_in_force = behaviour;
-    for (; seconds > 0; --seconds, front.world.run_for(1s)) other("INCR visits");
-  };
-  run_under(3, 2);
-  EXPECT_EQ(front.connect(0, Port::kStrict)("WATCH gold; MULTI; INCR gold; EXEC"), "OK; OK; QUEUED; [1]");
-  run_under(machine::kBehaviourVersion, 100);
-  front.node(0).kill();
-  other.send("MULTI; INCR gold; EXEC");
-  testing::Front::Client& visitor = front.connect(1);
-  for (int count = 0; count < 20; ++count, front.world.run_for(100ms)) visitor("INCR visits");
-  EXPECT_THAT(other.receive(3), ::testing::HasSubstr("INDOUBT"));
-}
-
 }  // namespace
 }  // namespace lockstep::server
