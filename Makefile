@@ -15,7 +15,7 @@ each = printf '%s\n' $(1) | xargs -r
 configure = cmake --preset $(1) --log-level=WARNING >/dev/null
 compile = $(call configure,$(1)) && cmake --build build/$(1) -j $(JOBS) --target $(2)
 
-.PHONY: run build profile quick-build install uninstall deb test lint format unit-test simulate sanitized-test thread-test fuzz system-test open-bugs valkey-test chart-test releases clean packages test-packages
+.PHONY: run build profile quick-build install uninstall deb test check lint format unit-test simulate sanitized-test thread-test fuzz system-test open-bugs valkey-test chart-test releases clean packages test-packages
 .NOTPARALLEL:
 
 run: quick-build
@@ -45,6 +45,11 @@ deb: build
 
 test: unit-test simulate system-test valkey-test chart-test sanitized-test thread-test fuzz lint
 	@echo "All tests passed."
+
+# Between edits. It shares one build with `unit-test` and `simulate`, and plants no bugs.
+CHECK_SEEDS ?= 20
+check: unit-test
+	build/dev/simulate_bench --jobs $(JOBS) --first $(FIRST_SEED) --seeds $(CHECK_SEEDS)
 
 unit-test: test-packages
 	$(call compile,dev,tests benchmarks)
@@ -107,8 +112,8 @@ else
 	HELM=$(HELM) $(pytest) tests/test_chart.py
 endif
 
-# Earlier programs, as far as this checkout has their history. The last two run beside this one in a rolling upgrade,
-# and the other leaves stopped directories.
+# Earlier programs, as far as this checkout has their history. The last runs beside this one in a rolling upgrade, and
+# the others leave logs and stopped directories.
 RELEASES := 0.3.0=a25b17b 0.4.0=5ffb1b1 0.5.0=d6aa59b1 0.6.0=cd7822db
 releases: packages
 	$(call each,$(RELEASES)) -n 1 -P 3 scripts/build-release $$((($(JOBS) + 1) / 2))
