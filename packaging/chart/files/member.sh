@@ -1,5 +1,5 @@
 #!/bin/sh
-# What the members run: `member.sh start log|node`, `member.sh form` or `member.sh leave`.
+# What the members run: `member.sh start log|node` or `member.sh form`.
 set -euf
 config=/etc/lockstep/config/lockstep.conf
 . /etc/lockstep/config/api.sh
@@ -58,9 +58,5 @@ case $1 in
   form)
     # `init` changes nothing unless every replica is empty.
     until lockstep status --config "$config" >/dev/null 2>&1 || lockstep init --config "$config"; do sleep 2; done
-    ;;
-  leave)
-    # The preStop hook of pods from before 0.6.0, which see this file until they are replaced.
-    if is_scaled_away; then remove_node; fi
     ;;
 esac
