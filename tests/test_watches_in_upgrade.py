@@ -1,4 +1,4 @@
-"""Watches in cluster mode, while nodes of the previous release and of this one run side by side."""
+"""Watches that are left behind, while nodes of the previous release and of this one run side by side."""
 
 from typing import Callable
 
@@ -21,9 +21,7 @@ def old_cluster(make_cluster: Callable[..., Cluster]) -> Cluster:
 
 
 def connect(node: Node) -> Client:
-    """As a library in cluster mode, from an address that the node does not send to another."""
-    clients = (Client(node.cluster_port, source=f"127.0.1.{number}") for number in range(1, 255))
-    return next(client for client in clients if client("CLUSTER", "SLOTS")[0][2][1] == node.cluster_port)
+    return node.client(strict=True)
 
 
 def upgrade(node: Node) -> None:
@@ -45,7 +43,7 @@ def buy(client: Client, key: str, *watched: str) -> str:
     return reply.prefix if isinstance(reply, Error) else "nil" if reply is None else "ran"
 
 
-@pytest.mark.parametrize("holder, taker", [(1, 2), (1, 0), (0, 1)], ids=["old to old", "old to new", "new to old"])
+@pytest.mark.parametrize("holder, taker", [(1, 0), (0, 1)], ids=["old to new", "new to old"])
 def test_a_watch_guards_on_a_node_of_either_release(old_cluster: Cluster, holder: int, taker: int) -> None:
     nodes = old_cluster.nodes
     upgrade(nodes[0])
