@@ -196,7 +196,7 @@ class Recording:
 
             def fits(size: int) -> bool:
                 pad: list[Command] = [("SET", "pad", "x" * size), ("DEL", "pad")]
-                reply = client.pipeline(transaction(*pad, command, ("INCR", "fitted")))[-1]
+                reply = client.pipeline(transaction(command, *pad, ("INCR", "fitted")))[-1]
                 return not isinstance(reply, Error)
 
             low, high = 0, 2**21
