@@ -9,3 +9,5 @@ Found by: a tester of the clients (a model). A reply to `EXEC` was still unread 
 **Test.** `AnnouncedWatch.ThatIsFinishedGuardsHoweverLongAgoTheUpgradeEnded`.
 
 **Cost.** Transactions that write on the strict and cluster ports go on waiting for a barrier, until each connection that made a check-and-set during the upgrade has closed or made another.
+
+**Since 0.7.0** that release [no longer runs beside this one](../rolling-only-from-0.6.0.md), and what served only for that is gone, with its tests.

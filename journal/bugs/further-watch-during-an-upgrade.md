@@ -11,3 +11,5 @@ Found by: a tester of the clients (a model), with ioredis in Sentinel mode, in t
 **Test.** `LostLog.NotWhileThatWatchWouldEndTheGuardOfItsFirst`.
 
 **Cost.** During an upgrade from 0.4.0, such a client stays with a node that is cut off until it begins its transaction again.
+
+**Since 0.7.0** that release [no longer runs beside this one](../rolling-only-from-0.6.0.md), and what served only for that is gone, with its tests.

@@ -11,3 +11,5 @@ Found by: a tester (a model), as `leads/going-back-after-a-power-loss`.
 **Cost.** During an upgrade from 0.4.0, a write can wait for the sync before it, as it did in that release.
 
 **Tests.** `test_replicas_can_go_back_after_a_power_loss` and `Disks.FramesDoNotOverlapWhileAReplicaMayGoBackToTheReleaseOfAnOldNode`.
+
+**Since 0.7.0** that release [no longer runs beside this one](../rolling-only-from-0.6.0.md), and what served only for that is gone, with its tests.

@@ -14,3 +14,5 @@ The leader drops it, and as it joins again it is refused and told to upgrade. It
 | Replicas infer the switch from the members' versions | A lone node that crashed just after its upgrade could never go back |
 
 **Tests.** In `test_upgrade.py`: `test_an_old_node_says_that_it_must_be_upgraded` and the two after it.
+
+**Since 0.7.0** that release [no longer runs beside this one](../rolling-only-from-0.6.0.md), and what served only for that is gone, with its tests.

@@ -17,3 +17,5 @@ In the middle of a write, the sixth number has a `#` before it. Release 0.5.0 th
 ## Test
 
 `test_the_previous_release_does_not_go_on_in_the_middle_of_a_write`.
+
+**Since 0.7.0** that release [no longer runs beside this one](../rolling-only-from-0.6.0.md), and what served only for that is gone, with its tests.

@@ -13,3 +13,5 @@ Found by: a reading of this journal (by a model), and shown on the real system b
 **What was left.** A replica of 0.4.0 that returns after the order, which has [since been mended](older-replica-returns-after-the-order.md).
 
 **Tests.** `GivenUp.AReplicaThatHasForgottenAnOrderLearnsItFromTheOthers` and `test_recover_refuses_beside_a_replica_that_would_forget_the_order`.
+
+**Since 0.7.0** that release [no longer runs beside this one](../rolling-only-from-0.6.0.md), and what served only for that is gone, with its tests.

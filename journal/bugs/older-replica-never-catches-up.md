@@ -13,3 +13,5 @@ Found by: a tester of the day's fixes (a model), on real processes. It came with
 **What is left.** With over half away, the replica still waits, and `status` says to upgrade it. To send the base sooner would leave a replica without entries that the nodes of a later recovery may need.
 
 **Test.** `test_a_replica_of_0_4_0_that_missed_an_order_can_make_a_majority`.
+
+**Since 0.7.0** that release [no longer runs beside this one](../rolling-only-from-0.6.0.md), and what served only for that is gone, with its tests.

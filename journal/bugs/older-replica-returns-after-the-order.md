@@ -10,3 +10,5 @@ Sending that base at once would leave a replica that has trimmed what the nodes 
 **Cost.** That replica retains nothing from before the order. If it is needed for a majority before [most nodes have checkpointed the order](older-replica-never-catches-up.md), the log waits until it is upgraded or another replica returns.
 
 **Test.** `test_a_node_with_writes_that_recover_gave_up_is_refused_even_once_the_log_is_trimmed[True]`.
+
+**Since 0.7.0** that release [no longer runs beside this one](../rolling-only-from-0.6.0.md), and what served only for that is gone, with its tests.

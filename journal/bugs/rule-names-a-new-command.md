@@ -19,3 +19,5 @@ A script may be sent before the switch and run after it, so the shortened text b
 **What is left.** If nodes of 0.4.0, 0.5.0 and 0.6.0 run together, the switch may be to behaviour 4, which is frozen. A script that is under way in that moment may then use a new command that only such a word forbids. All nodes agree on it.
 
 **Tests.** `test_both_releases_take_a_users_rules_alike_whatever_commands_they_name`, `Rules.TheLogGetsNoWordThatAMemberMayNotKnow` and `Rules.AScriptThatCrossesTheSwitchGainsNoCommandByThat`.
+
+**Since 0.7.0** that release [no longer runs beside this one](../rolling-only-from-0.6.0.md), and what served only for that is gone, with its tests.

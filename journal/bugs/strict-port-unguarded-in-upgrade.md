@@ -12,3 +12,5 @@ To announce the strict port's watches by slot would have taken two lines. But th
 **Test.** `test_the_strict_port_guards_what_is_left_behind_and_nothing_else`.
 
 **Cost.** During that upgrade, each transaction on the strict port waits for a barrier, and a watch left behind discards one on each connection even if no key has changed.
+
+**Since 0.7.0** that release [no longer runs beside this one](../rolling-only-from-0.6.0.md), and what served only for that is gone, with its tests.
