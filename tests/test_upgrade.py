@@ -206,3 +206,18 @@ def test_a_node_of_the_previous_release_that_needs_a_copy_says_that_it_must_be_u
     late.start()
     assert late.wait() != 0 and "upgrade it" in late.output()
     assert client("INCR", "gold") == 1
+
+
+def test_a_new_command_does_not_reach_the_log_while_an_old_node_is_a_member(make_cluster, old):
+    cluster = make_cluster(form=False, logs=1, nodes=2)
+    old_node, new_node = cluster.nodes
+    set_program(old, old_node)
+    form_with_old_node_first(cluster, old_node)
+    client, new_command = new_node.client(), ("CLIENT", "IMPORT-SOURCE", "OFF")
+    assert "until every node has been upgraded" in str(client.ask(*new_command))
+    assert client.pipeline([("MULTI",), new_command, ("INCR", "gold"), ("EXEC",)])[-1].prefix == "EXECABORT"
+    assert old_node.stop() == 0
+    set_program(PROGRAM, old_node)
+    old_node.start()
+    await_newest_behaviour(client)
+    assert client(*new_command) == "OK"
