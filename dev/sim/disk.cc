@@ -33,7 +33,7 @@ class Disk::File final : public io::File {
     disk_.open_.insert(number_);
   }
   ~File() override {
-    if (disk_.syncs_fail_ && (alignment_ == 1 || disk_.lacks_.direct_io)) contents().strand_unsynced();
+    if (disk_.syncs_fail_) contents().strand_unsynced();
     if (!disk_.image_.names.contains(normal(path_))) disk_.loop_.note_wait("the closing of " + path_);
     disk_.open_.erase(disk_.open_.find(number_));
     const auto saved = disk_.image_.saved_names.find(path_);

@@ -47,13 +47,11 @@ class Disk final : public io::Disk {
   Status lock_directory(View path) override;
   void overlap(size_t count, Visitor<void(size_t)> call) override;
   std::unique_ptr<io::AsyncReader> reader(io::Loop& loop) override;
-  Lacks lacks() const override { return lacks_; }
 
-  // While syncs fail, a file that is closed then loses what was not synced, and nobody is told.
-  void withhold_direct_io() { lacks_.direct_io = true; }
   Timing& timing() { return timing_; }
   void set_capacity(uint64_t bytes) { capacity_bytes_ = bytes; }  // past it, files cannot grow: ResourceExhausted
   void fail_reads(bool failing) { reads_fail_ = failing; }
+  // While syncs fail, a file that is closed then loses what was not synced, and nobody is told.
   void fail_syncs(bool failing) { syncs_fail_ = failing; }
   void fail_removals(bool failing) { removals_fail_ = failing; }
   void delay_renames(Duration delay) { rename_delay_ = delay; }
@@ -89,7 +87,6 @@ class Disk final : public io::Disk {
 
   Loop& loop_;
   Timing timing_;
-  Lacks lacks_;
   DiskImage image_;
   std::multiset<uint64_t> open_;
   std::set<std::pair<uint64_t, uint64_t>> bad_sectors_;  // by file and offset

@@ -20,7 +20,7 @@ The same review of syncs found that a catch-up closed its tables and synced them
 
 ## Tests
 
-`test_a_frame_that_missed_the_disk_is_neither_acknowledged_nor_built_on`, and `CatchUp.WithoutDirectIoNoCopyIsFinishedOnTablesThatMissedTheDisk`.
+`test_a_frame_that_missed_the_disk_is_neither_acknowledged_nor_built_on`, and `CatchUp.NoCopyIsFinishedOnTablesThatMissedTheDisk`. The guards [now apply always](ignored-direct-io-hides-lost-pages.md).
 
 ## Cost
 

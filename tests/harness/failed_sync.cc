@@ -1,10 +1,11 @@
-// Preloaded into a replica that has no direct I/O. Once the file DOOM exists, the next frame never gets from the page
-// cache to the disk. As in Linux, one sync is told, and reads show the frame until it is dropped from the cache.
-// Meanwhile the file UNWRITTEN has its path, offset and length.
+// Preloaded into a replica, whose writes it treats as cached. Once the file DOOM exists, the next frame never gets from
+// the page cache to the disk. As in Linux, one sync of each descriptor is told, and reads show the frame until it is
+// dropped from the cache. Meanwhile the file UNWRITTEN has its path, offset and length.
 #include <fcntl.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <array>
 #include <atomic>
 #include <cerrno>
 #include <cstdlib>
@@ -14,11 +15,12 @@
 
 namespace {
 
-std::atomic<bool> owes_error = false;
+std::array<std::atomic<bool>, 1024> owes_error{};  // by descriptor
 thread_local bool wrote_doomed_frame = false;
 
 std::filesystem::path path_of(int descriptor) {
-  return std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(descriptor));
+  std::error_code closed;
+  return std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(descriptor), closed);
 }
 
 }  // namespace
@@ -27,7 +29,9 @@ extern "C" ssize_t pwrite(int fd, const void* buf, size_t n, off_t offset) {
   const bool is_frame = n >= 4 && std::string(static_cast<const char*>(buf), 4) == "LLOG";
   if (is_frame && unlink(secure_getenv("DOOM")) == 0) {
     std::ofstream(secure_getenv("UNWRITTEN")) << path_of(fd) << ' ' << offset << ' ' << n;
-    owes_error = wrote_doomed_frame = true;
+    for (size_t other = 0; other < owes_error.size(); ++other)
+      owes_error[other] = path_of(static_cast<int>(other)) == path_of(fd);
+    wrote_doomed_frame = true;
   }
   return syscall(SYS_pwrite64, fd, buf, n, offset);
 }
@@ -35,8 +39,7 @@ extern "C" ssize_t pwrite(int fd, const void* buf, size_t n, off_t offset) {
 // The frame's own sync lets any other go first, and the thread that gets the error is slow to act on it.
 extern "C" int fdatasync(int fildes) {
   usleep(wrote_doomed_frame ? 200'000 : 2'000);  // only on a slow disk do frames overlap
-  if (path_of(fildes).filename().string().find("segment") != 0 || !owes_error.exchange(false))
-    return static_cast<int>(syscall(SYS_fdatasync, fildes));
+  if (!owes_error.at(fildes).exchange(false)) return static_cast<int>(syscall(SYS_fdatasync, fildes));
   usleep(500'000);
   errno = EIO;
   return -1;

@@ -3,8 +3,8 @@
 // directory.
 //
 // After a failed sync, what was unsynced may never reach the disk, though reads still show it. Then:
-// - Every later sync of that File fails too, and so does one that was under way.
-// - A sync of another File may succeed. So sync through the one that wrote, unless direct I/O is known to be in use.
+// - Every later sync of that File fails too. So the syncs of one File take turns.
+// - A sync of another File may succeed. So sync through the one that wrote: a file system may ignore direct access.
 // - A File that is then opened for direct access shows only what the disk has. A buffered one may still show more.
 #pragma once
 

@@ -48,6 +48,17 @@ Result<std::unique_ptr<io::File>> open_or_create(io::Disk& disk, View path) {
   return disk.create(path, io::Access::kDirect);
 }
 
+Result<std::vector<std::shared_ptr<io::File>>> open_for_each_lane(io::Disk& disk, View path,
+                                                                  std::shared_ptr<io::File> first) {
+  std::vector files{std::move(first)};
+  while (files.size() < kLanes) {
+    auto file = disk.open(path, io::Access::kDirect);
+    RETURN_IF_ERROR(file.status());
+    files.push_back(*std::move(file));
+  }
+  return files;
+}
+
 Result<raft::Records> read_extent(io::File& file, ClusterId cluster, const Extents::Extent& extent, Position from) {
   auto rest = read_blocks(file, extent.place.offset, extent.bytes);
   if (!rest.ok()) return rest.status();
@@ -130,16 +141,19 @@ Status Storage::adopt(Contents& contents) {
     auto file = contents.end == contents.root.start ? open_or_create(disk, path) : disk.open(path, io::Access::kDirect);
     if (!file.ok()) return file.status();
     const uint64_t size = (*file)->size();
-    if (!segments_.empty()) segments_.back().file.reset();
-    segments_.push_back({number, std::move(*file), size});
+    if (!segments_.empty()) segments_.back().files.clear();
+    segments_.push_back({number, {std::move(*file)}, size});
   }
   offset_ = contents.end.offset;
   last_checksum_ = contents.last_checksum;
   outline_ = std::move(contents.outline);
   segments_since_outline_ = contents.segments_read;
   Segment& last = segments_.back();
-  if (damaged || contents.stragglers) RETURN_IF_ERROR(last.file->resize(last.size = offset_));
-  RETURN_IF_ERROR(last.file->sync());  // the process before may have died between its write and its fsync
+  if (damaged || contents.stragglers) RETURN_IF_ERROR(last.files[0]->resize(last.size = offset_));
+  RETURN_IF_ERROR(last.files[0]->sync());  // the process before may have died between its write and its fsync
+  Result<Files> files = open_for_each_lane(disk, segment_path(directory_, last.number), last.files[0]);
+  RETURN_IF_ERROR(files.status());
+  last.files = *std::move(files);
   highest_number_ = std::max(last.number, contents.unused.empty() ? 0 : contents.unused.back());
   if (!damaged && !contents.unused.empty()) {
     recyclable_ = {contents.unused.back()};
@@ -273,7 +287,7 @@ bool Storage::begin_frame() {
   queue_.erase(queue_.begin(), queue_.begin() + std::ssize(frame.records));
   // Without a spare the segment grows, which is slower than overwriting but faster than waiting.
   if (spare_ && !fits) {
-    segments_.back().file.reset();
+    segments_.back().files.clear();
     segments_.push_back(*std::exchange(spare_, std::nullopt));
     offset_ = 0;
     ++segments_since_outline_;
@@ -298,7 +312,7 @@ void Storage::launch(const std::shared_ptr<Flight>& flight) {
   const bool takes_scarce_room = room() != UINT64_MAX && flight->offset + flight->frame.bytes() > segments_.back().size;
   run_or_stop(
       takes_scarce_room ? *keeper_ : *lane.worker,
-      [&lane, file = segments_.back().file, flight, written] {
+      [&lane, file = segments_.back().files[&lane - lanes_.data()], flight, written] {
         *written = write_frame(*file, flight->offset, flight->frame, lane.buffer);
         if (written->ok()) return file->sync();
         return absl::IsResourceExhausted(*written) ? Status() : *written;
@@ -395,13 +409,12 @@ void Storage::prepare_spare() {
   const size_t bytes = segment_bytes();
   const Bytes recycled = recyclable_.empty() ? Bytes() : segment_path(directory_, recyclable_.back());
   if (!recyclable_.empty()) recyclable_.pop_back();
-  auto file = std::make_shared<Result<std::unique_ptr<io::File>>>();
+  auto files = std::make_shared<Result<Files>>();
   auto room = std::make_shared<size_t>(bytes);
   // A segment is freed only as a whole. So a new log on a small disk takes half of what fits, in several segments.
   const size_t shares = segments_.size() == 1 && segments_.front().size < bytes ? 2 : 1;
   const auto prepare = [&disk = env_.disk, directory = directory_, bytes, recycled, shares, room,
-                        has_moved = &fill_has_moved_,
-                        path = segment_path(directory_, number)]() -> Result<std::unique_ptr<io::File>> {
+                        has_moved = &fill_has_moved_, path = segment_path(directory_, number)]() -> Result<Files> {
     if (!recycled.empty()) RETURN_IF_ERROR(disk.rename(recycled, path));
     auto made = recycled.empty() ? disk.create(path, io::Access::kDirect) : disk.open(path, io::Access::kDirect);
     if (!made.ok()) return made.status();
@@ -411,21 +424,21 @@ void Storage::prepare_spare() {
     const size_t fitted = *room < bytes && shares > 1 ? segment_bytes_within(*room) : *room;
     if ((*made)->size() != fitted || !filled.ok()) RETURN_IF_ERROR(fill_with_zeros(**made, fitted));
     RETURN_IF_ERROR(disk.sync_directory(directory));
-    return made;
+    return open_for_each_lane(disk, path, *std::move(made));
   };
   run(
-      *keeper_, [file, prepare] { *file = prepare(); },
-      [this, file, number, bytes, room, recycles = !recycled.empty()] {
+      *keeper_, [files, prepare] { *files = prepare(); },
+      [this, files, number, bytes, room, recycles = !recycled.empty()] {
         preparing_ = false;
         if (recycles) recycled_bytes_ = 0;
-        if (file->ok()) {
-          const uint64_t size = (**file)->size();
-          spare_ = {number, std::move(**file), size};
+        if (files->ok()) {
+          const uint64_t size = (*files)->front()->size();
+          spare_ = {number, std::move(**files), size};
           if (*room < bytes) note_full_disk(*room - size);
           return;
         }
-        log_warning("cannot prepare a log segment: {}", message_of(file->status()));
-        if (absl::IsResourceExhausted(file->status())) note_full_disk();
+        log_warning("cannot prepare a log segment: {}", message_of(files->status()));
+        if (absl::IsResourceExhausted(files->status())) note_full_disk();
         env_.disk.remove(segment_path(directory_, number)).IgnoreError();  // it may not have been made
         prepare_after_ = env_.loop.now() + kPrepareRetry;
       });
@@ -454,9 +467,10 @@ void Storage::try_to_read(Position from, Callback<void(Result<raft::Records>)> d
   const uint64_t number = extent->place.segment;
   auto records = std::make_shared<Result<raft::Records>>();
   if (reads_++ == 0) reading_since_ = env_.loop.now();
+  const Files& files = std::ranges::find(segments_, number, &Segment::number)->files;
   reader_->run(
-      [this, records, file = std::ranges::find(segments_, number, &Segment::number)->file, cluster = cluster_,
-       extent = *extent, from]() mutable {
+      [this, records, file = files.empty() ? nullptr : files.front(), cluster = cluster_, extent = *extent,
+       from]() mutable {
         if (!file) {
           auto opened = env_.disk.open(segment_path(directory_, extent.place.segment), io::Access::kDirect);
           if (!opened.ok()) return void(*records = opened.status());

@@ -55,9 +55,11 @@ class Storage {
   void trim(const raft::Base& base);  // at that position
 
  private:
+  // One segment's, opened once for each lane, since the syncs of one File take turns.
+  using Files = std::vector<std::shared_ptr<io::File>>;
   struct Segment {
     uint64_t number = 0;
-    std::shared_ptr<io::File> file;  // until it is written to its end. A long log has too many to keep open
+    Files files;  // until it is written to its end. A long log has too many to keep open
     uint64_t size = 0;
   };
   // A frame, from its place being chosen until it and all before it are synced.

@@ -241,11 +241,12 @@ TEST(Storage, ALongLogKeepsFewFilesOpen) {
   Rig rig(1);
   rig.write_synced(400);
   ASSERT_GT(rig.machine.disk().paths().size(), 40);
-  EXPECT_LE(rig.machine.disk().open_files(), 3);
+  constexpr size_t kOpenMax = 1 + (2 * 4);  // the hard state, and the last segment and the spare for each lane
+  EXPECT_LE(rig.machine.disk().open_files(), kOpenMax);
   rig.machine.kill();
   rig.machine.start();
   EXPECT_EQ(rig.checksums_on_disk().size(), 400);
-  EXPECT_LE(rig.machine.disk().open_files(), 3);
+  EXPECT_LE(rig.machine.disk().open_files(), kOpenMax);
 }
 
 TEST(Storage, ATrimThatHangsCountsAsAHungDisk) {

@@ -41,14 +41,20 @@ Result<size_t> bypass_page_cache(int descriptor, View path) {
   fcntl(descriptor, F_SETFL, O_DIRECT | O_NOATIME);  // allowed only to the file's owner
   struct statx facts{};
   statx(descriptor, "", AT_EMPTY_PATH, STATX_DIOALIGN, &facts);
-  if ((facts.stx_mask & STATX_DIOALIGN) == 0 || facts.stx_dio_offset_align == 0) return kBlockBytes;
+  if ((facts.stx_mask & STATX_DIOALIGN) == 0) return kBlockBytes;
+  if (facts.stx_dio_offset_align == 0) {
+    fcntl(descriptor, F_SETFL, 0);
+    return failure("cannot use direct I/O for {}: its file system does not support that", path);
+  }
   // Some report the size of their records, such as 128 KB, which is what they prefer and not what they need.
   return std::min<size_t>(std::max(facts.stx_dio_offset_align, facts.stx_dio_mem_align), kBlockBytes);
 }
 
 // Linux marks a page that it could not write as clean, and keeps it in the cache.
 Status drop_cached_pages(int descriptor, View path) {
-  const Status synced = outcome(fdatasync(descriptor), "sync", path);  // a dirty page would stay
+  // A dirty page would stay. Unlike a sync, this costs nothing if there is none.
+  constexpr unsigned kWriteAndWait = SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
+  const Status synced = outcome(sync_file_range(descriptor, 0, 0, kWriteAndWait), "sync", path);
   const int error = posix_fadvise(descriptor, 0, 0, POSIX_FADV_DONTNEED);
   return error == 0 ? synced : system_error("drop the cached pages of", path, error);
 }
@@ -67,8 +73,8 @@ Result<Descriptor> drain(View pipe) {
 
 class LocalFile final : public SystemFile {
  public:
-  LocalFile(Descriptor descriptor, View path, size_t alignment, bool is_cached = true)
-      : SystemFile(std::move(descriptor), path), alignment_(alignment), is_cached_(is_cached) {}
+  LocalFile(Descriptor descriptor, View path, size_t alignment)
+      : SystemFile(std::move(descriptor), path), alignment_(alignment) {}
 
   Result<size_t> read(uint64_t offset, std::span<char> into) override {
     const ssize_t length = read_fully(number(), offset, into);
@@ -87,8 +93,7 @@ class LocalFile final : public SystemFile {
   }
   // Linux tells only one sync of a descriptor that a cached page could not be written, whoever wrote that page.
   Status sync() override {
-    std::unique_lock turn(sync_mutex_, std::defer_lock);
-    if (is_cached_) turn.lock();
+    const std::lock_guard turn(sync_mutex_);
     if (sync_error_ == 0 && fdatasync(number()) != 0) sync_error_ = errno;
     return sync_error_ == 0 ? Status() : system_error("sync", path(), sync_error_);
   }
@@ -104,9 +109,8 @@ class LocalFile final : public SystemFile {
 
  private:
   const size_t alignment_;
-  const bool is_cached_;
   std::mutex sync_mutex_;
-  std::atomic<int> sync_error_ = 0;
+  int sync_error_ = 0;
 };
 
 class LocalDisk final : public Disk {
@@ -234,13 +238,14 @@ class LocalDisk final : public Disk {
     Descriptor descriptor(::open(Bytes(path).c_str(), flags | O_CLOEXEC | O_NOCTTY, kFileMode));
     if (!descriptor) return system_error("open", path);
     if (access == Access::kBuffered) return std::make_unique<LocalFile>(std::move(descriptor), path, 1);
-    const std::optional<size_t> alignment = make_direct(*descriptor, path);
-    if (!alignment && (flags & O_TRUNC) == 0) RETURN_IF_ERROR(drop_cached_pages(*descriptor, path));
-    return std::make_unique<LocalFile>(std::move(descriptor), path, alignment.value_or(kBlockBytes), !alignment);
+    const size_t alignment = make_direct(*descriptor, path);
+    // Some file systems take the flag, and go through the cache all the same. Not all of them say so.
+    if ((flags & O_TRUNC) == 0) RETURN_IF_ERROR(drop_cached_pages(*descriptor, path));
+    return std::make_unique<LocalFile>(std::move(descriptor), path, alignment);
   }
 
-  // Returns the file's alignment, or none on a file system without direct access, where it is left buffered.
-  std::optional<size_t> make_direct(int descriptor, View path) {
+  // Returns the file's alignment. On a file system without direct access it is left buffered.
+  size_t make_direct(int descriptor, View path) {
     std::call_once(device_found_, [&] { device_.fit_to(descriptor); });
     const Result<size_t> alignment = bypass_page_cache(descriptor, path);
     if (alignment.ok()) return *alignment;
@@ -249,7 +254,7 @@ class LocalDisk final : public Disk {
                   message_of(alignment.status()));
     }
     posix_fadvise(descriptor, 0, 0, POSIX_FADV_RANDOM);  // those who want to read ahead do it themselves
-    return std::nullopt;
+    return kBlockBytes;
   }
 
   // A pipe gives its bytes once, so they are kept in a file in memory for each later opening.

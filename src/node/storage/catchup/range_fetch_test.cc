@@ -361,15 +361,26 @@ TEST_F(CatchUp, ADoubtedCheckpointThatMustStayOutlastsASalvageAndAnInterruption)
   expect_right_copy();
 }
 
-TEST_F(CatchUp, WithoutDirectIoNoCopyIsFinishedOnTablesThatMissedTheDisk) {
+// A table that was closed in that time would lose its writes, and nobody would be told.
+TEST_F(CatchUp, NoTableMissesTheDiskThoughSyncsFailForAWhile) {
+  world.chaos().force("a small copy saves its progress", 0);
   sim::Disk& disk = receiver.machine.disk();
-  disk.withhold_direct_io();
   donors_apply();
   start();
   ASSERT_TRUE(run_until_received(kDataBytes / 4));
   disk.fail_syncs(true);
-  run_until_received(kDataBytes / 4 * 3);
+  ASSERT_TRUE(run_until_received(kDataBytes / 4 * 3));
   disk.fail_syncs(false);
+  ASSERT_EQ(finish(), Status());
+  expect_right_copy();
+}
+
+TEST_F(CatchUp, NoCopyIsFinishedOnTablesThatMissedTheDisk) {
+  sim::Disk& disk = receiver.machine.disk();
+  donors_apply();
+  start();
+  ASSERT_TRUE(run_until_received(kDataBytes / 4));
+  disk.fail_syncs(true);
   world.run_for(10s);
   EXPECT_NE(outcome, Status());
 }

@@ -24,11 +24,10 @@ Status Inflow::end_piece(std::optional<Point> until) {
   if (writer_) {
     const Result<std::shared_ptr<Table>> table = writer_->finish();
     RETURN_IF_ERROR(table.status());
-    // It is closed now, and a later sync need not hear of cached pages that failed to be written meanwhile.
-    if (factory_.disk.lacks().direct_io) RETURN_IF_ERROR((*table)->file().sync());
     piece.table = (*table)->id();
     piece.file_bytes = (*table)->file_bytes();
     for (const Segment& segment : (*table)->segments()) piece.spaces.push_back(segment.first().space);
+    piece.file = std::move(**table).take_file();
     writer_.reset();
   }
   pieces_.push_back(std::move(piece));

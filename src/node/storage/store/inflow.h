@@ -10,7 +10,8 @@ class Inflow {
   // A part of the range that has arrived whole.
   struct Piece {
     Range range;
-    std::optional<TableId> table;  // none if it has no records. It is not synced
+    std::optional<TableId> table;    // none if it has no records
+    std::shared_ptr<io::File> file;  // through which that was written, and has yet to be synced
     uint64_t file_bytes = 0;
     std::vector<Space> spaces;
   };

@@ -19,15 +19,11 @@ uint64_t file_bytes_for(const Chunk& chunk) {
   return chunk.records.size() + std::min(chunk.records.size(), 128 * kKiB) + (2 * io::kBlockBytes);
 }
 
-Status sync_tables(io::Disk& disk, View directory, std::span<const uint64_t> numbers) {
-  while (!numbers.empty()) {
-    std::vector<Status> outcomes(std::min(numbers.size(), kSyncsTogether));
-    disk.overlap(outcomes.size(), [&](size_t index) {
-      const auto file = disk.open(table_path(directory, numbers[index]), io::Access::kDirect);
-      outcomes[index] = file.ok() ? (*file)->sync() : file.status();
-    });
+Status sync_and_close(io::Disk& disk, std::vector<std::shared_ptr<io::File>> files) {
+  for (size_t first = 0; first < files.size(); first += kSyncsTogether) {
+    std::vector<Status> outcomes(std::min(files.size() - first, kSyncsTogether));
+    disk.overlap(outcomes.size(), [&](size_t index) { outcomes[index] = files[first + index]->sync(); });
     for (const Status& outcome : outcomes) RETURN_IF_ERROR(outcome);
-    numbers = numbers.subspan(outcomes.size());
   }
   return {};
 }
@@ -226,6 +222,7 @@ void Intake::place(Inflow::Piece piece, const Transfer& transfer) {
   if (transfer.after == 0) manifest_.history.horizon.raise_to(transfer.mark);
   if (!piece.table) return;
 
+  unsynced_.push_back(std::move(piece.file));
   file_bytes_[piece.table->number] = piece.file_bytes;
   disk_bytes_ += piece.file_bytes;
   unsaved_bytes_ += piece.file_bytes;
@@ -293,14 +290,12 @@ void Intake::save(Manifest manifest, Task done) {
     after_save_ = [this, manifest, done = std::move(done)]() mutable { save(std::move(manifest), std::move(done)); };
     return;
   }
-  std::vector<uint64_t> unsynced;
-  std::ranges::set_difference(manifest.table_numbers(), saved_.table_numbers(), std::back_inserter(unsynced));
   saved_ = std::move(manifest);
   unsaved_bytes_ = 0;
   const bool frees_tables = std::exchange(started_over_, false) && !stopped_;
   run_on_saver(
-      [this, unsynced] {
-        RETURN_IF_ERROR(sync_tables(env_.disk, options_.directory, unsynced));
+      [this, unsynced = std::exchange(unsynced_, {})]() mutable {
+        RETURN_IF_ERROR(sync_and_close(env_.disk, std::move(unsynced)));
         return save_manifest(env_.disk, options_.directory, saved_);
       },
       [this, frees_tables, done = std::move(done)]() mutable {

@@ -108,6 +108,8 @@ class Intake {
   } in_force_;               // of those two
   uint64_t disk_bytes_ = 0;  // of all finished files
   uint64_t unsaved_bytes_ = 0;
+  // They stay open until the next save, since a sync of another File need not hear that a write has failed.
+  std::vector<std::shared_ptr<io::File>> unsynced_;
   bool has_differences_ = false;
   bool started_over_ = false;  // since the last save
   bool saving_ = false;

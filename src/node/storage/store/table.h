@@ -35,6 +35,7 @@ class Table {
   const TableId& id() const { return id_; }
   const Bytes& path() const { return path_; }
   io::File& file() const { return *file_; }
+  std::unique_ptr<io::File> take_file() && { return std::move(file_); }
   const Index& segments() const { return *index_; }
   const std::shared_ptr<const Index>& index() const { return index_; }
   bool is_lent() const { return index_.use_count() > 1; }  // see loans.h
