@@ -11,6 +11,6 @@ And a node slept through two rebuilds, of which the first gave up its writes. It
 
 **Cost.** A node that has been away since before such an order must be emptied even if nothing of it was given up.
 
-**What is left.** Two lost orders within 50 s of each other show as one.
+**What is left.** Two lost orders within 50 s of each other show as one. That guess has since [been replaced](node-sleeps-through-two-rebuilds.md).
 
 **Tests.** `GivenUp.SoIsOneThatSleptThroughASecondWhichLeftNoRecordOfTheFirst` and `GivenUp.NorByARebuildFromANodesCopyIfASurvivorKnowsOfIt`.

@@ -25,8 +25,9 @@ Status dismissal(const Dismissed& dismissed, View address) {
       return failure("an operator has removed this node");
     case Dismissed::Cause::kForked:
       return failure(
-          "this node has applied entries that the log does not have: the log was rebuilt without them, or most "
-          "replicas went back in time. To give them up, start it on an empty directory");
+          "this node has applied entries that the log does not have, or cannot vouch for: the log was rebuilt without "
+          "them or without this node, or most replicas went back in time. To give them up, start it on an empty "
+          "directory");
     default:
       return {};
   }

@@ -83,6 +83,18 @@ void Membership::apply(Stamp stamp, const Control& control) {
   while (removed.size() > kRemovedMax) removed.erase(removed.begin());
 }
 
+void Membership::forget_orders_before(uint32_t epoch) {
+  const Stamp forgotten{{epoch, 0}, 1};
+  if (!std::ranges::binary_search(rebuilds, forgotten))
+    rebuilds.insert(std::ranges::lower_bound(rebuilds, forgotten), forgotten);
+}
+
+std::optional<Stamp> Membership::last_rebuild_without_log() const {
+  const auto forgotten = std::ranges::find(rebuilds.rbegin(), rebuilds.rend(), Position{1}, &Stamp::position);
+  if (forgotten == rebuilds.rend() || forgotten == rebuilds.rbegin()) return std::nullopt;
+  return *std::prev(forgotten);
+}
+
 bool Membership::has_replica(View address) const { return std::ranges::find(replicas, address) != replicas.end(); }
 
 bool Membership::had_replica(View address) const {

@@ -95,6 +95,9 @@ struct Membership {
   FIELDS(replicas, seats, rebuilds)
 
   void apply(Stamp stamp, const Control& control);
+  // For a rebuild that cannot know them. It stands among the `rebuilds` as one that gave up all from earlier epochs.
+  void forget_orders_before(uint32_t epoch);
+  std::optional<Stamp> last_rebuild_without_log() const;  // the last that did so
   bool has_replica(View address) const;
   bool had_replica(View address) const;
   const Seat* find_seat(View address) const;

@@ -42,6 +42,13 @@ class GivenUp : public lockstep::testing::LogStory {
       node(i).start();
     }
   }
+  void lose_all_logs() {
+    for (size_t i = 0; i < 3; ++i) {
+      replica(i).kill();
+      replica(i).disk().wipe();
+      replica(i).start();
+    }
+  }
   // The branch goes on by two orders of its own, before one gives it up. Then its replica returns.
   void expect_the_last_order_to_stand(Duration clock_error, size_t megabytes) {
     branch_off({0, 1});
@@ -157,6 +164,62 @@ TEST_P(GivenUp, SoIsOneThatSleptThroughASecondWhichLeftNoRecordOfTheFirst) {
   node(2).resume();
   world().run_for(5s);
   EXPECT_THAT(cluster().node(2)->refusal().message(), HasSubstr("entries that the log does not have"));
+}
+
+// An order's epoch is its date, so the first of these is under 100 epochs past the one before it.
+TEST_P(GivenUp, AndOneThatSleptThroughTwoThatCameSoonAfterAnother) {
+  for (const bool is_in_touch : {false, true}) {
+    begin();
+    lose_all_logs();
+    ASSERT_EQ(cluster().rebuild().status(), Status());
+    ASSERT_TRUE(cluster().settles_within(5s));
+    for (const size_t i : {0, 1}) {
+      cluster().node(i)->checkpoint();
+      node(i).kill();
+    }
+    const size_t common = cluster().ledger().history.size();
+    write_entries(100ms);
+    ASSERT_GT(cluster().node(2)->applied(), common);
+    cluster().node(2)->checkpoint();
+    node(2).pause();
+    cluster().ledger().history.resize(common);
+    cluster().ledger().promised.clear();
+    for (const bool is_last : {false, true}) {
+      lose_all_logs();
+      if (!is_last)
+        for (const size_t i : {0, 1}) node(i).start();
+      if (is_last && is_in_touch) node(2).resume();
+      const Bytes account = cluster().rebuild().value_or("");
+      ASSERT_THAT(account, HasSubstr("The data of the node"));
+      EXPECT_EQ(account.find("last recovery: node2:7000") != Bytes::npos, is_last && is_in_touch) << account;
+      if (is_last) break;
+      ASSERT_TRUE(cluster().settles_within(5s));
+      write_entries(1s);
+    }
+    if (!is_in_touch) node(2).resume();
+    world().run_for(5s);
+    EXPECT_THAT(cluster().node(2)->refusal().message(), HasSubstr("entries that the log does not have"));
+  }
+}
+
+TEST_P(GivenUp, WithNoLogLeftANodeThatWasNotInTouchIsRefusedUntilItIsEmptied) {
+  begin({.nodes = 4});
+  for (const size_t behind : {2, 3}) {
+    cluster().node(behind)->checkpoint();
+    node(behind).kill();
+  }
+  write_entries(200ms);
+  lose_all_logs();
+  node(2).start();
+  ASSERT_THAT(cluster().rebuild().value_or(""), HasSubstr("not in touch now will be refused"));
+  ASSERT_TRUE(cluster().settles_within(5s)) << report();
+  node(3).start();
+  world().run_for(5s);
+  EXPECT_THAT(cluster().node(3)->refusal().message(), HasSubstr("start it on an empty directory"));
+  node(3).kill();
+  node(3).disk().wipe();
+  node(3).start();
+  EXPECT_TRUE(cluster().settles_within(5s)) << report();
 }
 
 // Release 0.4.0 left it out of the base.

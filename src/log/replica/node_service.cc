@@ -42,6 +42,16 @@ void trace_moves(const feed::Caller& caller, const raft::Membership& members, ra
   }
 }
 
+// Whether its copy is from before a rebuild that had no log to go by, and it was not in touch then. Those that were
+// became the crew, by the entry after the rebuild's.
+bool missed_rebuild_without_log(const feed::Caller& caller, const raft::Log& log) {
+  const raft::Membership& members = log.latest();
+  const std::optional<raft::Stamp> rebuild = members.last_rebuild_without_log();
+  if (!rebuild || log.commit() <= rebuild->position || caller.address.empty()) return false;
+  return caller.bookmark.stamp.position > 0 && caller.claim().term < rebuild->term &&
+         !members.in_crew(caller.address) && members.find_seat(caller.address) == nullptr;
+}
+
 // For a member that has lost its seat.
 feed::Dismissed dismissal_of(const feed::Caller& caller, const raft::Membership& members) {
   if (std::ranges::count(members.removed, caller.nonce) > 0) return {feed::Dismissed::Cause::kRemoved};
@@ -133,7 +143,8 @@ bool NodeService::dismiss_stranger(Guest& guest) {
   const raft::Seat* seat = log.latest().find_seat(caller.address);
   const bool has_kept_seat = seat != nullptr && seat->incarnation == caller.incarnation && seat->nonce == caller.nonce;
   // A member without a copy has answered nothing, whatever entries it was keeping for one.
-  const bool may_join_again = log.holds(caller.bookmark.stamp) || guest.lacks_copy;
+  const bool was_absent = missed_rebuild_without_log(caller, log);
+  const bool may_join_again = (log.holds(caller.bookmark.stamp) && !was_absent) || guest.lacks_copy;
   if (caller.incarnation != 0 && !has_kept_seat && !rebuilds.empty() && caller.seen.term < rebuilds.back().term &&
       may_join_again) {
     guest.send(dismissal_of(caller, log.latest()));
@@ -146,7 +157,7 @@ bool NodeService::dismiss_stranger(Guest& guest) {
                            (core_.leader() != nullptr && shown.term == core_.state().term());
     return must_hold && !log.holds(shown);
   };
-  if (!is_lost(caller.claim()) && !is_lost(caller.bookmark.stamp) &&
+  if (!was_absent && !is_lost(caller.claim()) && !is_lost(caller.bookmark.stamp) &&
       !log.contradicts(caller.bookmark.stamp, caller.bookmark.time))
     return false;
   guest.send(feed::Dismissed{feed::Dismissed::Cause::kForked});

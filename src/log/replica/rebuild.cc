@@ -87,13 +87,20 @@ Bytes describe_risk(const Evidence& found) {
           : fmt::format(" These have restarted, and have only what they had saved: {}.", fmt::join(restarted, ", ")));
 }
 
-// The record of an earlier order may have been lost with the replicas, but its step in epochs still shows. Nobody knows
-// what it gave up, so all from before it counts as that.
-std::vector<raft::Stamp> orders_before(raft::Stamp base, std::vector<raft::Stamp> known) {
-  constexpr uint32_t kStep = 100;
-  if (base.term.epoch > (known.empty() ? 0 : known.back().term.epoch) + kStep)
-    known.push_back({{base.term.epoch - kStep + 1, 0}, 1});
-  return known;
+// Every order begins an epoch. So a log that has not reached the epoch of the kept copy may have missed one, and nobody
+// knows what that gave up.
+Bytes forget_earlier_orders(const Evidence& found, raft::Base& base) {
+  const uint32_t epoch = base.stamp.term.epoch;
+  base.membership.forget_orders_before(epoch);
+  std::vector<raft::Address> refused;
+  for (const auto& [address, node] : found.nodes) {
+    if (node->bookmark.stamp.position > 0 && node->bookmark.stamp.term.epoch < epoch) refused.push_back(address);
+  }
+  return fmt::format("Every node that is not in touch now will be refused until its directory is emptied.{}\n",
+                     refused.empty()
+                         ? ""
+                         : fmt::format(" So will these, whose copies are from before the log's last recovery: {}.",
+                                       fmt::join(refused, ", ")));
 }
 
 // Log time goes by the same rule, so that one wrong clock changes nothing.
@@ -138,13 +145,13 @@ Result<RebuildPlan> plan_from(const Survey& survey, const Evidence& found) {
     if (furthest.checkpointed < position) {
       return absl::UnavailableError(fmt::format("the node {} is still saving what it has applied", furthest.address));
     }
-    plan.order.base = {furthest.bookmark.stamp,
-                       furthest.bookmark.time,
-                       {.rebuilds = orders_before(furthest.bookmark.stamp, best.rebuilds)}};
+    plan.order.base = {furthest.bookmark.stamp, furthest.bookmark.time, {.rebuilds = best.rebuilds}};
     plan.account = fmt::format(
         "The data of the node {} is kept, as of position {}. No surviving log reaches that far. Nodes that are "
         "behind it will copy from a peer.\n",
         furthest.address, position);
+    if (best.last.term.epoch != furthest.bookmark.stamp.term.epoch)
+      plan.account += forget_earlier_orders(found, *plan.order.base);
   }
   plan.account += describe_risk(found);
   return plan;
