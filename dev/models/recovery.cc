@@ -30,6 +30,7 @@ struct Entry {
   Term term = 0;
   Kind kind = Kind::kWrite;
   uint8_t subject = 0;
+  uint8_t salt = 0;  // of a node that joins
 };
 
 enum class Trust : uint8_t { kUntrusted, kVoter, kTrusted, kLeader };  // a voter awaits its recovery's first entry
@@ -39,6 +40,7 @@ struct Replica {
   Trust trust = Trust::kTrusted;
   bool went_back = false;  // and has not caught up since. Only the search knows this
   bool has_farewell = false;
+  bool is_twin = false;  // one of the two processes that have one address
 
   bool trusted() const { return trust >= Trust::kTrusted; }
   auto operator<=>(const Replica&) const = default;
@@ -49,12 +51,15 @@ struct Node {
   Index seen = 0;
   uint8_t epoch = 0;
   bool serving = true;
+  uint8_t promise = 0;  // the epoch of its last testimony, on its disk
+  uint8_t salt = 0;     // a start takes over an admitted seat only from one with the same
+
+  Node restarted() const { return {.joins = 0, .epoch = promise, .serving = false, .promise = promise, .salt = salt}; }
 };
-constexpr Node kStartingNode{.joins = 0, .serving = false};
 
 struct State {
   std::array<Entry, 8> entries;
-  std::array<Replica, 5> replicas;
+  std::array<Replica, 6> replicas;  // processes
   std::array<Node, 3> nodes;
   Index newest = 0;
   Index shown = 0;  // the furthest entry that a serving node has seen
@@ -64,6 +69,7 @@ struct State {
   Index last_order = 0;
   bool broken = false;
 
+  bool has_twins() const { return std::ranges::any_of(replicas, &Replica::is_twin); }
   std::string_view bytes() const { return {reinterpret_cast<const char*>(this), sizeof(State)}; }
   bool holds(int log, int entry) const { return has(entries[log].path, entry); }
   auto rank(int log) const { return std::pair(entries[log].term, std::popcount(entries[log].path)); }
@@ -100,18 +106,23 @@ class Successors {
   using Visitor = absl::FunctionRef<void(const State&, const Step&)>;
 
   Successors(Rule rule, Bounds bounds, const State& state, Visitor visit)
-      : rule_(rule), bounds_(bounds), now_(state), visit_(visit) {}
+      : rule_(rule),
+        bounds_(bounds),
+        now_(state),
+        visit_(visit),
+        processes_(bounds.replicas + (state.has_twins() ? 1 : 0)) {}
 
   void visit_all() const {
     const bool is_last = now_.newest == bounds_.entries;
     if (is_last && std::popcount(now_.entries[now_.newest].path) > now_.newest) return;  // it can never branch
     const bool may_restart = !is_last && now_.restarts < bounds_.restarts;
-    for (int r = 0; r < bounds_.replicas; ++r) {
+    for (int r = 0; r < processes_; ++r) {
       const bool leads = now_.replicas[r].trust == Trust::kLeader;
       if (leads) replicate(r);
       if (leads) commit(r);
       if (!is_last) leads ? propose(r) : stand(r);
       if (may_restart) restart_replica(r);
+      if (!is_last && bounds_.twin && !now_.has_twins()) start_twin(r);
     }
     if (!is_last && now_.orders < bounds_.orders) rebuild();
     for (int n = 0; n < bounds_.nodes; ++n) {
@@ -126,16 +137,27 @@ class Successors {
   struct Seat {
     int join = 0;  // or `kNone`
     bool admitted = true;
+    uint8_t salt = 0;
   };
 
-  bool is_majority(Set replicas) const { return 2 * std::popcount(replicas) > bounds_.replicas; }
+  Set twins() const {
+    return replicas_where([](const Replica& replica) { return replica.is_twin; });
+  }
+  int addresses_of(Set replicas) const {
+    return std::popcount(replicas) - (std::popcount<Set>(replicas & twins()) / 2);
+  }
+  bool is_majority(Set replicas) const { return 2 * addresses_of(replicas) > bounds_.replicas; }
+  bool is_doubled(Set replicas) const { return addresses_of(replicas) < std::popcount(replicas); }
+  bool may_go_back(int r) const {
+    return !is_majority(only(r) | twins() | replicas_where([](const Replica& other) { return other.went_back; }));
+  }
   bool is_about(int entry, Kind kind, int subject) const {
     return now_.entries[entry].kind == kind && now_.entries[entry].subject == subject;
   }
   template <typename Predicate>
   Set replicas_where(Predicate predicate) const {
     Set set = 0;
-    for (int r = 0; r < bounds_.replicas; ++r) set |= predicate(now_.replicas[r]) ? only(r) : 0;
+    for (int r = 0; r < processes_; ++r) set |= predicate(now_.replicas[r]) ? only(r) : 0;
     return set;
   }
 
@@ -143,9 +165,10 @@ class Successors {
     Seat seat;
     for (int entry = 1; entry <= log; ++entry) {
       if (!now_.holds(log, entry)) continue;
-      if (is_about(entry, Kind::kDrop, n)) seat = {kNone, rule_ == Rule::kReturnNeedsNoAdmission};
+      if (is_about(entry, Kind::kDrop, n)) seat = {kNone, rule_ == Rule::kReturnNeedsNoAdmission, seat.salt};
       if (now_.entries[entry].kind == Kind::kRebuild) seat = {kNone, false};
-      if (is_about(entry, Kind::kJoin, n)) seat.join = entry;
+      if (const uint8_t salt = now_.entries[entry].salt; is_about(entry, Kind::kJoin, n))
+        seat = {entry, seat.admitted && seat.salt == salt, salt};
       seat.admitted |= is_about(entry, Kind::kAdmit, n);
     }
     return seat;
@@ -180,6 +203,7 @@ class Successors {
     Replica& leader = next.replicas[r];
     const Set path = next.entries[leader.log].path | only(++next.newest);
     next.entries[next.newest] = {path, leader.term, kind, static_cast<uint8_t>(subject)};
+    if (kind == Kind::kJoin) next.entries[next.newest].salt = next.nodes[subject].salt;
     leader.log = next.newest;
   }
 
@@ -201,20 +225,20 @@ class Successors {
     }
     if (!has_exclusions(rule_)) return;
     if (exclusion_in(last) != kNone) return log(Kind::kReadmit, 0, "% logs #, which ends the exclusion");
-    for (int other = 0; other < bounds_.replicas; ++other) {
+    for (int other = 0; other < processes_; ++other) {
       if (other != r) log(Kind::kExclude, other, "% logs #, which excludes %");
     }
   }
 
   bool cannot_be_overlooked(int join) const {
-    const Set lacking = replicas_where([&](const Replica& replica) { return !now_.holds(replica.log, join); });
-    return now_.holds(now_.shown, join) || (has(now_.committed, join) && lacking == 0);
+    const Set holders = replicas_where([&](const Replica& replica) { return now_.holds(replica.log, join); });
+    return now_.holds(now_.shown, join) || (has(now_.committed, join) && addresses_of(holders) == bounds_.replicas);
   }
 
   void replicate(int r) const {
     const Replica& leader = now_.replicas[r];
-    for (int other = 0; other < bounds_.replicas; ++other) {
-      if (other == r || now_.replicas[other].term > leader.term) continue;
+    for (int other = 0; other < processes_; ++other) {
+      if (other == r || is_doubled(only(r) | only(other)) || now_.replicas[other].term > leader.term) continue;
       State next = now_;
       Replica& follower = next.replicas[other];
       enter(follower, leader.term);
@@ -242,11 +266,18 @@ class Successors {
   }
 
   void rejoin(const State& committed, Set holders, Set counted) const {
-    for (int r = 0; r < bounds_.replicas; ++r) {
+    for (int r = 0; r < processes_; ++r) {
       if (!has(holders, r) || now_.replicas[r].trusted()) continue;
+      const Set superseded = has(twins(), r) ? twins() & ~only(r) : 0;
+      if (!is_majority(counted & ~superseded)) continue;
       State next = committed;
+      // The leader's roll tells the others so, within that epoch.
+      if (superseded != 0) {
+        Replica& twin = next.replicas[std::countr_zero(superseded)];
+        if (epoch_of(twin.term) == epoch_of(next.replicas[r].term)) twin.trust = Trust::kUntrusted;
+      }
       trust(next.replicas[r], Trust::kTrusted);
-      for (int other = 0; other < bounds_.replicas; ++other) next.replicas[other].has_farewell &= !has(counted, other);
+      for (int other = 0; other < processes_; ++other) next.replicas[other].has_farewell &= !has(counted, other);
       visit_(next, {"% rejoins, with the word of &", {r, counted}});
     }
   }
@@ -258,9 +289,9 @@ class Successors {
     const Set trusted = replicas_where(
         [&](const Replica& other) { return other.trusted() && epoch_of(other.term) == epoch_of(candidate.term); });
     for (Set voters = willing; voters != 0; voters = (voters - 1) & willing) {
-      if (!has(voters, r) || !is_majority(voters)) continue;
+      if (!has(voters, r) || !is_majority(voters) || is_doubled(voters)) continue;
       Term term = 0;
-      for (int voter = 0; voter < bounds_.replicas; ++voter) {
+      for (int voter = 0; voter < processes_; ++voter) {
         if (has(voters, voter)) term = std::max(term, now_.replicas[voter].term);
       }
       if ((voters & ~trusted) == 0) visit_(elected(now_, r, voters, term + 1), {"% is elected by &", {r, voters}});
@@ -307,7 +338,7 @@ class Successors {
     next.committed &= now_.entries[log].path;
     next.shown = std::bit_width<Set>(now_.entries[log].path & now_.entries[now_.shown].path) - 1;
     for (Node& node : next.nodes) {
-      if (!now_.holds(log, node.seen)) node = kStartingNode;
+      if (!now_.holds(log, node.seen)) node = Node{.salt = node.salt}.restarted();
     }
   }
 
@@ -325,7 +356,9 @@ class Successors {
     if (std::popcount(voters) < bounds_.replicas && !witnessed && !has_shortcut(r, voters, witnesses)) return;
     State next = now_;
     for (int n = 0; n < bounds_.nodes; ++n) {
-      if (has(witnesses, n)) next.nodes[n].epoch = epoch;
+      if (!has(witnesses, n)) continue;
+      next.nodes[n].epoch = epoch;
+      if (rule_ != Rule::kPromiseOnlyInMemory) next.nodes[n].promise = epoch;
     }
     visit_(elected(next, r, voters, epoch * kRounds), {"% recovers with & and the nodes @", {r, voters, witnesses}});
   }
@@ -365,7 +398,7 @@ class Successors {
   }
 
   State elected(State next, int r, Set voters, Term term) const {
-    for (int voter = 0; voter < bounds_.replicas; ++voter) {
+    for (int voter = 0; voter < processes_; ++voter) {
       if (!has(voters, voter)) continue;
       enter(next.replicas[voter], term);
       next.replicas[voter].trust = std::max(next.replicas[voter].trust, Trust::kVoter);
@@ -385,11 +418,13 @@ class Successors {
     State next = now_;
     const bool serves_on = node.serving && rule_ == Rule::kDroppedNodeServesOn;
     if (!serves_on && !(is_seated(n, entry) && seat_of(n, entry).admitted)) {
-      next.nodes[n] = kStartingNode;
+      next.nodes[n] = node.restarted();
       if (node.serving) visit_(next, {"node # learns that it was dropped", {n}});
       return;
     }
-    next.nodes[n] = {node.joins, static_cast<Index>(entry), std::max<uint8_t>(node.epoch, epoch_of(term)), true};
+    next.nodes[n].seen = entry;
+    next.nodes[n].epoch = std::max<uint8_t>(node.epoch, epoch_of(term));
+    next.nodes[n].serving = true;
     if (!now_.holds(now_.shown, entry)) next.shown = entry;
     next.broken = !now_.holds(next.shown, now_.shown);
     for (int later = 1; later <= now_.newest; ++later)
@@ -400,15 +435,30 @@ class Successors {
   void restart_node(int n) const {
     State next = now_;
     ++next.restarts;
-    next.nodes[n] = kStartingNode;
+    Node& node = next.nodes[n];
+    node = node.restarted();
     visit_(next, {"node # restarts", {n}});
+    if (!bounds_.twin || node.promise == 0) return;
+    node.epoch = node.promise = 0;
+    if (rule_ != Rule::kLostPromiseGoesUnnoticed) ++node.salt;
+    visit_(next, {"node # restarts on a directory that lacks its promise", {n}});
+  }
+
+  void start_twin(int r) const {
+    if (!may_go_back(r)) return;
+    State next = now_;
+    next.replicas[r].is_twin = true;
+    for (Index entry = 0; entry <= now_.newest; ++entry) {
+      next.replicas[processes_] = {entry, now_.entries[entry].term, Trust::kUntrusted, true, false, true};
+      visit_(next, {"% starts at the address of %, on a disk that ends at #", {processes_, r, entry}});
+    }
   }
 
   void restart_replica(int r) const {
     const Replica& replica = now_.replicas[r];
     start_again(now_, r, "% restarts", "% restarts on a disk that ends at #");
     if (rule_ < Rule::kFarewellAlone || !replica.trusted()) return;
-    for (int other = 0; other < bounds_.replicas; ++other) {
+    for (int other = 0; other < processes_; ++other) {
       const Replica& heir = now_.replicas[other];
       if (other == r || !heir.trusted() || heir.term != replica.term || !now_.holds(heir.log, replica.log)) continue;
       State next = now_;
@@ -425,9 +475,9 @@ class Successors {
     replica.has_farewell = false;
     visit_(next, {intact, {r}});
     if (!now_.holds(now_.shown, now_.last_order)) return;
-    if (is_majority(only(r) | replicas_where([](const Replica& other) { return other.went_back; }))) return;
+    if (!may_go_back(r)) return;
     for (Index entry = 0; entry <= now_.newest; ++entry) {
-      replica = {entry, now_.entries[entry].term, Trust::kUntrusted, true};
+      replica = {entry, now_.entries[entry].term, Trust::kUntrusted, true, false, replica.is_twin};
       visit_(next, {old, {r, entry}});
     }
   }
@@ -436,6 +486,7 @@ class Successors {
   Bounds bounds_;
   const State& now_;
   Visitor visit_;
+  int processes_;  // of replicas
 };
 
 // Breadth first, so that the first counterexample is a shortest one.
@@ -468,7 +519,7 @@ class Search {
   // States that differ only in the order of the replicas count as one, unless entries name replicas.
   State canonical(State state) const {
     if (!Successors::has_exclusions(rule_))
-      std::sort(state.replicas.begin(), state.replicas.begin() + bounds_.replicas);
+      std::sort(state.replicas.begin(), state.replicas.begin() + bounds_.replicas + (state.has_twins() ? 1 : 0));
     return state;
   }
 

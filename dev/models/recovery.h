@@ -22,6 +22,8 @@ enum class Rule {
   kDroppedNodeServesOn,
   kReturnNeedsNoAdmission,
   kWitnessesHeedOldEpochs,
+  kPromiseOnlyInMemory,        // so a node that restarts heeds old epochs again
+  kLostPromiseGoesUnnoticed,   // so a node whose directory went back in place needs no admission
   kOrdersStepFromKnownEpochs,  // by a fixed margin, and not by the date
 
   // Each of these adds a way to do without some witnesses. From exclusions on, they are for three replicas.
@@ -40,6 +42,9 @@ struct Bounds {
   int entries = 3;   // at most 7, in all branches of the log together
   int restarts = 1;  // of replicas and nodes together, all before the last entry is logged
   int orders = 0;    // by an operator, to recover or to rebuild
+  // A second process may start at one replica's address, on any old disk, while the first runs on. That address counts
+  // as gone back in time from then on. A node may then also restart on a directory that lacks its promise.
+  bool twin = false;  // not together with orders
 };
 
 struct Finding {

@@ -22,13 +22,13 @@ std::vector<std::string> counterexample(Rule rule, Bounds bounds) {
   return finding.counterexample;
 }
 
-// MODEL_BOUNDS="REPLICAS NODES ENTRIES RESTARTS [ORDERS]" searches further.
+// MODEL_BOUNDS="REPLICAS NODES ENTRIES RESTARTS [ORDERS [TWIN]]" searches further.
 TEST(Recovery, LosesNothingWheneverNodesAreDropped) {
   Bounds bounds = kThree;
   if (const char* given = std::getenv("MODEL_BOUNDS")) {
     std::istringstream words(given);
     ASSERT_TRUE(words >> bounds.replicas >> bounds.nodes >> bounds.entries >> bounds.restarts);
-    words >> bounds.orders;
+    words >> bounds.orders >> bounds.twin;
     ASSERT_TRUE(bounds.replicas > 0 && bounds.replicas <= 5 && bounds.nodes <= 3 && bounds.entries <= 7);
   }
   EXPECT_THAT(counterexample(Rule::kEveryMember, bounds), IsEmpty());
@@ -36,6 +36,13 @@ TEST(Recovery, LosesNothingWheneverNodesAreDropped) {
 
 TEST(Recovery, NorWithFiveReplicas) {
   EXPECT_THAT(counterexample(Rule::kEveryMember, {.replicas = 5, .entries = 2, .restarts = 2}), IsEmpty());
+}
+
+TEST(Recovery, NorWithTwoProcessesAtOneAddressIfPromisesOutlastRestarts) {
+  constexpr Bounds kTwin{.replicas = 3, .nodes = 1, .entries = 3, .restarts = 2, .twin = true};
+  EXPECT_THAT(counterexample(Rule::kEveryMember, kTwin), IsEmpty());
+  EXPECT_FALSE(counterexample(Rule::kPromiseOnlyInMemory, kTwin).empty());
+  EXPECT_FALSE(counterexample(Rule::kLostPromiseGoesUnnoticed, kTwin).empty());
 }
 
 TEST(Recovery, WhatFollowsAnOrderStandsOnlyIfItsEpochPassesTheForgottenOnes) {

@@ -73,6 +73,7 @@ void LogCluster::boot_node(size_t i) {
     if (shape_.labelled)
       options.origin = std::make_shared<feed::Origin>(env.disk, Bytes(ToyNode::kDirectory), /*birth=*/0,
                                                       env.loop.entropy(), [](Task write) { write(); });
+    options.promise = std::make_shared<feed::Promise>(env, Bytes(ToyNode::kDirectory), &node_mementos_[&env]);
     if (frozen_node_lists_.contains(i)) options.replicas = frozen_node_lists_[i];
     return std::make_unique<ToyNode>(env, ledger_, std::move(options));
   });

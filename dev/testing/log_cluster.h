@@ -1,6 +1,7 @@
 // Real log replicas and real log clients, with toy state machines, on simulated machines "log0"... and "node0"...
 #pragma once
 
+#include "log/feed/promise.h"
 #include "log/replica/admin.h"
 #include "log/replica/replica.h"
 #include "testing/toy_node.h"
@@ -52,6 +53,7 @@ class LogCluster {
   void freeze_node_list(size_t node) { frozen_node_lists_.try_emplace(node, addresses_); }
   sim::Machine& add_replica();
   sim::Machine& add_node();
+  void lose_memento(size_t node) { node_mementos_[&nodes_[node]->env()] = {}; }  // as in a new container
   void move_node(size_t i);  // restarts it on its directory, at the next port
   // Starts a second process with that member's address, on a new machine with this disk. The address leads there from
   // now on, and so do the accessors. The first process is left as it is.
@@ -96,6 +98,7 @@ class LogCluster {
   std::map<size_t, std::vector<Bytes>> frozen_node_lists_;
   std::map<size_t, size_t> moves_;
   std::map<const io::Env*, log::Memento> mementos_;
+  std::map<const io::Env*, feed::Promise::Memento> node_mementos_;
   std::vector<sim::Machine*> replicas_;
   std::vector<sim::Machine*> nodes_;
   sim::Machine& admin_machine_;

@@ -1,12 +1,12 @@
-# A node joined a leader that a duplicate replica had deposed, and ended
+# A node that restarted served under a leader that a duplicate replica had deposed
 
-Found by: the simulator, in seed 9203455. It was not tried on real processes. **It is open.**
+Found by: the simulator, in seed 9203455, where it looked harmless. A tester (a model) then lost an acknowledged write with it on real processes, 3 times of 3.
 
-**How it showed.** A second process ran as one of the replicas, on a copy of its disk, and led a recovery. The old leader kept a majority, by the original process. A node restarted twice within 6 ms. Its first start joined the new log, at position 1734, and its second joined the old one, at 1723.
-That start was then told that another node had replaced it, and ended. It had not served, and no check found a lost write.
+**How it showed.** A second process ran as one of the replicas, and led a recovery. The old leader kept a majority, by the original process. A node crashed, and its next start reached only those two.
+In the seed, that start was told that another node had replaced it, and ended. On real processes it served: a strict read missed a write, and a write that it acknowledged was lost.
 
-**Cause.** A node's testimony for a recovery is in its memory, so a restart on the same directory forgets the new epoch, and needs no admission. And a seat with a later position than a caller's is taken for its successor, though the two positions are of different histories.
+**Cause.** A witness's promise to ignore older epochs was only in its memory, and a restart on the same directory needs no admission.
 
-**Not tried.** Comparing positions only within one history would keep the node running. It would not keep it from joining the deposed leader, and whether it could then acknowledge a write there is not known. Saving the testimony on disk should close both.
+**Fix.** The promise is synced before the testimony is sent, and a directory that may have lost it has to be admitted. [The design](../promise-of-a-witness.md) has the options.
 
-**Test.** `Simulation.KnownFaultANodeEndsAfterJoiningALeaderThatADuplicateReplicaHasDeposed` runs that seed, and is expected to fail.
+**Tests.** `Promises.*`, `Recovery.NorWithTwoProcessesAtOneAddressIfPromisesOutlastRestarts` and `test_promises.py`. The seed tells another story now, so its test is gone.

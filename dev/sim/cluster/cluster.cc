@@ -74,6 +74,7 @@ Member::Member(World& world, const Bytes& name, node::Options options)
   machine.loop().set_cores(one_of(world.rng(), {1, 2, 2, 4, 4}));
   machine.loop().timing().thread_load = one_of(world.rng(), {0.0, 0.7, 1.0});
   machine.boot([this](io::Env& env) {
+    node_options.memento = &memento;
     auto process = std::make_unique<NodeProcess>(*this, env, node_options);
     CHECK(process->endpoint->listen(node_options.self.peer_address).ok() && process->server.start().ok());
     if (const Status status = process->node.start(); !status.ok()) give_up(status);

@@ -49,7 +49,8 @@ class Member {
   uint64_t disks_lost = 0;
   std::vector<std::pair<Duration, Duration>> standstills;  // from when to when, of all its clocks
   Bytes last_words;
-  node::Options node_options;  // for its next start
+  node::Options node_options;                 // for its next start
+  feed::Promise::Memento memento{.salt = 1};  // a node's, which is kept even without power
 
  private:
   struct ReplicaProcess;

@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include "common/base/logging.h"
-#include "testing/known_fault.h"
 
 namespace lockstep::sim {
 namespace {
@@ -20,12 +19,6 @@ TEST_F(Simulation, KeepsEveryPromiseAndReplaysExactly) {
     EXPECT_GT(trial.acknowledged, 0);
     EXPECT_EQ(run_trial(seed).fingerprint, trial.fingerprint);
   }
-}
-
-// A change to the system may give this seed another story. The journal's node-joins-a-deposed-leader.md has this one.
-TEST_F(Simulation, KnownFaultANodeEndsAfterJoiningALeaderThatADuplicateReplicaHasDeposed) {
-  EXPECT_KNOWN_FAULT(run_trial(9'203'455).broken.find("has replaced this one") != Bytes::npos,
-                     "its earlier start has a later position in the log that goes on");
 }
 
 }  // namespace

@@ -21,12 +21,24 @@ constexpr Duration kRegisterInterval = 100ms;
 
 Lobby::Lobby(Identity& self, const ClientOptions& options, Listener& listener)
     : self_(self),
-      cluster_(options.cluster),
       restored_as_(options.restored_as),
       description_(describe(options.self, {static_cast<uint32_t>(self.origin),
                                            options.origin ? options.origin->label() : 0, options.rejoins})),
+      promise_(options.promise),
       listener_(listener),
-      greet_(self.loop.alarm([this] { greet(); })) {}
+      greet_(self.loop.alarm([this] { greet(); })) {
+  if (options.cluster != 0) enter_cluster(options.cluster);
+  if (promise_) promise_->on_made([this] { testify(); });
+}
+
+Lobby::~Lobby() {
+  if (promise_) promise_->on_made(nullptr);
+}
+
+void Lobby::enter_cluster(ClusterId cluster) {
+  self_.endpoint.set_cluster(cluster_ = cluster);
+  if (promise_) self_.caller.epoch = std::max(self_.caller.epoch, promise_->epoch_in(cluster));
+}
 
 void Lobby::set_open(bool open) {
   if (std::exchange(open_, open) == open) return;
@@ -119,7 +131,7 @@ bool Lobby::is_own_cluster(ClusterId cluster, const Offer& offer) {
         "the log belongs to cluster {:016x}, which `lockstep init --from` did not form on this restored data",
         cluster)));
   } else if (meant) {
-    self_.endpoint.set_cluster(cluster_ = cluster);
+    enter_cluster(cluster);
   } else if (has_heard_enough()) {
     warning_.warn(self_.loop.now(),
                   "not joining cluster {:016x}: only {} of the {} addresses in --log are its replicas", cluster,
@@ -192,17 +204,28 @@ void Lobby::on_forked(const Address& replica) {
                 replica);
 }
 
-void Lobby::testify(ServiceCall& call, const Summon& summon) {
-  const bool again = summon.epoch == self_.caller.epoch && summon.epoch == testified_.epoch &&
-                     summon.candidate == testified_.candidate;
-  const bool may_testify = (self_.joined() || call.cluster() == cluster_) && self_.ended != self_.caller.nonce;
+void Lobby::on_summon(ServiceCall& call, const Summon& summon) {
+  const bool again =
+      summon.epoch == self_.caller.epoch && summon.epoch == summon_.epoch && summon.candidate == summon_.candidate;
+  const bool may_testify =
+      promise_ && (self_.joined() || call.cluster() == cluster_) && self_.ended != self_.caller.nonce;
   if (!may_testify || (summon.epoch <= self_.caller.epoch && !again)) return;
-  testified_ = summon;
+  summon_ = summon;
+  summoner_ = call.replica();
   self_.caller.epoch = summon.epoch;
-  call.send(Testimony{summon.candidate, {summon.epoch, self_.vitals.seen}});
+  testify();
   if (again) return;
   offers_.clear();
-  listener_.on_testified();
+  listener_.on_summoned();
+}
+
+// The candidate repeats its summons, so a write that has failed is tried again.
+void Lobby::testify() {
+  if (self_.ended == self_.caller.nonce) return;
+  if (promise_->epoch_in(cluster_) < summon_.epoch) return promise_->make({cluster_, summon_.epoch});
+  const auto line = lines_.find(summoner_);
+  if (line != lines_.end() && line->second.call && self_.caller.epoch == summon_.epoch)
+    line->second.call->send(Testimony{summon_.candidate, {summon_.epoch, self_.vitals.seen}});
 }
 
 void Lobby::on_reply(ServiceCall& call, FromService reply, Slice /*bulk*/) {
@@ -218,7 +241,7 @@ void Lobby::on_reply(ServiceCall& call, FromService reply, Slice /*bulk*/) {
                    if (dismissed.cause == Dismissed::Cause::kForked) return on_forked(call.replica());
                    listener_.on_dismissed(dismissed);
                  },
-                 [&](const Summon& summon) { testify(call, summon); },
+                 [&](const Summon& summon) { on_summon(call, summon); },
                  [](const auto&) {},
              },
              reply);

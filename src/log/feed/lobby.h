@@ -4,6 +4,7 @@
 
 #include "common/base/throttled_warning.h"
 #include "log/feed/identity.h"
+#include "log/feed/promise.h"
 #include "log/feed/service_call.h"
 
 namespace lockstep::feed {
@@ -18,10 +19,11 @@ class Lobby final : private ServiceCall::Listener {
     virtual void on_registered(ClusterId cluster) = 0;
     virtual void on_dismissed(const Dismissed& dismissed) = 0;
     virtual void on_denied(const Status& cause) = 0;
-    virtual void on_testified() = 0;  // so earlier epochs are over
+    virtual void on_summoned() = 0;  // so earlier epochs are over
   };
 
   Lobby(Identity& self, const ClientOptions& options, Listener& listener);
+  ~Lobby() override;
 
   void set_open(bool open);
   // From the replicas that have a way to the leader.
@@ -49,16 +51,19 @@ class Lobby final : private ServiceCall::Listener {
   void on_forked(const Address& replica);
   bool is_own_cluster(ClusterId cluster, const Offer& offer);
   bool has_heard_enough() const;
-  void testify(ServiceCall& call, const Summon& summon);
+  void enter_cluster(ClusterId cluster);
+  void on_summon(ServiceCall& call, const Summon& summon);
+  void testify();
   std::unique_ptr<ServiceCall> dial(const Address& replica);
   void say_hello(ServiceCall& call);
   void greet();
   void redial_alias(Line& line);
 
   Identity& self_;
-  ClusterId cluster_;  // 0 until a node on an empty or restored directory has chosen one
+  ClusterId cluster_ = 0;  // 0 until a node on an empty or restored directory has chosen one
   ClusterId restored_as_;
   Bytes description_;
+  std::shared_ptr<Promise> promise_;
   Listener& listener_;
   std::unique_ptr<io::Alarm> greet_;
   bool open_ = false;
@@ -67,7 +72,8 @@ class Lobby final : private ServiceCall::Listener {
   std::map<Address, Line> lines_;
   std::map<Address, Offer> offers_;
   Instant register_at_;
-  Summon testified_;
+  Summon summon_;  // the last that it has accepted
+  Address summoner_;
   ThrottledWarning warning_;
 };
 

@@ -45,6 +45,11 @@ constexpr size_t kMemoryBytesPerRingByte = 32;
 constexpr size_t kLeafSpareBytes = 256 * kKiB;
 constexpr size_t kAsksMax = 256;
 
+// A start that may not know what the last one promised is a stranger to it, and so has to be admitted.
+uint64_t nonce_for(const ClientOptions& options, uint64_t random) {
+  return raft::make_nonce(options.directory_id ^ (options.promise ? options.promise->salt() : 0), random);
+}
+
 class Client final : public LogClient, private Lobby::Listener, private Uplink::Listener {
  public:
   Client(io::Env& env, wire::Endpoint& endpoint, ClientOptions options, LogClient::Listener& listener)
@@ -58,7 +63,7 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
               .replicas = std::move(options.replicas),
               .caller = {.address = options.self.peer_address,
                          .zone = options.self.zone,
-                         .nonce = raft::make_nonce(options.directory_id, env.loop.entropy()),
+                         .nonce = nonce_for(options, env.loop.entropy()),
                          .bookmark = options.bookmark},
               .origin = origin_->tag(),
               .history_bytes_max =
@@ -81,8 +86,7 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
             self_, [this] { on_shortcut(); }, [this](const Answer& answer) { take_answer(answer, true); },
             [this] { on_uncongested(); }),
         watch_(env.loop.alarm([this] { watch(); })) {
-    if (options.cluster != 0) endpoint.set_cluster(options.cluster);
-    self_.ended = origin_->ended();
+    if (!options.promise || !options.promise->is_known_lost()) self_.ended = origin_->ended();
     lobby_.set_open(true);
   }
 
@@ -132,7 +136,7 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
   void on_offers() override { placer_.on_offers(); }
   void on_dismissed(const Dismissed& dismissed) override { end(dismissal(dismissed, self_.caller.address)); }
   void on_denied(const Status& cause) override { end(cause); }
-  void on_testified() override {
+  void on_summoned() override {
     if (uplink_) on_lost(*uplink_, {});  // its answers bear no epoch
   }
 

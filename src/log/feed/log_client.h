@@ -91,6 +91,7 @@ class LogClient {
 };
 
 class Origin;
+class Promise;
 
 struct ClientOptions {
   std::vector<Bytes> replicas;
@@ -101,6 +102,7 @@ struct ClientOptions {
   uint64_t directory_id = 0;           // equal only for processes that cannot run at the same time
   ClusterId restored_as = 0;           // in place of `cluster`, for a restored copy that no node has used (lineage.h)
   std::shared_ptr<Origin> origin;      // of the node's directory. May be null
+  std::shared_ptr<Promise> promise;    // likewise. Without one, it bears no witness
   bool rejoins = false;                // this process was expelled, and nobody has started it anew
 };
 

@@ -129,6 +129,7 @@ struct Caller {
   UnixMs time = 0;    // of its last barrier, which replicas forget when they restart
   FIELDS(address, zone, nonce, incarnation, epoch, seen, bookmark, time)
 
+  uint32_t epoch_as_member() const { return incarnation != 0 ? epoch : 0; }
   raft::NodeStart start() const { return {address, nonce}; }
   raft::Stamp claim() const { return std::max(seen, bookmark.stamp); }  // a log without this entry is not its log
 };

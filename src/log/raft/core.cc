@@ -131,6 +131,13 @@ void Core::on_testimony(const NodeStart& node, Incarnation candidate, const Witn
   }
 }
 
+// A majority has voted in that epoch, and those that remember it may be gone. The node would ignore this log for ever.
+void Core::on_promise(uint32_t epoch) {
+  if (!leader_ || epoch <= state_.term().epoch) return;
+  state_.enter({epoch, 0});
+  step_down(0us);
+}
+
 void Core::on_pre_vote(const Address& from, Incarnation incarnation) {
   // A leader that asks has stepped down, and a candidate that asks has given up. To go on waiting for that candidate
   // would keep it from standing again until this replica stands too, and they would split the vote.

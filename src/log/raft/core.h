@@ -30,6 +30,7 @@ class Core {
   void on_hung_up(const Address& from);                        // if it leads, it has most likely died
   void on_synced(size_t writes) { state_.on_synced(writes); }  // that many more are durable
   void on_loaded(const Address& to, Records records);          // empty if they are gone
+  void on_promise(uint32_t epoch);                             // a data node ignores all earlier ones
   void on_testimony(const NodeStart& node, Incarnation candidate, const Witness& witness);
   void set_listed(std::vector<Address> replicas) { state_.listed = std::move(replicas); }
   void on_barrier(Instant asked, UnixMs present);  // this replica's own, through the leader

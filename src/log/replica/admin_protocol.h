@@ -82,7 +82,7 @@ struct NodeStanding {
 struct Waiter {
   raft::Address address;
   ClusterId cluster = 0;
-  uint32_t epoch = 0;
+  uint32_t epoch = 0;  // 0 if this start has not joined
   feed::Bookmark bookmark;
   Position checkpointed = 0;
   bool held = false;  // this replica's log has all that the node has

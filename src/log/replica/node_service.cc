@@ -121,6 +121,7 @@ void NodeService::on_hello(Guest& guest, feed::Hello hello) {
     census_.hear(hello.vitals, guest.heard);
     core_.clock().raise_floor(guest.caller.time);
   }
+  if (core_.log().holds(guest.caller.claim())) core_.on_promise(guest.caller.epoch);
   offer(guest);
   settle_membership(guest);
 }
@@ -169,7 +170,7 @@ std::vector<Waiter> NodeService::waiters(ClusterId cluster) const {
   for (const auto& [number, guest] : guests_) {
     if (!guest.in_lobby) continue;
     const feed::Bookmark& bookmark = guest.caller.bookmark;
-    waiters.push_back({guest.caller.address, cluster, guest.caller.epoch, bookmark, guest.checkpointed,
+    waiters.push_back({guest.caller.address, cluster, guest.caller.epoch_as_member(), bookmark, guest.checkpointed,
                        core_.log().holds(bookmark.stamp)});
   }
   return waiters;

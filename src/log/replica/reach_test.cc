@@ -401,14 +401,19 @@ TEST_P(Reach, SoDoesOneThatOnlySmallPacketsReach) {
   }
 }
 
+// It takes a node that shares its follower with few others, and chance decides which node that is.
 TEST_P(Reach, KnownFaultItStaysIfOnlyOneNodeSendsLargePackets) {
-  begin();
-  world().run_for(2s);
-  const size_t blocked = leader();
-  world().network().drop_large_packets(replica(blocked).name());
-  cluster().node(0)->write(8 * kKiB);
-  const bool hands_over = cluster().poll_until([&] { return cluster().leader().value_or(blocked) != blocked; }, 15s);
-  EXPECT_KNOWN_FAULT(!hands_over && !cluster().node(0)->serving(), "the leader hears most nodes");
+  bool stays = false;
+  for (size_t sender = 0; sender < 3; ++sender) {
+    begin();
+    world().run_for(2s);
+    const size_t blocked = leader();
+    world().network().drop_large_packets(replica(blocked).name());
+    cluster().node(sender)->write(8 * kKiB);
+    const bool hands_over = cluster().poll_until([&] { return cluster().leader().value_or(blocked) != blocked; }, 15s);
+    stays |= !hands_over && !cluster().node(sender)->serving();
+  }
+  EXPECT_KNOWN_FAULT(stays, "the leader hears most nodes");
 }
 
 TEST_P(Reach, AFollowerThatNobodyCanCallDisturbsNothing) {

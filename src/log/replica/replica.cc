@@ -164,7 +164,7 @@ class LogReplica final : public Replica {
     const auto request = deserialize<feed::ToService>(head);
     const auto* hello = request ? std::get_if<feed::Hello>(&*request) : nullptr;
     if (hello == nullptr) return false;
-    caller.waiter = {hello->caller.address, caller.channel.link().peer_cluster(), hello->caller.epoch,
+    caller.waiter = {hello->caller.address, caller.channel.link().peer_cluster(), hello->caller.epoch_as_member(),
                      hello->caller.bookmark, hello->vitals.report.checkpointed};
     caller.time = hello->caller.time;
     caller.channel.send(feed::FromService(feed::Offer{.replicas = options_.replicas}));

@@ -61,6 +61,7 @@ Status Node::start() {
   origin_ = std::make_shared<feed::Origin>(env_.disk, options_.directory, options_.directory_birth, env_.loop.entropy(),
                                            [this](Task write) { file_jobs_.run_at_once(std::move(write), nullptr); });
   RETURN_IF_ERROR(origin_->status());
+  promise_ = std::make_shared<feed::Promise>(env_, options_.directory, options_.memento);
   if (disputed()) explain_dispute();
   has_unchecked_file_ = owes_size_check_ =
       !absl::IsNotFound(io::read_sealed(env_.disk, options_.directory, Identity::kUncheckedFileName).status());
@@ -171,6 +172,7 @@ void Node::join() {
                               .memory_bytes = options_.memory_bytes,
                               .directory_id = options_.directory_id,
                               .origin = origin_,
+                              .promise = promise_,
                               .rejoins = expelled_at_.has_value()};
   if (usable()) options.bookmark = copy_->machine().state().roster.bookmark();
   const bool as_restored = usable() && applied() > 0 && options.bookmark.stamp.position == 0;

@@ -224,6 +224,7 @@ class Node final : public machine::Backend,
 
   size_t files_max_ = 0;
   std::shared_ptr<feed::Origin> origin_;
+  std::shared_ptr<feed::Promise> promise_;
   ClusterId cluster_ = 0;
   Identity::Health saved_health_ = Identity::Health::kSound;
   std::optional<Instant> expelled_at_;

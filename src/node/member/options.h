@@ -4,6 +4,7 @@
 #include <set>
 
 #include "log/feed/log_client.h"
+#include "log/feed/promise.h"
 #include "node/machine/apply/applier.h"
 
 namespace lockstep::node {
@@ -21,8 +22,9 @@ struct SkipOptions {
 
 struct Options {
   Bytes directory;
-  uint64_t directory_id = 0;     // no copy of the directory has the same
-  uint64_t directory_birth = 0;  // likewise, but it is the same on any machine
+  uint64_t directory_id = 0;                  // no copy of the directory has the same
+  uint64_t directory_birth = 0;               // likewise, but it is the same on any machine
+  feed::Promise::Memento* memento = nullptr;  // the same for each start with that `directory_id`
   std::vector<Bytes> replicas;
   feed::Member self;  // with the size of its disk
   uint64_t memory_bytes = 256 * kMiB;

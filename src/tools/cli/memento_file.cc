@@ -24,6 +24,13 @@ io::Descriptor open_own(const Bytes& path, int flags) {
   return own ? std::move(file) : io::Descriptor();
 }
 
+template <typename T>
+T* map(const io::Descriptor& file) {
+  if (posix_fallocate(*file, 0, sizeof(T)) != 0) return nullptr;
+  void* memory = mmap(nullptr, sizeof(T), PROT_READ | PROT_WRITE, MAP_SHARED, *file, 0);
+  return memory == MAP_FAILED ? nullptr : static_cast<T*>(memory);
+}
+
 UnixMs touched_at(const io::Descriptor& file) {
   struct stat facts{};
   return fstat(*file, &facts) == 0 ? UnixMs{facts.st_mtim.tv_sec} * 1000 : 0;
@@ -54,9 +61,15 @@ log::Memento* map_memento(View address) {
       open_own(fmt::format("{}{:016x}", prefix, hash64(address, network.st_ino)), O_RDWR | O_CREAT);
   if (!file || futimens(*file, nullptr) != 0 || flock(*file, LOCK_SH) != 0) return nullptr;
   remove_expired(prefix, touched_at(file));  // the kernel's time: this process alone may have been given another
-  if (posix_fallocate(*file, 0, sizeof(log::Memento)) != 0) return nullptr;
-  void* memory = mmap(nullptr, sizeof(log::Memento), PROT_READ | PROT_WRITE, MAP_SHARED, *file, 0);
-  return memory == MAP_FAILED ? nullptr : static_cast<log::Memento*>(memory);
+  return map<log::Memento>(file);
+}
+
+feed::Promise::Memento& map_node_memento(uint64_t directory_id) {
+  static feed::Promise::Memento blank;
+  const io::Descriptor file =
+      open_own(fmt::format("{}/lockstep-node-{}-{:016x}", kDirectory, geteuid(), directory_id), O_RDWR | O_CREAT);
+  auto* mapped = file ? map<feed::Promise::Memento>(file) : nullptr;
+  return mapped != nullptr ? *mapped : blank;
 }
 
 }  // namespace lockstep::cli

@@ -12,6 +12,7 @@
 #include "node/monitor/pages.h"
 #include "node/server/server.h"
 #include "tools/cli/directory.h"
+#include "tools/cli/memento_file.h"
 #include "tools/cli/process.h"
 #include "tools/cli/skipping.h"
 #include "tools/cli/verb.h"
@@ -79,6 +80,7 @@ class Node final : public Verb {
     const Result<uint64_t> directory_id = io::lock_id(options_.directory);
     RETURN_IF_ERROR(directory_id.status());
     options_.directory_id = *directory_id;
+    options_.memento = &map_node_memento(*directory_id);
     const Result<uint64_t> directory_birth = io::directory_birth(options_.directory);
     RETURN_IF_ERROR(directory_birth.status());
     options_.directory_birth = *directory_birth;
