@@ -18,11 +18,11 @@ def held(cluster: Cluster) -> dict[Any, Any]:
 
 
 def import_keys(
-    cluster: Cluster, tmp_path: Path, keys: Iterable[str], *flags: str, properties: bytes = b"", deadline: bytes = b""
+    cluster: Cluster, tmp_path: Path, keys: Iterable[str], *flags: str, deadline: bytes = b""
 ) -> subprocess.CompletedProcess[str]:
-    """Imports a file with these keys, which says no more of its source than the `properties`."""
+    """Imports a file with these keys."""
     records = b"".join(deadline + b"\0%c%s\1x" % (len(key), key.encode()) for key in keys)
-    (tmp_path / "keys.rdb").write_bytes(b"REDIS0011" + properties + b"\xfe\0" + records + b"\xff" + bytes(8))
+    (tmp_path / "keys.rdb").write_bytes(b"REDIS0011\xfe\0" + records + b"\xff" + bytes(8))
     return lockstep("import", "--from", tmp_path / "keys.rdb", "--to", addresses(cluster), *flags)
 
 

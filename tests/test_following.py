@@ -242,7 +242,6 @@ def test_an_import_shows_no_value_that_the_source_never_had(make_cluster, redis_
             if source.pipeline([("INCR", "gold"), ("PERSIST", "gold")]) != [101, 1]:
                 pytest.skip("the machine is too slow: the key has expired in the source too")
             wait_until(lambda: not cluster.client()("EXISTS", "gold"))
-            time.sleep(0.5)  # the import's forecast of an expiry is a few milliseconds late
             importer.resume()
             cut_over(importer)
         await_output(changes, '"101"')
@@ -252,7 +251,7 @@ def test_an_import_shows_no_value_that_the_source_never_had(make_cluster, redis_
 
 
 @pytest.mark.parametrize("removal", ["ZREM scores a", "ZREMRANGEBYLEX scores [a [a"])
-def test_nor_when_it_cannot_wait_for_the_expired_keys_value(make_cluster, redis_server, tmp_path, removal):
+def test_nor_a_part_of_a_collection_that_has_expired_here(make_cluster, redis_server, tmp_path, removal):
     cluster, source = make_cluster(logs=1, nodes=1), redis_server.client()
     with feed(cluster, tmp_path, "feed") as changes, start_following(redis_server, cluster, tmp_path) as importer:
         await_output(changes, "printing")
@@ -261,16 +260,135 @@ def test_nor_when_it_cannot_wait_for_the_expired_keys_value(make_cluster, redis_
         importer.pause()
         if source.pipeline([("ZADD", "scores", 0, "new"), ("PERSIST", "scores")]) != [1, 1]:
             pytest.skip("the machine is too slow: the key has expired in the source too")
-        source("SET", "more than is held back", "x" * 300_000)
+        source("SET", "filler", "x" * 300_000)
         wait_until(lambda: not cluster.client()("EXISTS", "scores"))
-        time.sleep(0.5)  # the import's forecast of an expiry is a few milliseconds late
         importer.resume()
         cut_over(importer)
         cluster.client()("SET", "end", 1)
         await_output(changes, '"end"')
     assert cluster.client()("ZRANGE", "scores", 0, -1) == [b"new", b"old"]
-    for write in (str(line["commands"]) for line in lines_of(changes)):
-        assert "'new'" not in write or "'old'" in write
+    members = set()
+    for line in lines_of(changes):
+        for _, name, key, *words in line["commands"]:
+            if key == "scores":
+                changed = {"DEL": set(), "ZADD": members | set(words)}
+                members = members - set(words) if name == "ZREM" else changed.get(name, members)
+        assert "new" not in members or "old" in members
+    assert "new" in members
+
+
+def writes_until_now(changes, cluster):
+    cluster.client()("SET", "end", 1)
+    await_output(changes, '"end"')
+    return [line["commands"] for line in lines_of(changes)][:-1]
+
+
+def values_of_gold(writes):
+    return [value for write in writes for value in [c[3] for c in write if c[1:3] == ["SET", "gold"]][-1:]]
+
+
+def test_nor_a_value_if_its_key_expires_just_before_the_write_arrives(make_cluster, redis_server, tmp_path):
+    cluster, source = make_cluster(logs=1, nodes=1), redis_server.client()
+    gate = Gate(cluster.nodes[0].port)
+
+    def delay_past_the_deadline(requests):
+        if b"INCR" in requests:
+            wait_until(lambda: not cluster.client()("EXISTS", "gold"))
+        return PASS
+
+    gate.judge = delay_past_the_deadline
+    source("CONFIG", "SET", "repl-diskless-sync-delay", 0)
+    command = [PROGRAM, "import", "--from", redis_server.address, "--to", gate.address, "--follow"]
+    with (
+        feed(cluster, tmp_path, "feed") as changes,
+        Process([*command, "--scratch-dir", tmp_path], tmp_path / "import.log") as importer,
+    ):
+        await_output(changes, "printing")
+        await_output(importer, "following")
+        wait_until(lambda: source("SET", "flows", 1) and source("WAIT", 1, 500))
+        source("SET", "gold", 100, "PX", 2000)
+        wait_until(lambda: cluster.client()("EXISTS", "gold"))
+        assert source.pipeline([("INCR", "gold"), ("PERSIST", "gold")]) == [101, 1]
+        cut_over(importer)
+        assert set(values_of_gold(writes_until_now(changes, cluster))) == {"100", "101"}
+
+
+def test_nor_what_a_transaction_builds_on_an_expired_key(make_cluster, redis_server, tmp_path):
+    cluster, source = make_cluster(logs=1, nodes=1), redis_server.client()
+    with feed(cluster, tmp_path, "feed") as changes, start_following(redis_server, cluster, tmp_path) as importer:
+        await_output(changes, "printing")
+        await_output(importer, "following")
+        wait_until(lambda: source("SET", "flows", 1) and source("WAIT", 1, 500))
+        source.pipeline([("SET", "gold", 100, "PX", 2000), ("WAIT", 1, 500)])
+        importer.pause()
+        assert source.pipeline([("MULTI",), ("INCR", "gold"), ("PERSIST", "gold"), ("EXEC",)])[-1] == [101, 1]
+        source("SET", "filler", "x" * 300_000)
+        wait_until(lambda: not cluster.client()("EXISTS", "gold"))
+        importer.resume()
+        cut_over(importer)
+        assert set(values_of_gold(writes_until_now(changes, cluster))) <= {"100", "101"}
+    assert cluster.client()("GET", "gold") == b"101"
+
+
+def test_nor_a_hash_that_has_lost_to_deadlines_on_fields(make_cluster, redis_server, tmp_path):
+    cluster, source, field = make_cluster(logs=1, nodes=1), redis_server.client(), "FIELDS 1 gold"
+    needs_deadlines_on_fields(source)
+    with feed(cluster, tmp_path, "feed") as changes, start_following(redis_server, cluster, tmp_path) as importer:
+        await_output(changes, "printing")
+        await_output(importer, "following")
+        wait_until(lambda: source("SET", "flows", 1) and source("WAIT", 1, 500))
+        run(source, f"HSET bag gold 100 gems 5; HPEXPIRE bag 1500 {field}; WAIT 1 500")
+        importer.pause()
+        run(source, f"MULTI; HPERSIST bag {field}; HSET bag gems 6; EXEC")
+        wait_until(lambda: not cluster.client()("HEXISTS", "bag", "gold"))
+        importer.resume()
+        cut_over(importer)
+        writes = writes_until_now(changes, cluster)
+    assert cluster.client()("HMGET", "bag", "gold", "gems") == [b"100", b"6"]
+    assert not [command for write in writes for command in write if command[1] in ("HDEL", "DEL")]
+
+
+def test_nor_what_it_has_sorted_itself_when_it_is_far_behind(make_cluster, redis_server, tmp_path):
+    cluster, source = make_cluster(logs=1, nodes=1), redis_server.client()
+    run(cluster.client(), "SET name:1 foreign")
+    run(source, "RPUSH list 1")
+    with start_following(redis_server, cluster, tmp_path, "--replace") as importer:
+        await_output(importer, "following")
+        with feed(cluster, tmp_path, "feed") as changes:
+            await_output(changes, "printing")
+            importer.pause()
+            run(source, "MULTI; SET first 1; SORT list GET name:* STORE names; EXEC; COPY names copy")
+            source.pipeline([("SET", number, 1) for number in range(10_000)])
+            importer.resume()
+            cut_over(importer)
+            writes = writes_until_now(changes, cluster)
+    assert not [command for write in writes for command in write if "foreign" in command]
+    (write,) = (write for write in writes if [0, "SET", "first", "1"] in write)
+    assert [0, "RPUSH", "names", ""] in write and [0, "RPUSH", "copy", ""] in write
+
+
+def test_with_replace_a_sources_flush_is_one_write(make_cluster, redis_server, tmp_path):
+    cluster, source = make_cluster(logs=1, nodes=1), redis_server.client()
+    source("MSET", *range(6000))
+    with start_following(redis_server, cluster, tmp_path, "--replace") as importer:
+        await_output(importer, "following")
+        with feed(cluster, tmp_path, "feed") as changes:
+            await_output(changes, "printing")
+            source("FLUSHALL")
+            cut_over(importer)
+            writes_until_now(changes, cluster)
+    assert cluster.client()("DBSIZE") == 1
+    assert len([line for line in lines_of(changes) if not line.get("more")]) == 2
+
+
+def test_the_keys_of_a_command_that_fails_here_are_fetched(redis_server, shared_cluster, client, following):
+    source = redis_server.client()
+    source("SET", "gold", 1)
+    with following(redis_server) as importer:
+        run(client, "DEL gold; RPUSH gold spoilt")
+        run(source, "MULTI; INCR gold; COPY gold copy; SWAPDB 0 1; EXEC")
+        cut_over(importer)
+    assert held(shared_cluster) == contents(source)
 
 
 def test_a_deadline_that_arrives_after_it_has_passed_loses_no_key(make_cluster, redis_server, tmp_path):
@@ -300,7 +418,7 @@ def test_a_transaction_stays_whole_that_fills_a_key_which_once_had_a_deadline(ma
         time.sleep(0.5)
         importer.pause()
         run(source, "MULTI; DECR gold; HSET cart sword 1; EXEC")
-        source("SET", "more than is held back", "x" * 300_000)
+        source("SET", "filler", "x" * 300_000)
         importer.resume()
         cut_over(importer)
         cluster.client()("SET", "end", 1)
@@ -432,7 +550,9 @@ def test_shards_are_followed_side_by_side(shards, client, following):
     with following(shards[0]) as first, following(shards[1]) as second:
         for shard, importer in zip(shards, (first, second)):
             shard.client()("DEL", min(keys_of(shard)))
+            assert client.info("lockstep")["import_mode"] == "1"
             cut_over(importer)
+        assert client("STRICT", "DBSIZE") and client.info("lockstep")["import_mode"] == "0"
         assert "slots 0-8191" in first.output() and "slots 8192-16383" in second.output()
     assert set(client("STRICT", "KEYS", "*")) == keys_of(*shards)
 
@@ -445,37 +565,6 @@ def test_a_shards_file_does_not_end_the_follower_of_another(shards, shared_clust
         shards[1].client()("DEL", min(keys_of(shards[1])))
         cut_over(follower)
     assert set(client("STRICT", "KEYS", "*")) == keys_of(*shards)
-
-
-@pytest.mark.parametrize("mark", [None, "Redis", "Valkey"])
-def test_a_shards_file_does_not_flush_other_shards(shards, shared_cluster, client, tmp_path, mark):
-    def imported(file, flag):
-        return lockstep("import", "--from", file, "--to", addresses(shared_cluster), flag)
-
-    for shard in shards:
-        shard.client()("SAVE")
-    first, second = (shard.directory / "dump.rdb" for shard in shards)
-    if mark:  # too few keys to tell by, but with the mark that newer releases write
-        slot = {"Redis": b"\xf4\x01\x01\x00", "Valkey": b"\xfa\x09slot-info\x051,1,0"}[mark]
-        second.write_bytes(b"REDIS0011\xfe\x00" + slot + b"\x00\x01a\x011\xff" + bytes(8))
-    for _ in range(2):
-        assert imported(first, "--flush").returncode == 0
-    refused = imported(second, "--flush")
-    assert refused.returncode == 1 and "other shards'" in refused.stderr
-    assert set(client("STRICT", "KEYS", "*")) == keys_of(shards[0])
-    assert imported(second, "--replace").returncode == 0
-
-
-@pytest.mark.parametrize("count", [30, 100, 1000])
-@pytest.mark.parametrize("name", ["{}", "user:{}", "user:{}:gold", "{{tag}}{}"])
-def test_a_whole_servers_file_flushes_everything(redis_server, shared_cluster, client, name, count):
-    redis_server.client().pipeline([*(("SET", name.format(key), 1) for key in range(count)), ("SAVE",)])
-    file = redis_server.directory / "dump.rdb"
-    # The cluster then forgets the shards of other tests.
-    lockstep("import", "--from", file, "--to", addresses(shared_cluster), "--flush", check=True)
-    client.pipeline([("FLUSHALL",), *(("SET", f"old{key}", 1) for key in range(200))])
-    lockstep("import", "--from", file, "--to", addresses(shared_cluster), "--flush", check=True)
-    assert client("STRICT", "DBSIZE") == count
 
 
 def test_a_shard_whose_slots_have_changed_is_no_success(shards, following):

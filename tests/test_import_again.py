@@ -4,7 +4,7 @@ import re
 import select
 import socket
 import threading
-from contextlib import ExitStack, suppress
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -13,7 +13,7 @@ from datasets import contents
 from harness import PROGRAM, Cluster, Process, RedisServer, lockstep, wait_until
 from harness.clocks import WrongClocks
 from harness.ports import free_port
-from harness.releases import release
+from harness.releases import PREVIOUS, release
 from importing import addresses, cut_over, held, start_following
 
 JOBS = range(50_000)
@@ -134,7 +134,8 @@ def test_a_late_piece_has_no_effect(redis_server, cluster, tmp_path, again):
     file, flags = saved_list(redis_server), ["--name", "jobs"] if again == "same name" else []
     relay = interrupt(cluster, tmp_path, PROGRAM, "import", "--from", file, *flags)
     source = {"same file": file, "server": redis_server.address}.get(again) or file.rename(tmp_path / "copy.rdb")
-    lockstep("import", "--from", source, "--to", addresses(cluster), "--flush", *flags, check=True)
+    afresh = "--flush" if again == "server" else "--replace"
+    lockstep("import", "--from", source, "--to", addresses(cluster), afresh, *flags, check=True)
     relay.deliver()
     assert cluster.client(strict=True)("LLEN", "game:jobs") == len(JOBS)
 
@@ -155,17 +156,17 @@ def test_nor_has_one_of_an_import_with_another_default_name(cluster, tmp_path, f
     assert cluster.client(strict=True)("LLEN", "game:jobs") == len(JOBS)
 
 
-@pytest.mark.parametrize("first", ["release 0.4.0", "fast clock", "fast clock in 0.5.0"])
+@pytest.mark.parametrize("first", ["previous release", "fast clock", "fast clock in that release"])
 def test_nor_has_one_of_an_older_release_or_a_later_time(redis_server, cluster, tmp_path, first):
     if first.startswith("fast clock"):
         clocks = WrongClocks(tmp_path)
-        program = [*clocks.wrapper(tmp_path / "first"), PROGRAM if first == "fast clock" else release("0.5.0")]
+        program = [*clocks.wrapper(tmp_path / "first"), PROGRAM if first == "fast clock" else release(PREVIOUS)]
         clocks.set_error(tmp_path / "first", 3600)
     else:
-        program = [release("0.4.0")]
+        program = [release(PREVIOUS)]
     command = ["import", "--from", saved_list(redis_server)]
     relay = interrupt(cluster, tmp_path, *program, *command)
-    lockstep(*command, "--to", addresses(cluster), "--flush", check=True)
+    lockstep(*command, "--to", addresses(cluster), "--replace", check=True)
     relay.deliver()
     assert cluster.client(strict=True)("LLEN", "game:jobs") == len(JOBS)
 
@@ -257,22 +258,9 @@ def test_a_shard_goes_on_if_another_ends_the_same_earlier_import(cluster, tmp_pa
         shard.client()("CLUSTER", "ADDSLOTS", shard.client()("CLUSTER", "KEYSLOT", "game:jobs"))
         wait_until(lambda: b"cluster_state:ok" in shard.client()("CLUSTER", "INFO"))
         for source in saved_list(shard), shard.address:
-            lockstep("import", "--from", source, "--to", relay.address, "--flush", check=True)
+            lockstep("import", "--from", source, "--to", relay.address, "--replace", check=True)
             earlier.update(steps)
             steps.clear()
-
-
-def test_followers_of_different_names_run_side_by_side(redis_server, shared_cluster, client, tmp_path):
-    with RedisServer(tmp_path / "other") as other, ExitStack() as stack:
-        followers = {}
-        for name, server in {"a": redis_server, "b": other}.items():
-            follower = start_following(server, shared_cluster, server.directory, "--replace", "--name", name)
-            followers[name] = server, stack.enter_context(follower)
-            wait_until(lambda: "following" in follower.output())
-        for name, (server, follower) in followers.items():
-            server.client()("INCR", name)
-            cut_over(follower)
-    assert client("STRICT", "MGET", "a", "b") == [b"1", b"1"]
 
 
 def test_a_cluster_that_cannot_count_its_keys_is_not_empty(redis_server, shared_cluster, client):

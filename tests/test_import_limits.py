@@ -18,9 +18,8 @@ def importing(make_cluster, redis_server):
         wait_until(lambda: cluster.client()("SET", "mine", 1))
 
         def run(*flags):
-            redis_server.client()("SAVE")
-            dump = redis_server.directory / "dump.rdb"
-            return lockstep("import", "--from", dump, "--to", addresses(cluster), "--flush", *flags)
+            redis_server.client()("CONFIG", "SET", "repl-diskless-sync-delay", 0)
+            return lockstep("import", "--from", redis_server.address, "--to", addresses(cluster), "--flush", *flags)
 
         return cluster, run
 

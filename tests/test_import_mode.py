@@ -2,7 +2,17 @@
 
 import time
 
+import pytest
+
+from exporting import await_output
 from harness import lockstep, wait_until
+from harness.releases import PREVIOUS, release, set_program
+from importing import cut_over, import_keys, start_following
+
+
+def is_on(cluster):
+    client = cluster.client(strict=True)
+    return client.pipeline([("EXISTS", "any key"), ("CONFIG", "GET", "import-mode")])[1][1] == b"yes"
 
 
 def test_only_an_import_source_finds_what_has_expired(make_cluster):
@@ -30,3 +40,65 @@ def test_only_an_import_source_finds_what_has_expired(make_cluster):
     assert "not in import mode" in str(source.pipeline([("SET", "late", 1)]))
     assert source.pipeline([("RESET",), ("GET", "late")])[1] is None
     cluster.agreed_digest()
+
+
+@pytest.mark.parametrize("end", ["cut-over", "lost source", "kill, and a file", "kill, and a cut-over"])
+def test_the_mode_ends_with_the_import_or_with_the_next(make_cluster, redis_server, tmp_path, end):
+    cluster = make_cluster(logs=1, nodes=1)
+    with start_following(redis_server, cluster, tmp_path) as importer:
+        await_output(importer, "following")
+        assert is_on(cluster)
+        if end == "cut-over":
+            cut_over(importer)
+        elif end == "lost source":
+            redis_server.client()("CLIENT", "KILL", "TYPE", "replica")
+            assert importer.wait() == 1
+    assert is_on(cluster) == end.startswith("kill")
+    if end == "kill, and a file":
+        assert import_keys(cluster, tmp_path, ["gold"]).returncode == 0
+    elif end == "kill, and a cut-over":
+        with start_following(redis_server, cluster, redis_server.directory) as importer:
+            await_output(importer, "following")
+            cut_over(importer)
+    assert not is_on(cluster)
+
+
+def test_an_import_writes_nothing_once_the_mode_is_off(make_cluster, redis_server, tmp_path):
+    cluster = make_cluster(logs=1, nodes=1)
+    with start_following(redis_server, cluster, tmp_path) as importer:
+        await_output(importer, "following")
+        cluster.client()("CONFIG", "SET", "import-mode", "no")
+        redis_server.client()("SET", "late", 1)
+        assert importer.wait() == 1 and "import mode was turned off" in importer.output()
+    assert cluster.client()("DBSIZE") == 0
+
+
+def test_an_import_does_not_build_on_overdue_keys_that_another_has_left(make_cluster, redis_server, tmp_path):
+    cluster = make_cluster(logs=1, nodes=1)
+    cluster.client().pipeline([("CONFIG", "SET", "import-mode", "yes"), ("SET", "gold", 100, "PX", 1)])
+    wait_until(lambda: cluster.client()("DBSIZE") == 0)
+    with start_following(redis_server, cluster, tmp_path) as importer:
+        assert importer.wait() == 1 and "has 1 keys already" in importer.output()
+
+
+def test_following_is_refused_until_every_node_has_the_mode(make_cluster, redis_server, tmp_path):
+    cluster = make_cluster(form=False, logs=1, nodes=1)
+    set_program(release(PREVIOUS), *cluster.nodes)
+    cluster.form()
+    redis_server.client()("SET", "gold", 1)
+    with start_following(redis_server, cluster, tmp_path) as importer:
+        assert importer.wait() == 1 and "Upgrade every node" in importer.output()
+    assert cluster.client()("DBSIZE") == 0
+    assert import_keys(cluster, tmp_path, ["gold"]).returncode == 0
+
+
+def test_the_mode_is_for_administrators(make_cluster, redis_server, tmp_path):
+    (tmp_path / "users").write_text("default admin pw\ngame read-write pw\n")
+    (tmp_path / "password").write_text("pw\n")
+    flags = ["--password-file", tmp_path / "users"]
+    cluster = make_cluster(logs=1, nodes=1, node_flags=flags, client_options={"password": "pw"})
+    asked = [("AUTH", "game", "pw"), ("CONFIG", "SET", "import-mode", "yes"), ("CLIENT", "IMPORT-SOURCE", "ON")]
+    assert str(cluster.client().pipeline(asked)).count("NOPERM") == 2
+    login = ["--user", "game", "--password-file", tmp_path / "password"]
+    with start_following(redis_server, cluster, tmp_path, *login) as importer:
+        assert importer.wait() == 1 and "for administrators" in importer.output()

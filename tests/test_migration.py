@@ -67,7 +67,7 @@ def test_a_bad_file_changes_nothing(redis_server, target, client, tmp_path):
     flipped = sound.replace(b"elsewhere", b"Elsewhere")
     for damaged, cause in ((sound[:-2000], "ends early"), (flipped, "checksum"), (b"", "not an RDB file")):
         (tmp_path / "bad.rdb").write_bytes(damaged)
-        result = lockstep("import", "--from", tmp_path / "bad.rdb", "--to", addresses(target), "--flush")
+        result = lockstep("import", "--from", tmp_path / "bad.rdb", "--to", addresses(target), "--replace")
         assert result.returncode == 1 and cause in result.stderr
         assert client("KEYS", "*") == [b"mine"]
 
@@ -104,7 +104,8 @@ def test_what_small_nodes_cannot_take_is_named_first_too(redis_server, make_clus
         source("RPUSH", key, os.urandom(100_000), os.urandom(size))
         source("HSET", f"hash that {key}", "field", os.urandom(size))
         source("XADD", f"stream that {key}", "*", "field", os.urandom(size))
-    command = ["import", "--from", saved(redis_server), "--to", addresses(cluster), "--flush"]
+    source("CONFIG", "SET", "repl-diskless-sync-delay", 0)
+    command = ["import", "--from", redis_server.address, "--to", addresses(cluster), "--flush"]
     refused = lockstep(*command)
     assert refused.returncode == 1 and refused.stderr.count("more --memory") == 3
     assert cluster.client()("KEYS", "*") == [b"mine"]
@@ -129,7 +130,8 @@ def test_existing_keys_are_overwritten_only_when_asked(redis_server, target, cli
     for _ in range(2):
         lockstep(*command, "--replace", check=True)
     assert (client("LRANGE", "both", 0, -1), client("GET", "mine")) == ([b"theirs"], b"1")
-    lockstep(*command, "--flush", check=True)
+    redis_server.client()("CONFIG", "SET", "repl-diskless-sync-delay", 0)
+    lockstep("import", "--from", redis_server.address, "--to", addresses(target), "--flush", check=True)
     assert client("KEYS", "*") == [b"both"]
 
 
@@ -358,7 +360,8 @@ def test_deadlines_on_fields_go_out_and_come_in(target, client, tmp_path):
     digest = target.agreed_digest()
     lockstep("export", *target.admin_flags, "--to", tmp_path / "out.rdb", check=True)
     assert (tmp_path / "out.rdb").read_bytes().startswith(b"VALKEY080")
-    lockstep("import", "--from", tmp_path / "out.rdb", "--to", addresses(target), "--flush", check=True)
+    client("FLUSHALL")
+    lockstep("import", "--from", tmp_path / "out.rdb", "--to", addresses(target), check=True)
     assert target.agreed_digest() == digest
 
 

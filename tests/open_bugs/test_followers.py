@@ -1,7 +1,6 @@
 """The change feed and exports resume where they can, and show nothing wrong."""
 
 import random
-import subprocess
 import time
 from contextlib import suppress
 from pathlib import Path
@@ -11,7 +10,6 @@ import pytest
 
 from harness import PROGRAM, ROOT, Process, RedisServer, lockstep, wait_until
 from harness.counting import Counting
-from harness.releases import release
 from importing import addresses
 from test_export_faults import LOSE_REPLY, PASS, Gate, write
 
@@ -133,17 +131,3 @@ def test_valkey_takes_a_stream_with_a_string_of_any_length(shared_cluster, clien
 
         assert arrives(16_377)
         expect(arrives(16_378), "it was refused, or Valkey has crashed")
-
-
-@open_bug("--flush with a file of Redis 7.2 deletes a small shard that an older release imported later", steady=True)
-def test_a_flush_spares_a_shard_that_an_older_release_has_since_imported_by_name(make_cluster, tmp_path):
-    cluster = make_cluster(logs=1, nodes=1)
-    for program, key, flag in (
-        (PROGRAM, "b", "--flush"),
-        (release("0.5.0"), "a", "--replace"),
-        (PROGRAM, "b", "--flush"),
-    ):
-        (tmp_path / key).write_bytes(b"REDIS0011\xfe\0\0\1%s\1x\xff" % key.encode() + bytes(8))
-        subprocess.run([program, "import", "--from", tmp_path / key, "--to", addresses(cluster), flag, "--name", key])
-        assert insist(cluster.nodes[0], "EXISTS", key)
-    expect(insist(cluster.nodes[0], "EXISTS", "a"), "it is gone")

@@ -280,7 +280,6 @@ void read_file(Input& in, FileSink& sink) {
       sink.property(name, in.string(text));
     } else if (code == Code::kSlotInfo) {
       skip_lengths(in, 3);
-      sink.property("slot-info", {});  // as Valkey writes it
     } else if (code == Code::kModuleData) {
       sink.unsupported("data of " + values.skip_module_data(), false);
     } else if (code == Code::kSlotImport && version != kValkeyVersion) {

@@ -18,10 +18,8 @@ class Exporter {
 
   // All but the checksum. Returns the number of keys.
   Result<uint64_t> write() {
-    writer_.property("lockstep-slots", "all");  // so that an import does not take it for a shard's
     RETURN_IF_ERROR(scan(source_.catalog.functions, [&](View name, View value) {
-      if (const auto library = script::Libraries::in_record(name, value))
-        writer_.library(library->source);
+      if (const auto library = script::Libraries::in_record(name, value)) writer_.library(library->source);
       return Status();
     }));
     for (uint64_t database = 0; database < source_.catalog.databases.size(); ++database) {

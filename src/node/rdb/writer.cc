@@ -124,12 +124,6 @@ void Writer::key(const Key& key) {
   key_ = key.name;
 }
 
-void Writer::property(View name, View value) {
-  put(Code::kProperty);
-  put_string(name);
-  put_string(value);
-}
-
 void Writer::library(View source) {
   put(Code::kLibrary);
   put_string(source);

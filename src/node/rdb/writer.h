@@ -20,7 +20,6 @@ class Writer final : public ValueSink {
   explicit Writer(Output output);
 
   void key(const Key& key);  // in a file, before each value. The name must last until `begin`
-  void property(View name, View value);
   void library(View source);
 
   void begin(Type type) override;

@@ -26,15 +26,16 @@ class Import final : public Verb {
     flags.toggle("--check", options_.check_only, "Only read the source, and name what a cluster cannot take.");
     // These two gain an import into a cluster that has keys, which has no figure. Off, as a run by mistake would
     // destroy live data. Turn on --flush to start over, and --replace to add to other keys (journal/migration.md).
-    flags.toggle("--flush", options_.flush, "First delete all the cluster's keys and functions.");
+    flags.toggle("--flush", options_.flush, "First delete all the cluster's keys and functions. Not with a file.");
     flags.toggle("--replace", options_.replace,
                  "Overwrite the keys and libraries that the cluster has already, and keep its others.");
     // Gains the rest of a source that holds something unsupported, which has no figure. Off, as data is left behind.
     // Turn it on once nothing that --check names is needed (journal/migration.md).
     flags.toggle("--skip-unsupported", options_.skip_unsupported, "Leave out what a cluster cannot take.");
     flags
-        .text("--name", options_.name,
-              "An import ends every earlier one of its name. By default that is the source's slots.")
+        .text(
+            "--name", options_.name,
+            "An import ends every earlier one of its name. By default, and with --follow, that is the source's slots.")
         .shown_as("NAME");
     to_.declare(flags, "", "the cluster");
     from_.declare(flags, "from-", "the source");

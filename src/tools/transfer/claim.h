@@ -2,6 +2,7 @@
 //
 // An import *claims* its name when it starts, which ends those that are still checking their sources. Only once its own
 // source has proved sound does it *take over* the name, which ends those that are writing. Both go by ONCE ids.
+// Imports that follow share import mode, which the last of them to end turns off.
 #pragma once
 
 #include "tools/transfer/import_list.h"
@@ -18,8 +19,8 @@ class Claim {
   const Bytes& name() const { return name_; }
   ImportList& list() { return list_; }
 
-  // Fails if a later import has begun. `take_ids` ends the writes of the imports of one name. One that
-  // `flushes` those slots also ends their followers of any other name.
+  // Fails if a later import has begun. `take_ids` ends the writes of the imports of one name. One that `flushes` those
+  // slots also ends those that have their default names.
   void take_over(const Slots& written, bool flushes, Visitor<void(View name)> take_ids);
   void begin_loading(const Slots& filled);
   // Fails if another import has taken over from that uploader, or has flushed what was loaded.
@@ -29,6 +30,10 @@ class Claim {
   void before_touching_all();
   void after_touching_all();
 
+  void expect_import_mode();  // fails unless this cluster and user can have it
+  void begin_following();     // before taking over
+  void end_following();       // if that has begun, whatever has come of it. It only warns if it fails
+
  private:
   Bytes loading_mark() const { return loading_mark_of(name_); }
 
@@ -37,6 +42,7 @@ class Claim {
   bool has_default_name_;
   Bytes name_;
   Slots filled_;
+  std::optional<ImportList::Follower> follower_;
   Uploader holder_{errand_, destination_};
   ImportList list_{holder_};
 };

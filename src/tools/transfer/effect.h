@@ -2,7 +2,6 @@
 #pragma once
 
 #include "node/commands/command.h"
-#include "tools/transfer/source_keys.h"
 
 namespace lockstep::transfer {
 
@@ -16,13 +15,9 @@ struct Effect {
   Effect(const commands::Command& command, int database, resp::Args args);  // it points into the arguments
 
   std::vector<Key> keys;
-  bool blind = false;              // nothing depends on what its keys held
-  bool is_unsure = false;          // what it writes may differ from what the source did, even on equal data
-  bool deletes = false;            // all its keys
-  bool carries = false;            // the second key becomes what the first was, deadlines and all
-  SourceKeys::Traits gives = 0;    // to the keys that it writes
-  std::optional<UnixMs> deadline;  // of those keys, if it changes that; kNever if it has none, or does not say
-  std::vector<View> fields;        // of its hash: those on whose values or deadlines it builds
+  bool blind = false;      // nothing depends on what its keys held
+  bool is_unsure = false;  // what it writes may differ from what the source did, even on equal data
+  bool deletes = false;    // all its keys
 };
 
 int to_database(View text);

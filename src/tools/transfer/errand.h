@@ -40,6 +40,7 @@ class Errand {
 
   // From now on a first signal only sets `asked_to_stop`.
   void stop_gently() { signals_allowed_ = signals_ + 1; }
+  void carry_on() { signals_allowed_ = signals_; }  // to clean up after a signal, until the next
   bool asked_to_stop() const { return signals_ > 0; }
 
   // Cheap enough to call often, and long work must: now and then it serves sockets and signals, and prints the line.

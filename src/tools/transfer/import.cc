@@ -1,5 +1,6 @@
 #include "tools/transfer/import.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/str_join.h>
 
 #include <ranges>
@@ -69,6 +70,9 @@ class Loader final : public rdb::FileSink {
     for (size_t lane = 0; lane < kLanes; ++lane)
       lanes_[lane].uploader.take_over(fmt::format("{} {}", name, lane), purpose);
   }
+  void become_import_source() {
+    for (Lane& lane : lanes_) lane.uploader.become_import_source();
+  }
   void finish() {
     for (Lane& lane : lanes_) lane.uploader.finish();
   }
@@ -117,7 +121,7 @@ class Loader final : public rdb::FileSink {
   // An older value of the key does not stay in its place.
   rdb::ValueSink& leave_out(const rdb::Key& key) {
     if (std::cmp_greater_equal(key.database, lanes_[0].uploader.limits().databases)) return discard_;
-    if (options_.follow) handover.left_out[key.database].emplace(key.name);
+    if (options_.follow) handover.keys.left_out.insert(static_cast<int>(key.database), key.name);
     if (options_.replace && key.name.size() <= keyspace::kKeyBytesMax) {
       lanes_[0].uploader.add(static_cast<int>(key.database), {"DEL", key.name});
     }
@@ -158,45 +162,14 @@ void flush(Uploader& uploader, ImportList& list, const Share& share) {
   }
   uploader.finish();
   list.add_flush(slots_of(share));
-  if (!share) list.add_emptied();
-}
-
-uint64_t count_keys_if(Uploader& uploader, Visitor<bool(View key)> counts) {
-  uint64_t keys = 0;
-  for (int database = 0; database < uploader.limits().databases; ++database) {
-    uploader.scan(database, [&](View key) { keys += counts(key) ? 1 : 0; });
-  }
-  return keys;
 }
 
 uint64_t count_keys_in(Uploader& uploader, const Source::Slots& slots) {
-  return count_keys_if(uploader, [&](View key) { return slots.test(server::slot_of(key)); });
-}
-
-// The list does not know of shards that came by other means. But their keys' slots can show them.
-bool has_keys_apart_from(Uploader& uploader, ImportList& list, const ShardFile& file) {
-  const Source::Slots& slots = file.used_slots();
-  const Source::Slots others = list.slots_of_other_shards(slots) | file.long_gaps();
-  if (others.none() && (slots.all() || !uploader.may_scan())) return false;
-  if (!uploader.may_scan()) return uploader.count_keys() > 0;
-  Source::Slots held;
-  const uint64_t foreign = count_keys_if(uploader, [&](View key) {
-    held.set(server::slot_of(key));
-    return others.test(server::slot_of(key));
-  });
-  return foreign > 0 || file.lies_apart_from(held);
-}
-
-// A file does not say which of the slots that it leaves empty are its shard's, and an older one not even whether it is
-// a shard's. But two sources that have a slot in common are not two shards of one cluster.
-void expect_no_other_shards(Uploader& uploader, ImportList& list, const ShardFile& file, View name) {
-  if (file.is_of_whole_server()) return;
-  const Source::Slots& slots = file.used_slots();
-  if (file.is_of_shard() ? count_keys_in(uploader, ~slots) == 0 : !has_keys_apart_from(uploader, list, file)) return;
-  fail(
-      "nothing was imported: {} {} from one shard of a Redis Cluster, and --flush would delete keys that may be other "
-      "shards'. Give --replace instead; to start afresh, send FLUSHALL to the cluster first",
-      name, file.is_of_shard() ? "is" : "may be");
+  uint64_t keys = 0;
+  for (int database = 0; database < uploader.limits().databases; ++database) {
+    uploader.scan(database, [&](View key) { keys += slots.test(server::slot_of(key)) ? 1 : 0; });
+  }
+  return keys;
 }
 
 void expect_no_keys(Uploader& uploader, Source* source) {
@@ -205,9 +178,9 @@ void expect_no_keys(Uploader& uploader, Source* source) {
   if (of_shard) keys = count_keys_in(uploader, *source->slots());
   if (keys == 0) return;
   fail(
-      "the cluster has {} keys{} already. --flush deletes them first, as when starting an interrupted import again; "
-      "--replace overwrites those that the source has too, and keeps the others",
-      keys, of_shard ? " of this shard's slots" : "");
+      "the cluster has {} keys{} already. --replace overwrites those that the source has too, and keeps the others. To "
+      "delete them first, as when starting an interrupted import again, {}",
+      keys, of_shard ? " of this shard's slots" : "", source != nullptr ? "give --flush" : "send it FLUSHALL");
 }
 
 // Returns what the import will store.
@@ -226,7 +199,7 @@ SourceKeys names_in(Errand& errand, io::File& file, View name) {
   struct Names final : rdb::FileSink {
     explicit Names(Pass& of) : pass(of) {}
     rdb::ValueSink& key(const rdb::Key& key) override {
-      if (key.database < keyspace::kDatabasesMax) keys.set(static_cast<int>(key.database), key.name, SourceKeys::kHeld);
+      if (key.database < keyspace::kDatabasesMax) keys.hold(static_cast<int>(key.database), key.name);
       pass.show("listing", ++count);
       return discard;
     }
@@ -272,17 +245,9 @@ void expect_room(const Limits& limits, cache::SpaceSize size, Visitor<uint64_t()
        rough_size(size.stored_bytes()), rough_size(limits.capacity.stored_bytes));
 }
 
-// The start of an RDB file has the time at which it was made.
-Bytes mark_of(io::File& file) {
-  Bytes start(kMiB, '\0');
-  start.resize(must(file.read(0, start)));
-  return fmt::format("{} {}", file.size(), hash64(start));
-}
-
-// `mark` tells the source from others at that path or address. Release 0.4.0 named an import by both.
 // A mere check has no uploader and no claim.
-std::optional<Handover> copy(Errand& errand, io::File& file, View name, View mark, Uploader* uploader, Claim* claim,
-                             Source* live, const ImportOptions& options) {
+std::optional<Handover> copy(Errand& errand, io::File& file, View name, Uploader* uploader, Claim* claim, Source* live,
+                             const ImportOptions& options) {
   Pass check(errand, file, name);
   const Limits limits = uploader != nullptr ? uploader->limits() : Limits();
   Inspector inspector(limits, [&] { check.show("checking", inspector.keys()); });
@@ -297,9 +262,7 @@ std::optional<Handover> copy(Errand& errand, io::File& file, View name, View mar
 
   const Instant start = errand.now();
   const Share share = live != nullptr ? live->slots() : std::nullopt;
-  const ShardFile& contents = inspector.shard_file();
-  const Source::Slots filled = live != nullptr ? slots_of(share) : contents.used_slots();
-  if (options.flush && live == nullptr) expect_no_other_shards(*uploader, claim->list(), contents, name);
+  const Source::Slots filled = live != nullptr ? slots_of(share) : inspector.used_slots();
   expect_room(limits, size, [&]() -> uint64_t {
     if (!options.flush && !options.replace) return share ? limits.stored_bytes : 0;
     if ((options.flush && !share) || !uploader->may_scan()) return 0;
@@ -309,26 +272,22 @@ std::optional<Handover> copy(Errand& errand, io::File& file, View name, View mar
     return bytes_that_stay(*uploader, [&](int database, View key) { return !replaced.holds(database, key); });
   });
   Pass load(errand, file, name);
-  const bool may_have_company = !options.name.empty() || (!options.flush && !claim->list().given_names(filled).empty());
-  Loader loader(errand, options, load, inspector,
-                SourceKeys(options.replace || share || may_have_company, uploader->cluster_time()));
-  const auto take_ids = [&](View of, Uploader::Purpose purpose) {
-    uploader->take_over(of, purpose);
-    loader.take_over(of, purpose);
-  };
-  claim->take_over(options.flush ? slots_of(share) : filled, options.flush, [&](View import) {
-    using enum Uploader::Purpose;
-    if (options.name.empty() && import == claim->name()) take_ids(fmt::format("{} {}", name, mark), kToEnd);
-    take_ids(fmt::format("{} named", import), import == claim->name() ? kToWrite : kToEnd);
+  Loader loader(errand, options, load, inspector, SourceKeys(options.replace || share));
+  if (options.follow) claim->begin_following();
+  claim->take_over(filled, options.flush, [&](View import) {
+    const auto purpose = import == claim->name() ? Uploader::Purpose::kToWrite : Uploader::Purpose::kToEnd;
+    const Bytes ids = fmt::format("{} named", import);
+    uploader->take_over(ids, purpose);
+    loader.take_over(ids, purpose);
   });
-  if (!options.flush && !options.replace) expect_no_keys(*uploader, live);  // a late write may have come meanwhile
-  if (options.flush) flush(*uploader, claim->list(), share);
-  if (share) {
-    if (!share->all()) claim->list().add_shard(*share);
-  } else if (!filled.all() && !contents.is_of_whole_server()) {
-    claim->list().add_filled(filled);
+  if (options.follow) {
+    uploader->become_import_source();
+    loader.become_import_source();
   }
-  if (options.follow && !options.name.empty()) claim->list().add_given_name(options.name, filled);
+  // A late write may have come meanwhile. And an import source counts the overdue keys, on which its writes would
+  // build.
+  if (!options.flush && !options.replace) expect_no_keys(*uploader, live);
+  if (options.flush) flush(*uploader, claim->list(), share);
   claim->begin_loading(filled);
   try {
     load.run(loader);
@@ -337,8 +296,8 @@ std::optional<Handover> copy(Errand& errand, io::File& file, View name, View mar
     if (absl::IsCancelled(failed.cause)) throw;
     fail(
         "{}\nThe import is incomplete: keys are missing, and a few may be there in part. Once the cause is gone, run "
-        "it again with --replace or --flush",
-        message_of(failed.cause));
+        "it again with --replace{}",
+        message_of(failed.cause), live != nullptr ? " or --flush" : "");
   }
   claim->expect_unharmed(*uploader);
   loader.expect_unharmed();  // last, so that `uploader` notices any later loss of the lanes' writes
@@ -353,12 +312,20 @@ std::optional<Handover> copy(Errand& errand, io::File& file, View name, View mar
 void run_import(Errand& errand, ImportOptions options) {
   if (options.flush && options.replace) fail("give --flush or --replace, not both");
   if (options.check_only && options.follow) fail("give --check or --follow, not both");
+  if (options.follow && !options.name.empty())
+    fail("give --name or --follow, not both: only the shards of one Redis Cluster can be followed side by side");
   Result<std::unique_ptr<io::File>> file = errand.env().disk.open(options.source, io::Access::kBuffered);
   const bool live = absl::IsNotFound(file.status()) && io::Address::parse(options.source).ok();
   if (!file.ok() && !live && (may_hold_password(options.source) || options.source.find(':') != Bytes::npos))
     fail("--from takes a file that can be read or HOST:PORT, not a URL. Give a password with --from-password-file");
   if (!live) must(file.status());
   if (!live && options.follow) fail("--follow needs a server's HOST:PORT in --from, and {} is a file", options.source);
+  if (!live && options.flush) {
+    fail(
+        "--flush needs a server's HOST:PORT in --from, since a file does not say which slots are its own. Give "
+        "--replace; "
+        "to start afresh, send the cluster FLUSHALL and FUNCTION FLUSH first");
+  }
 
   Source source(errand, options.source, options.source_login);
   const auto ask_slots = [&] {
@@ -370,22 +337,25 @@ void run_import(Errand& errand, ImportOptions options) {
   if (!options.check_only) {
     uploader = std::make_unique<Uploader>(errand, options.destination);
     options.destination.cluster_id = uploader->cluster_id();
-    ImportList(*uploader).keep_older_imports();
     if (!options.flush && !options.replace) expect_no_keys(*uploader, live ? &source : nullptr);
     claim = std::make_unique<Claim>(errand, options.destination, options.name, options.source, ask_slots);
     log_info("this import's name is {}", quoted(View(claim->name())));
+    if (options.follow) claim->expect_import_mode();
     if (!options.name.empty()) ask_slots();
   }
   if (!live) {
-    copy(errand, **file, options.source, mark_of(**file), uploader.get(), claim.get(), nullptr, options);
+    copy(errand, **file, options.source, uploader.get(), claim.get(), nullptr, options);
     return;
   }
 
   ReplicaLink link(errand, options.source, options.source_login, options.scratch_directory);
   if (source.slots()) source.ask_slots();
   if (!options.follow) link.hang_up();
-  std::optional<Handover> handover = copy(errand, link.snapshot(), "the snapshot of " + options.source,
-                                          link.stream_id(), uploader.get(), claim.get(), &source, options);
+  const absl::Cleanup ends = [&] {
+    if (options.follow) claim->end_following();
+  };
+  std::optional<Handover> handover =
+      copy(errand, link.snapshot(), "the snapshot of " + options.source, uploader.get(), claim.get(), &source, options);
   link.drop_snapshot();
   if (options.follow) mirror(errand, link, source, *uploader, *claim, options, *std::move(handover));
 }

@@ -7,7 +7,7 @@ namespace lockstep::transfer {
 
 struct ImportOptions {
   Bytes source;  // a file, or the address of a server
-  Bytes name;    // an import ends every earlier one of its name. If empty, the source's slots give it
+  Bytes name;    // an import ends every earlier one of its name. If empty, as with `follow`, the source's slots give it
   Login source_login;
   Destination destination;
   Bytes scratch_directory;

@@ -33,7 +33,7 @@ rdb::ValueSink& Inspector::key(const rdb::Key& key) {
   if (key.database == 0 && key.name == refused_bookmark_) fail_for_exported_source(key.name);
   key_ = key;
   ++keys_;
-  shard_file_.note_key(key);
+  used_slots_.set(server::slot_of(key.name));
   rejected_.push_back(false);
   if (std::cmp_greater_equal(key.database, limits_.databases)) unsupported(limits_.lack_of_databases(), true);
   if (key.name.size() > keyspace::kKeyBytesMax) unsupported("a name of over 64 KB", true);
@@ -70,7 +70,6 @@ void Inspector::library(View source) {
 }
 
 void Inspector::property(View name, View value) {
-  shard_file_.note_property(name, value);
   if (name == "aof-base" && value == "1")
     note("the later writes of an append-only file, of which this is only the base");
 }

@@ -3,7 +3,7 @@
 
 #include "node/rdb/sink.h"
 #include "tools/transfer/limits.h"
-#include "tools/transfer/shard_file.h"
+#include "tools/transfer/source.h"
 
 namespace lockstep::transfer {
 
@@ -22,7 +22,7 @@ class Inspector final : public rdb::FileSink, private rdb::Discard {
 
   void refuse_bookmark(Bytes key) { refused_bookmark_ = std::move(key); }  // see bookmark.h
 
-  const ShardFile& shard_file() const { return shard_file_; }
+  const Source::Slots& used_slots() const { return used_slots_; }
   uint64_t keys() const { return keys_; }
   uint64_t problems() const { return problems_; }
   const std::vector<Bytes>& named() const { return named_; }  // the first few
@@ -52,7 +52,7 @@ class Inspector final : public rdb::FileSink, private rdb::Discard {
   uint64_t problems_ = 0;
   std::vector<Bytes> named_;
   std::vector<bool> rejected_;
-  ShardFile shard_file_;
+  Source::Slots used_slots_;
   std::optional<Bytes> refused_bookmark_;
 };
 

@@ -26,7 +26,6 @@ Limits Limits::in(View info) {
       static_cast<int>(std::min<uint64_t>(keyspace::kDatabasesMax, figure("databases", limits.databases)));
   limits.stored_bytes = figure("stored_bytes", 0);
   limits.lasting_bytes = figure("lasting_bytes", 0);
-  limits.has_once_ids = figure("once_records", figure("lasting_bytes", 1)) > 0;
   return limits;
 }
 

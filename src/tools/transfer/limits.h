@@ -20,7 +20,6 @@ struct Limits {
   int databases = keyspace::kDatabasesMin;
   uint64_t stored_bytes = 0;
   uint64_t lasting_bytes = 0;  // of those: what belongs to neither a key nor a function
-  bool has_once_ids = true;
 };
 
 }  // namespace lockstep::transfer

@@ -1,10 +1,8 @@
-// A Redis replica never expires a key by itself, but the cluster does, and it runs behind the source. So a key or a
-// field can expire here before a write to it arrives. Each write to one that has a deadline therefore goes with a
-// *probe*, which asks at the same instant whether it is still there. If not, the key is in *doubt*; so are the keys of
-// a command that failed, cannot be run here, or names a key that was left out or is in doubt. A key in doubt is fetched
-// whole, together with the source's offset at that moment, and replaced when the stream of writes has reached exactly
-// that offset. Where a doubt is known before the command is sent, that command and those behind it are *held* back for
-// a moment, so that the cluster applies them together with the replacement, and readers see no wrong value.
+// In import mode nothing expires under the source's commands, so nearly all do here what they did there. One that might
+// not is never run: it is unknown or too large here, breaks ties as it likes, or names a key that is not exact. The
+// keys that it writes are then in *doubt*. They are fetched whole, together with the source's offset at that moment,
+// and replaced when the stream of writes has reached exactly that offset. All from the first doubt to the last
+// replacement is applied as one write, so readers go from one state of the source's to another.
 #include "tools/transfer/mirror.h"
 
 #include "common/base/logging.h"
@@ -22,27 +20,30 @@ namespace {
 using commands::Command;
 using commands::is_word;
 
-constexpr Duration kBetweenClaimChecks = 5s;
-constexpr Duration kBetweenRoundsMax = 1s;  // of fetches, behind a source that never pauses
-constexpr Duration kHoldMax = 500ms;
+constexpr Duration kBetweenClaimChecks = 5s;   // which also show the cluster that its import source lives
+constexpr Duration kBetweenSettlingsMax = 1s;  // behind a source that never pauses
 constexpr size_t kKeysPerFetch = 128;
 constexpr size_t kFetchedBytesMax = 64 * kMiB;  // past it, the other doubts wait for the next round
-constexpr size_t kWholeFetchBytesMax = kMiB;    // more than this is replaced in pieces
 
 const Command* runnable(resp::Args args) {
   const Command* command = commands::lookup(args);
   return command != nullptr && command->run != nullptr ? command : nullptr;
 }
 
-size_t bytes_in(const Source::Values& fetched) {
-  size_t bytes = 0;
-  for (const Source::Value& value : fetched.values) bytes += value.key.size() + value.payload.size();
-  return bytes;
-}
-
 bool moves_slots(View name) {
   constexpr std::array<View, 3> kSigns = {"restore-asking", "cluster", "trimslots"};
   return std::ranges::any_of(kSigns, [&](View sign) { return is_word(name, sign); });
+}
+
+std::optional<Bytes> read_payload(const Source::Value& value, rdb::ValueSink& sink) {
+  try {
+    const std::optional<View> contents = rdb::payload_contents(value.payload);
+    if (!contents) throw rdb::Malformed{"its version or checksum is wrong"};
+    rdb::Input in(*contents, UINT64_MAX);
+    return rdb::read_value(in, sink);
+  } catch (const rdb::Malformed& error) {
+    fail("the source's DUMP of {} cannot be read: {}", quoted(value.key), error.cause);
+  }
 }
 
 class Mirror {
@@ -57,9 +58,7 @@ class Mirror {
         source_(source),
         keys_(std::move(handover.keys)),
         database_(handover.database),
-        left_out_(std::move(handover.left_out)),
-        offset_(link.snapshot_offset()),
-        judged_(offset_) {
+        offset_(link.snapshot_offset()) {
     source_.expect_stream(link.stream_id());
     uploader_.report_to(
         [this](int database, resp::Args args, const resp::Value& reply) { judge(database, args, reply); });
@@ -68,8 +67,8 @@ class Mirror {
   void run() {
     log_info("following {}; to cut over, stop its writers and then press Ctrl-C", options_.source);
     errand_.stop_gently();
-    while (!errand_.asked_to_stop() || !whole_) step();
-    for (const uint64_t end = source_.offset(); *whole_ < end;) step();
+    while (!errand_.asked_to_stop() || !settled_) step();
+    for (const uint64_t end = source_.offset(); *settled_ < end;) step();
     source_.ask_slots();
     if (source_.is_cut_off()) {
       fail("the cluster has all that {} has, but that replica has lost its primary, whose later writes are missing",
@@ -77,15 +76,12 @@ class Mirror {
     }
     claim_.expect_unharmed(uploader_);
     fmt::print("the cluster has every write of the source's: {} since the snapshot, up to offset {}\n", writes_,
-               *whole_);
-    for (int database = 0; database < uploader_.limits().databases; ++database) {
-      for (const Bytes& key : left_out_[database])
-        fmt::print("left out of database {}: {}\n", database, quoted(View(key)));
-    }
+               *settled_);
+    for (const auto& [database, key] : keys_.left_out)
+      fmt::print("left out of database {}: {}\n", database, quoted(View(key)));
   }
 
  private:
-  using Name = std::pair<int, Bytes>;  // a database and a key
   struct Emptying {
     size_t probes = 0;        // that are unanswered
     bool is_current = false;  // no write has followed the last
@@ -95,132 +91,93 @@ class Mirror {
 
   void step() {
     errand_.progress([&] {
-      const bool level = whole_ && link_.backlog_bytes() == 0;
+      const bool level = settled_ && link_.backlog_bytes() == 0 && keys_.doubted.empty();
       return fmt::format("{}: {} writes since the snapshot",
                          level ? "in step" : rough_size(link_.backlog_bytes()) + " behind", writes_);
     });
     const Bytes bytes = link_.take();
     const bool level = link_.backlog_bytes() == 0;
+    has_caught_up_ = has_caught_up_ || level;
+    mark_whole();
     if (!parser_.feed(bytes, [&](View command) { on_command(command); })) fail("the source sent something garbled");
+    if (!is_in_whole() && (level || errand_.now() >= settling_due_)) settle();
+    if (!keys_.doubted.empty() && fetched_.empty()) return fetch();
     if (!level) return;
-    send_unless_held();
     if (link_.backlog_bytes() == 0 && !link_.status().ok()) {
       fail("{}. The cluster has {}; to go on following, start again with {}", message_of(link_.status()),
-           whole_ ? fmt::format("its writes up to offset {}", *whole_) : "not caught up",
+           settled_ ? fmt::format("its writes up to offset {}", *settled_) : "not caught up",
            options_.replace ? "--replace" : "--flush");
     }
-    bool waited = !in_transaction_ && fetched_.empty() && begin_round();
+    bool waited = false;
     errand_.wait([&] { return link_.backlog_bytes() > 0 || std::exchange(waited, true); });
   }
 
-  void send_unless_held() {
-    if (errand_.now() > held_until_) held_.clear();
-    if (in_transaction_ || !held_.empty()) return;
+  // Until it has first caught up, readers are promised nothing, and a doubt could span more than one write can hold.
+  bool is_in_whole() const { return in_transaction_ || (has_caught_up_ && !keys_.doubted.empty()); }
+  void mark_whole() { is_in_whole() ? uploader_.begin_whole() : uploader_.end_whole(); }
+
+  // Waits for the replies to all commands.
+  void settle() {
     uploader_.finish();
+    settling_due_ = errand_.now() + kBetweenSettlingsMax;
     if (std::exchange(has_touched_all_, false)) claim_.after_touching_all();
-    judged_ = offset_;
+    for (const auto& [database, key] : std::exchange(gone_wrong_, {})) doubt({database, key});
+    if (keys_.doubted.empty() && std::exchange(settled_, offset_) != offset_) link_.acknowledge(offset_);
     if (errand_.now() - claim_checked_ <= kBetweenClaimChecks) return;
     claim_.expect_unharmed(uploader_);
     claim_checked_ = errand_.now();
   }
 
-  // Fetches the keys that are in doubt now. Returns whether there is more to do at once.
-  bool begin_round() {
-    for (size_t bytes = 0; !doubted_.empty() && bytes < kFetchedBytesMax;) {
-      const int database = doubted_.begin()->first.first;
+  void fetch() {
+    size_t bytes = 0;
+    for (auto next = keys_.doubted.begin(); next != keys_.doubted.end() && bytes < kFetchedBytesMax;) {
+      const int database = next->first;
       std::vector<Bytes> keys;
-      while (!doubted_.empty() && doubted_.begin()->first.first == database && keys.size() < kKeysPerFetch) {
-        keys.push_back(doubted_.begin()->first.second);
-        awaited_.insert(doubted_.extract(doubted_.begin()).key());
-      }
+      for (; next != keys_.doubted.end() && next->first == database && keys.size() < kKeysPerFetch; ++next)
+        keys.push_back(next->second);
       for (Source::Values& some : source_.fetch(database, keys)) {
-        bytes += bytes_in(some);
+        for (const Source::Value& value : some.values) bytes += value.key.size() + value.payload.size();
         fetched_.push_back(std::move(some));
       }
     }
-    round_settles_ = doubted_.empty() ? std::optional(judged_) : std::nullopt;
-    round_due_ = errand_.now() + kBetweenRoundsMax;
     replace_due();
-    return fetched_.empty() && !doubted_.empty();
   }
 
   void replace_due() {
-    const auto is_due = [&] { return !fetched_.empty() && fetched_.front().offset <= offset_; };
-    if (is_due()) {
-      for (; is_due(); fetched_.pop_front()) replace_all(fetched_.front());
-      send_unless_held();
+    for (; !fetched_.empty() && fetched_.front().offset <= offset_; fetched_.pop_front()) {
+      mark_whole();
+      uploader_.set_reported(false);  // if a replacement fails, another would too
+      for (const Source::Value& value : fetched_.front().values) replace(fetched_.front().database, value);
+      uploader_.set_reported(true);
     }
-    if (!fetched_.empty() || !round_settles_) return;
-    uploader_.then([this, settled = *std::exchange(round_settles_, std::nullopt)] {
-      if (std::exchange(whole_, settled) != settled) link_.acknowledge(settled);
-    });
-  }
-
-  // The keys stay suspect until the commands before have been judged, or a doubt would not spread to their copies.
-  // From then on, no doubt that those commands have raised matters.
-  void replace_all(const Source::Values& fetched) {
-    if (bytes_in(fetched) <= kWholeFetchBytesMax) {
-      uploader_.begin_whole();
-      if (!held_.empty()) uploader_.join_next();
-    }
-    uploader_.set_reported(false);  // if a replacement fails, another would too
-    std::vector<std::pair<Name, uint64_t>> exact_as_of;
-    for (const Source::Value& value : fetched.values) {
-      // Such a name is left alone, but a reply may yet show that a value of the source's has stayed under it.
-      const bool is_spared = value.payload.empty() && !keys_.holds(fetched.database, value.key);
-      replace(fetched.database, value);
-      exact_as_of.emplace_back(Name(fetched.database, value.key), is_spared ? 0 : fetched.offset);
-    }
-    uploader_.set_reported(true);
-    if (!in_transaction_) uploader_.end_whole();
-    uploader_.then([this, exact_as_of = std::move(exact_as_of)] {
-      for (const auto& [name, offset] : exact_as_of) {
-        awaited_.erase(awaited_.find(name));
-        if (const auto found = doubted_.find(name); found != doubted_.end() && found->second < offset)
-          doubted_.erase(found);
-      }
-    });
+    mark_whole();
   }
 
   void replace(int database, const Source::Value& value) {
-    held_.erase({database, value.key});
+    if (!keys_.doubted.contains(database, value.key)) return;
+    const bool was_left_out = keys_.left_out.contains(database, value.key);
+    keys_.set_exact(database, value.key);
+    if (value.payload.empty()) {
+      keys_.hidden.insert(database, value.key);
+      return remove(database, value.key);
+    }
+    hold(database, value.key);
     const rdb::Key key{static_cast<uint64_t>(database), value.key, value.deadline};
     Inspector inspector(uploader_.limits(), [] {});
-    rdb::ValueSink& inspected = inspector.key(key);
-    if (!value.payload.empty()) {
-      if (const auto what = read_payload(value, inspected)) inspector.unsupported(*what, true);
-    }
-    if (!inspector.rejects(0)) {
-      left_out_[database].erase(value.key);
-      if (inspector.problems() > 0) leave_out(inspector.named().front());
-    } else if (left_out_[database].insert(value.key).second) {
-      leave_out(inspector.named().front());
-    }
-    if (value.key.size() > keyspace::kKeyBytesMax) return;
-    if (value.payload.empty()) {
-      if (!keys_.holds(database, value.key)) return;
-      uploader_.add(database, {"DEL", value.key});
-      // A source that is a replica hides a key whose deadline has passed, and may yet hear that it was put off.
-      return keys_.add(database, value.key, SourceKeys::kTimed, keyspace::kNever);
-    }
+    if (const auto what = read_payload(value, inspector.key(key))) inspector.unsupported(*what, true);
+    if (inspector.problems() > 0 && !(was_left_out && inspector.rejects(0))) leave_out(inspector.named().front());
     if (inspector.rejects(0)) {
-      uploader_.add(database, {"DEL", value.key});
-      return keys_.set(database, value.key, 0);
+      keys_.left_out.insert(database, value.key);
+      return remove(database, value.key);
     }
     Pieces pieces(uploader_, &keys_, [] {});
     pieces.key(key);
     read_payload(value, pieces);
   }
 
-  static std::optional<Bytes> read_payload(const Source::Value& value, rdb::ValueSink& sink) {
-    try {
-      const std::optional<View> contents = rdb::payload_contents(value.payload);
-      if (!contents) throw rdb::Malformed{"its version or checksum is wrong"};
-      rdb::Input in(*contents, UINT64_MAX);
-      return rdb::read_value(in, sink);
-    } catch (const rdb::Malformed& error) {
-      fail("the source's DUMP of {} cannot be read: {}", quoted(value.key), error.cause);
-    }
+  void remove(int database, View key) {
+    if (keys_.holds(database, key) && key.size() <= keyspace::kKeyBytesMax) uploader_.add(database, {"DEL", key});
+    keys_.release(database, key);
   }
 
   void on_command(View encoded) {
@@ -231,16 +188,11 @@ class Mirror {
       database_ = to_database(args[1]);
     } else if (is_word(name, "multi") || is_word(name, "exec")) {
       in_transaction_ = is_word(name, "multi");
-      in_transaction_ ? uploader_.begin_whole() : uploader_.end_whole();
     } else if (!is_word(name, "ping") && !is_word(name, "replconf")) {
       repeat(args, encoded.size() + 8 * args.size());
     }
     offset_ += encoded.size();
-    if (!fetched_.empty()) replace_due();
-    if (in_transaction_ || errand_.now() < round_due_) return;
-    round_due_ = errand_.now() + kBetweenRoundsMax;
-    send_unless_held();
-    if (fetched_.empty()) begin_round();
+    replace_due();
   }
 
   void repeat(resp::Args args, size_t bytes) {
@@ -258,59 +210,76 @@ class Mirror {
 
     if (name == "set" && database_ == 0 && args[1] == bookmark_key_) fail_for_exported_source(bookmark_key_);
     const Effect effect(*command, database_, args);
-    bool runs = exists(database_) && bytes <= uploader_.limits().element_bytes_max();
     for (const Effect::Key& key : effect.keys) {
       if (source_.slots() && !source_.slots()->test(server::slot_of(key.name))) Source::fail_for_moving_slots();
-      runs = runs && exists(key.database) && !left_out_[key.database].contains(key.name);
     }
+    const bool runs = exists(database_) && fits(args, bytes) && !effect.is_unsure &&
+                      std::ranges::all_of(effect.keys, [&](const auto& key) { return may_use(key, effect); });
+    if (name.starts_with("eval")) admit_script(runs);
     if (!runs) {
       if (effect.keys.empty() && is_here(database_)) leave_out_command(args, "it cannot be run here");
-      for (const Effect::Key& key : effect.keys) hold(key);
-      return;
+      for (const Effect::Key& key : effect.keys) {
+        if (key.written) doubt(key);
+      }
+    } else if (name == "flushdb") {
+      flush(database_, database_ + 1, args);
+    } else if (effect.deletes) {
+      delete_held(effect);
+    } else {
+      pass_on(*command, args, effect);
     }
-    if (name == "flushdb") return flush(database_, database_ + 1, args);
-    if (name.starts_with("eval")) admit_script();
-    if (effect.deletes) return delete_held(effect);
-
-    for (const auto& [database, key, written] : effect.keys) {
-      const auto probed = written && !emptying_.empty() ? emptying_.find(Name(database, key)) : emptying_.end();
-      if (probed != emptying_.end()) probed->second.is_current = false;
-    }
-    // Should the hold end early, the key then stays missing, and shows nothing that was built on its absence.
-    // The forecast can be wrong, so no transaction is torn for it.
-    if (!in_transaction_ && !effect.blind && effect.keys.size() == 1 && effect.keys[0].written &&
-        has_expired(effect.keys[0]))
-      return hold(effect.keys[0]);
-    if (!effect.blind) prepare(effect);
-    if (name == "zremrangebylex") probe_scores(args[1]);
-    const bool may_drop_entry = name == "xclaim" && source_.keeps_deleted_entries_pending();
-    uploader_.add(database_, args, args.size() / 2, may_drop_entry || (!effect.blind && effect.keys.size() > 1));
-    note(effect);
-    if (effect.is_unsure) hold_written(effect);
-    const bool may_empty = !effect.blind && (!command->has(commands::kGrows) || effect.keys.size() > 1);
-    // A deadline that has passed here removes the key too, but the source may still have that, and put it off.
-    const bool may_expire = (effect.gives & SourceKeys::kTimed) != 0;
-    if (keys_.shared() && may_empty && !may_expire) probe_for_emptied(effect);
   }
 
-  // A source sends no DEL for a collection that it has emptied, but others may use the name from then on.
+  bool fits(resp::Args args, size_t bytes) const {
+    return bytes <= uploader_.limits().element_bytes_max() &&
+           std::ranges::all_of(args, [](View arg) { return arg.size() <= cache::kValueBytesMax; });
+  }
+
+  bool may_use(const Effect::Key& key, const Effect& effect) {
+    if (!exists(key.database) || key.name.size() > keyspace::kKeyBytesMax) return false;
+    return effect.blind ||
+           (keys_.is_exact(key.database, key.name) && (key.written || keys_.holds(key.database, key.name)));
+  }
+
+  void pass_on(const Command& command, resp::Args args, const Effect& effect) {
+    for (const auto& [database, key, written] : effect.keys) {
+      if (!written) continue;
+      if (effect.blind) {
+        keys_.set_exact(database, key);
+      } else if (!keys_.holds(database, key)) {
+        uploader_.add(database, {"DEL", key});
+        uploader_.tie_next();
+      }
+      hold(database, key);
+    }
+    if (command.name == "zremrangebylex") probe_scores(args[1]);
+    const bool may_drop_entry = command.name == "xclaim" && source_.keeps_deleted_entries_pending();
+    uploader_.add(database_, args, args.size() / 2, may_drop_entry || (!effect.blind && effect.keys.size() > 1));
+    const bool may_empty = !effect.blind && (!command.has(commands::kGrows) || effect.keys.size() > 1);
+    if (keys_.shared() && may_empty) probe_for_emptied(effect);
+  }
+
+  void hold(int database, View key) {
+    keys_.hold(database, key);
+    const auto probed = emptying_.empty() ? emptying_.end() : emptying_.find(KeySet::Name(database, key));
+    if (probed != emptying_.end()) probed->second.is_current = false;
+  }
+
+  // A source sends no DEL for a key that it has emptied or renamed, but others may use the name from then on.
   void probe_for_emptied(const Effect& effect) {
     for (const auto& [database, key, written] : effect.keys) {
       if (!written) continue;
-      Emptying& emptying = emptying_[Name(database, key)];
+      Emptying& emptying = emptying_[KeySet::Name(database, key)];
       emptying = {.probes = emptying.probes + 1, .is_current = true};
       uploader_.tie_next();
       uploader_.add(database, {"TYPE", key}, 1, true);
     }
   }
 
-  void judge_emptied(const Name& name, bool is_gone) {
+  void judge_emptied(const KeySet::Name& name, bool is_gone) {
     if (--emptying_.at(name).probes > 0 || !emptying_.extract(name).mapped().is_current) return;
-    const bool may_differ = is_suspect(name) || (keys_.of(name.first, name.second) & SourceKeys::kTimedFields) != 0;
-    if (is_gone && !may_differ) keys_.set(name.first, name.second, 0);
+    if (is_gone && !gone_wrong_.contains(name.first, name.second)) keys_.release(name.first, name.second);
   }
-
-  bool is_suspect(const Name& name) const { return doubted_.contains(name) || awaited_.contains(name); }
 
   // A range of members is defined only if all scores are equal. Fetching the set each time would cost far more.
   void probe_scores(View key) {
@@ -320,65 +289,20 @@ class Mirror {
     }
   }
 
-  bool has_expired(const Effect::Key& key) const {
-    return keys_.deadline_of(key.database, key.name) < uploader_.cluster_time();
-  }
-
-  // Sees to it that the command meets what it met on the source, or else that this is noticed.
-  void prepare(const Effect& effect) {
-    for (const auto& [database, key, written] : effect.keys) {
-      const SourceKeys::Traits traits = keys_.of(database, key);
-      const auto precede = [&, database = database](resp::Args args, bool watched) {
-        uploader_.add(database, args, 1 + args.size() / 2, watched);
-        uploader_.tie_next();
-      };
-      if ((traits & SourceKeys::kHeld) == 0) {
-        written ? precede(std::array{View("DEL"), key}, false) : hold_written(effect);
-        continue;
-      }
-      // The probe would tell only when readers have seen what the command made of nothing.
-      if (has_expired({database, key})) hold_written(effect);
-      if (traits != SourceKeys::kHeld) precede(std::array{View("EXISTS"), key}, true);
-      if ((traits & SourceKeys::kTimedFields) == 0 || effect.fields.empty()) continue;
-      const IntegerText count(std::ssize(effect.fields));
-      std::vector<View> probe{"HPTTL", key, "FIELDS", count.view()};
-      probe.insert(probe.end(), effect.fields.begin(), effect.fields.end());
-      precede(probe, true);
-    }
-  }
-
-  void note(const Effect& effect) {
-    SourceKeys::Traits gives = effect.gives;
-    std::optional<UnixMs> deadline = effect.deadline;
-    std::span keys(effect.keys);
-    if (effect.carries) {
-      deadline = keys_.deadline_of(keys[0].database, keys[0].name);
-      gives |= keys_.of(keys[0].database, keys[0].name);
-      if (keys[0].written) keys_.set(keys[0].database, keys[0].name, 0);
-      keys = keys.subspan(1);
-    }
-    for (const auto& [database, key, written] : keys) {
-      if (written)
-        effect.blind ? keys_.set(database, key, gives, deadline.value_or(keyspace::kNever))
-                     : keys_.add(database, key, gives, deadline);
-    }
-  }
-
   // Redis before 5 sends a script instead of its writes, and it may use keys that it does not name.
-  void admit_script() {
-    if (keys_.shared() || !std::ranges::all_of(left_out_, [](const auto& keys) { return keys.empty(); })) {
-      fail(
-          "the source sends whole scripts, which may use keys that were left out or are not its own; set "
-          "lua-replicate-commands to yes there");
-    }
-    keys_.add_to_all(SourceKeys::kTimed);
+  void admit_script(bool runs) const {
+    if (runs && !keys_.shared() && keys_.left_out.empty() && keys_.doubted.empty()) return;
+    fail(
+        "the source sends whole scripts, which may use keys that were left out or are not its own; set "
+        "lua-replicate-commands to yes there");
   }
 
   void delete_held(const Effect& effect) {
     std::vector<View> args{"DEL"};
     for (const Effect::Key& key : effect.keys) {
       if (keys_.holds(database_, key.name)) args.push_back(key.name);
-      keys_.set(database_, key.name, 0);
+      keys_.release(database_, key.name);
+      keys_.set_exact(database_, key.name);
     }
     if (args.size() > 1) uploader_.add(database_, args, args.size());
   }
@@ -391,10 +315,10 @@ class Mirror {
   void flush(int first, int end, resp::Args args) {
     note_touching_all();
     if (!keys_.shared()) uploader_.add(first, args);
+    if (has_caught_up_) uploader_.begin_whole();
     for (int database = first; database < end; ++database) {
       if (keys_.shared()) uploader_.delete_keys(database, [&](View key) { return keys_.holds(database, key); });
       keys_.clear(database);
-      left_out_[database].clear();
     }
   }
 
@@ -417,43 +341,30 @@ class Mirror {
     }
     for (auto& [name, emptying] : emptying_) emptying.is_current = false;
     uploader_.add(0, args, 1, true);
-    std::swap(left_out_[one], left_out_[other]);
     keys_.swap(one, other);
   }
 
-  void swap_doubts(int one, int other) {
-    std::set<Name> unsure(awaited_.begin(), awaited_.end());
-    for (const auto& [name, since] : doubted_) unsure.insert(name);
-    for (const auto& [database, key] : unsure) {
-      if (database == one || database == other) doubted_.insert({{{one, key}, 0}, {{other, key}, 0}});
-    }
-  }
-
-  // Replies come in the order of their commands, so a probe's doubt is known when its command is judged.
+  // Replies come in the order of their commands, but after later ones were sent. So what they show to have gone wrong
+  // is kept apart from the doubts, until all have come.
   void judge(int database, resp::Args args, const resp::Value& reply) {
-    constexpr int64_t kNoSuchField = -2;
     const Command& command = *runnable(args);
     const bool failed = reply.type == resp::Type::kError;
-    if (command.name == "exists" || command.name == "hpttl") {
-      const bool gone = command.name == "exists"
-                            ? reply.number == 0
-                            : std::ranges::count(reply.items, kNoSuchField, &resp::Value::number) > 0;
-      if (failed || gone) doubt({database, args[1]});
-      return;
-    }
-    if (command.name == "type") return judge_emptied(Name(database, args[1]), reply.text == "none");
+    if (command.name == "type") return judge_emptied(KeySet::Name(database, args[1]), reply.text == "none");
     if (command.name == "zrange") {
       const Bytes score(reply.items.empty() ? View() : reply.items.back().text);
-      if (failed || (args[2] == "-1" && score != probed_score_)) doubt({database, args[1]});
+      if (failed || (args[2] == "-1" && score != probed_score_)) gone_wrong_.insert(database, args[1]);
       probed_score_ = score;
       return;
     }
-    if (command.name == "swapdb" && !failed) return swap_doubts(to_database(args[1]), to_database(args[2]));
+    if (command.name == "swapdb" && !failed) return gone_wrong_.swap(to_database(args[1]), to_database(args[2]));
     const Effect effect(command, database, args);
     if (failed && effect.keys.empty()) return judge_keyless(command, args, reply.text);
-    const auto suspect = [&](const Effect::Key& key) { return is_suspect(Name(key.database, key.name)); };
+    const auto is_wrong = [&](const Effect::Key& key) { return gone_wrong_.contains(key.database, key.name); };
     const bool has_dropped_entry = command.name == "xclaim" && reply.items.empty();
-    if (failed || has_dropped_entry || std::ranges::any_of(effect.keys, suspect)) doubt_written(effect);
+    if (!failed && !has_dropped_entry && std::ranges::none_of(effect.keys, is_wrong)) return;
+    for (const Effect::Key& key : effect.keys) {
+      if (key.written) gone_wrong_.insert(key.database, key.name);
+    }
   }
 
   void judge_keyless(const Command& command, resp::Args args, View error) {
@@ -468,35 +379,14 @@ class Mirror {
   void doubt_unknown(resp::Args args) {
     if (!exists(database_)) return;
     const std::vector<Bytes> keys = source_.keys_of(args);
-    for (const Bytes& key : keys) hold({database_, key, false});
+    for (const Bytes& key : keys) doubt({database_, key, false});
     if (keys.empty()) leave_out_command(args, "it cannot be run here");
-  }
-
-  void doubt_written(const Effect& effect) {
-    for (const Effect::Key& key : effect.keys) {
-      if (key.written) doubt(key);
-    }
   }
 
   void doubt(const Effect::Key& key) {
     if (!exists(key.database)) return;
-    doubted_.try_emplace(Name(key.database, key.name), 0);
-    if (key.written) keys_.add(key.database, key.name, SourceKeys::kHeld);
-  }
-
-  void hold_written(const Effect& effect) {
-    for (const Effect::Key& key : effect.keys) {
-      if (key.written) hold(key);
-    }
-  }
-
-  // Doubts a key of the present command.
-  void hold(const Effect::Key& key) {
-    doubt(key);
-    if (!is_here(key.database)) return;
-    doubted_[Name(key.database, key.name)] = offset_;
-    if (held_.empty()) held_until_ = errand_.now() + kHoldMax;
-    held_.emplace(key.database, key.name);
+    keys_.doubted.insert(key.database, key.name);
+    if (key.written) hold(key.database, key.name);
   }
 
   void leave_out_command(resp::Args args, View cause) {
@@ -525,25 +415,20 @@ class Mirror {
   SourceKeys keys_;
   resp::ReplyParser parser_;
   int database_;
-  decltype(Handover::left_out) left_out_;
   bool in_transaction_ = false;
+  bool has_caught_up_ = false;
   bool has_touched_all_ = false;  // by a flush or a swap that may not have been applied yet
   Bytes probed_score_;
   uint64_t writes_ = 0;
   uint64_t warnings_ = 0;
 
   // Offsets in the source's stream of writes.
-  uint64_t offset_;                        // of the next command
-  uint64_t judged_;                        // the replies to all before it have been seen
-  std::optional<uint64_t> whole_;          // all before it is in the cluster, with no doubt left
-  std::optional<uint64_t> round_settles_;  // what that will be when this round is over
+  uint64_t offset_;                  // of the next command
+  std::optional<uint64_t> settled_;  // all before it is in the cluster, with no doubt left
+  Instant settling_due_ = errand_.now() + kBetweenSettlingsMax;
 
-  std::map<Name, Emptying> emptying_;
-  std::map<Name, uint64_t> doubted_;  // with the offset of the last command that was held for it, or 0
-  std::multiset<Name> awaited_;       // fetched, and not yet replaced in the cluster
-  std::set<Name> held_;               // for which commands are held, until their replacements have been added
-  Instant held_until_;
-  Instant round_due_ = errand_.now() + kBetweenRoundsMax;
+  std::map<KeySet::Name, Emptying> emptying_;
+  KeySet gone_wrong_;  // by a command that has failed here, or what was made from its keys
   std::deque<Source::Values> fetched_;
 };
 

@@ -1,9 +1,6 @@
 // Repeats a source's writes on the cluster, after its snapshot has been loaded.
 #pragma once
 
-#include <set>
-
-#include "node/data/keyspace/catalog.h"
 #include "tools/transfer/claim.h"
 #include "tools/transfer/import.h"
 #include "tools/transfer/replica_link.h"
@@ -16,10 +13,10 @@ namespace lockstep::transfer {
 struct Handover {
   SourceKeys keys;
   int database = 0;  // in which they begin. A replica passes on its primary's stream, with no SELECT at its start
-  std::array<std::set<Bytes, std::less<>>, keyspace::kDatabasesMax> left_out;  // keys that the cluster cannot take
 };
 
-// Until a signal, after which it goes on until the cluster has all that the source had by then.
+// Until a signal, after which it goes on until the cluster has all that the source had by then. The uploader must be
+// an import source.
 void mirror(Errand& errand, ReplicaLink& link, Source& source, Uploader& uploader, Claim& claim,
             const ImportOptions& options, Handover handover);
 

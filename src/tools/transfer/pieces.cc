@@ -61,11 +61,7 @@ void Pieces::begin(rdb::Type type) { start(type, false); }
 void Pieces::begin_timed_hash() { start(rdb::Type::kHash, true); }
 
 void Pieces::start(rdb::Type type, bool timed) {
-  if (noted_ != nullptr) {
-    noted_->set(static_cast<int>(key_.database), key_.name,
-                SourceKeys::kHeld | (key_.deadline ? SourceKeys::kTimed : 0) | (timed ? SourceKeys::kTimedFields : 0),
-                key_.deadline.value_or(keyspace::kNever));
-  }
+  if (noted_ != nullptr) noted_->hold(static_cast<int>(key_.database), key_.name);
   type_ = type;
   timed_ = timed;
   first_piece_ = true;
@@ -170,8 +166,7 @@ void Pieces::send_piece() {
   if (elements_ == 0 && timed_ && now_) return;
   // Valkey can have an empty hash, if it was copied when its fields had expired. Old releases of Redis saved others.
   if (elements_ == 0 && type_ != rdb::Type::kStream) {
-    // Like one that has expired here, the key is missing though the source has it.
-    if (noted_ != nullptr) noted_->add(static_cast<int>(key_.database), key_.name, SourceKeys::kTimed);
+    if (noted_ != nullptr) noted_->hidden.insert(static_cast<int>(key_.database), key_.name);
     return send({"DEL", key_.name});
   }
   if (std::exchange(first_piece_, false)) {

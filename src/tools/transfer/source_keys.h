@@ -4,69 +4,76 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <array>
+#include <set>
 
 #include "node/data/keyspace/catalog.h"
 
 namespace lockstep::transfer {
 
-// It keeps a hash of each key that has something to remember, in 15 to 30 bytes. A key may have a trait that is no
-// longer true, but never lacks one that is.
-class SourceKeys {
+// A few keys, by their databases and names.
+class KeySet {
  public:
-  using Traits = uint8_t;
-  static constexpr Traits kHeld = 1;   // what the cluster has under this name is the source's
-  static constexpr Traits kTimed = 2;  // it has a deadline
-  static constexpr Traits kTimedFields = 4;
+  using Name = std::pair<int, Bytes>;
 
-  // `shared`: the cluster may have keys from elsewhere. Otherwise every name is held.
-  explicit SourceKeys(bool shared, UnixMs now = 0) : shared_(shared), of_all_(shared ? 0 : kHeld), start_(now) {}
-  bool shared() const { return shared_; }
+  bool empty() const { return names_.empty(); }
+  auto begin() const { return names_.begin(); }
+  auto end() const { return names_.end(); }
+  bool contains(int database, View key) const { return !empty() && names_.contains(Name(database, key)); }
 
-  Traits of(int database, View key) const { return of_all_ | (find(database, key).name & kTraitBits); }
-  bool holds(int database, View key) const { return (of(database, key) & kHeld) != 0; }
-  // Only a forecast: it is kNever if it is not known, and a little late.
-  UnixMs deadline_of(int database, View key) const {
-    const uint32_t ticks = find(database, key).deadline;
-    return ticks == kUnknown ? keyspace::kNever : start_ + ticks * kTickMs;
+  bool insert(int database, View key) { return names_.emplace(database, key).second; }
+  bool erase(int database, View key) { return !empty() && names_.erase(Name(database, key)) > 0; }
+  void clear(int database) {
+    std::erase_if(names_, [&](const Name& name) { return name.first == database; });
   }
-
-  void set(int database, View key, Traits traits, UnixMs deadline = keyspace::kNever) {
-    const uint64_t name = name_of(key);
-    keys_[database].erase(Entry{name});
-    const UnixMs ticks = (std::max(deadline, start_) - start_ - 1) / kTickMs + 1;
-    if ((traits & ~of_all_) != 0)
-      keys_[database].insert({name | traits, static_cast<uint32_t>(std::min<UnixMs>(ticks, kUnknown))});
+  void swap(int one, int other) {
+    for (const auto& [database, key] : std::exchange(names_, {}))
+      insert(database == one || database == other ? one + other - database : database, key);
   }
-  void add(int database, View key, Traits traits, std::optional<UnixMs> deadline = std::nullopt) {
-    set(database, key, of(database, key) | traits, deadline ? *deadline : deadline_of(database, key));
-  }
-  void add_to_all(Traits traits) { of_all_ |= traits; }  // for good
-  void clear(int database) { keys_[database] = {}; }
-  void swap(int one, int other) { std::swap(keys_[one], keys_[other]); }
 
  private:
-  static constexpr uint64_t kTraitBits = 7;
-  static constexpr UnixMs kTickMs = 4;
-  static constexpr uint32_t kUnknown = UINT32_MAX;
-  struct [[gnu::packed]] Entry {
-    uint64_t name = 0;             // with the traits
-    uint32_t deadline = kUnknown;  // in ticks since `start_`
-  };
-  struct ByName {
-    size_t operator()(Entry entry) const { return entry.name >> 3; }
-    bool operator()(Entry one, Entry other) const { return (one.name ^ other.name) <= kTraitBits; }
-  };
+  std::set<Name> names_;
+};
 
-  static uint64_t name_of(View key) { return hash64(key) & ~kTraitBits; }
-  Entry find(int database, View key) const {
-    const auto found = keys_[database].find(Entry{name_of(key)});
-    return found == keys_[database].end() ? Entry() : *found;
+class SourceKeys {
+ public:
+  // `shared`: the cluster may have keys from elsewhere, so a hash of each of the source's is kept, in 10 to 20 bytes.
+  explicit SourceKeys(bool shared) : shared_(shared) {}
+  bool shared() const { return shared_; }
+
+  // Whether what the cluster has under this name is the source's.
+  bool holds(int database, View key) const { return !shared_ || held_[database].contains(hash64(key)); }
+  void hold(int database, View key) {
+    if (shared_) held_[database].insert(hash64(key));
+  }
+  void release(int database, View key) {
+    if (shared_) held_[database].erase(hash64(key));
   }
 
+  // Whether the cluster is known to have there what the source has, so that a command can build on it.
+  bool is_exact(int database, View key) const {
+    return !doubted.contains(database, key) && !left_out.contains(database, key) && !hidden.contains(database, key);
+  }
+  void set_exact(int database, View key) {
+    for (KeySet* set : {&doubted, &left_out, &hidden}) set->erase(database, key);
+  }
+
+  void clear(int database) {
+    held_[database] = {};
+    for (KeySet* set : {&doubted, &left_out, &hidden}) set->clear(database);
+  }
+  void swap(int one, int other) {
+    std::swap(held_[one], held_[other]);
+    for (KeySet* set : {&doubted, &left_out, &hidden}) set->swap(one, other);
+  }
+
+  KeySet doubted;   // have to be fetched: see mirror.cc
+  KeySet left_out;  // the cluster cannot take their values
+  // The source has shown no value, but may have one: it hides a key that is overdue, and a hash can be empty.
+  KeySet hidden;
+
+ private:
   bool shared_;
-  Traits of_all_;
-  UnixMs start_;
-  std::array<absl::flat_hash_set<Entry, ByName, ByName>, keyspace::kDatabasesMax> keys_;
+  std::array<absl::flat_hash_set<uint64_t>, keyspace::kDatabasesMax> held_;
 };
 
 }  // namespace lockstep::transfer

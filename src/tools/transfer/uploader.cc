@@ -91,6 +91,7 @@ void Uploader::read_clock() {
 Client& Uploader::client() {
   if (!client_) {
     check_cluster(client_.emplace(errand_, destination_.nodes[node_], destination_.login, kSilenceMax));
+    if (is_import_source_) mark_as_import_source(*client_);
     has_reconnected_ = true;
   }
   return *client_;
@@ -105,6 +106,19 @@ void Uploader::check_cluster(Client& fresh) {
       failure("{} is not a node of cluster {}, with which this import began", fresh.address(), cluster_id());
   if (!std::exchange(has_met_stranger_, true)) log_warning("{}", message_of(cause));
   fresh.close(cause);
+}
+
+void Uploader::become_import_source() {
+  finish();
+  is_import_source_ = true;
+  client_.reset();
+}
+
+// A node that is behind may not know of the mode yet, so a refusal only fails this connection.
+void Uploader::mark_as_import_source(Client& fresh) {
+  fresh.send({"CLIENT", "IMPORT-SOURCE", "ON"});
+  const Result<Bytes> reply = fresh.receive();
+  if (reply.ok() && reply->starts_with('-')) fresh.close(failure("{}", parse(*reply).text));
 }
 
 // Uploaders of one name share an id, and ONCE refuses any number that is far below the highest. The cluster's clock
@@ -146,17 +160,6 @@ Bytes Uploader::ask(std::initializer_list<View> args) {
     if (reply.ok() && !is_passing(*reply)) return *std::move(reply);
     retry_or_fail(reply, since);
   }
-}
-
-std::vector<Bytes> Uploader::enlist(View name) {
-  const Bytes reply = ask({"LOCKSTEP", "IMPORTS", name});
-  const resp::Value listed = parse(reply);
-  if (listed.type == resp::Type::kError && !listed.text.starts_with("ERR unknown"))
-    fail("{} answered {}", client().address(), listed.text);
-  std::vector<Bytes> names;
-  names.reserve(listed.items.size());
-  for (const resp::Value& item : listed.items) names.emplace_back(item.text);
-  return names;
 }
 
 bool Uploader::may_scan() { return !ask({"SCAN", "0", "COUNT", "1"}).starts_with("-NOPERM"); }
@@ -261,11 +264,6 @@ void Uploader::add(int database, resp::Args args, size_t elements, bool watched)
   gathered_.push_back({bond, database, watched, std::move(encoded), is_reported_});
 }
 
-void Uploader::then(std::function<void()> task) {
-  std::vector<Command>& last = gathered_.empty() ? in_flight_ : gathered_;
-  last.empty() ? task() : last.back().then.push_back(std::move(task));
-}
-
 // The place to part them that is nearest to the middle, or 0 if they have to stay together.
 size_t Uploader::place_to_part(Commands commands) {
   const auto larger_part = [&](size_t at) { return std::max(at, commands.size() - at); };
@@ -352,6 +350,8 @@ Bytes Uploader::await_outcome(Commands commands, Attempt attempt) {
       if (reply.ok() && reply->starts_with('-') && first_error.empty()) first_error = *reply;
     }
     if (reply.ok() && reply->starts_with("-EXECABORT")) reply = first_error;
+    if (reply.ok() && reply->substr(1).starts_with(keyspace::kNotInImportMode))
+      fail("import mode was turned off, so keys may have expired too early. Start again with --flush or --replace");
     if (reply.ok() && in_doubt && reply->starts_with("-OOM") && !commands.empty() && !withdraw(attempt.number)) {
       in_doubt = false;
       continue;
@@ -440,7 +440,6 @@ void Uploader::report(const Command& command, const resp::Value& reply) {
     }
     report_(command.database, args, reply);
   }
-  for (const std::function<void()>& task : command.then) task();
 }
 
 }  // namespace lockstep::transfer

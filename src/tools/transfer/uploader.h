@@ -26,7 +26,7 @@ class Uploader {
 
   static constexpr View kOvertaken =
       "another import of the same name or slots has begun, so this one ends. To run side by side, each needs its own "
-      "--name, and no --flush";
+      "--name, and neither --flush nor --follow";
 
   Uploader(Errand& errand, Destination destination);
   void report_to(Report report) { report_ = std::move(report); }  // until then a failure throws
@@ -36,17 +36,16 @@ class Uploader {
   enum class Purpose : bool { kToEnd, kToWrite };
   void take_over(View name, Purpose purpose);
   void expect_not_overtaken();  // fails if a later one has taken over
-  // Adds an entry to the cluster's list of imports, and returns the others, the latest first. A cluster with nodes of
-  // 0.4.0 keeps none.
-  std::vector<Bytes> enlist(View name);
+  void become_import_source();  // for all further commands. The cluster must be in import mode
+
+  // For what does no harm if it runs twice, while nothing is in flight.
+  Bytes ask(std::initializer_list<View> args);
 
   void add(int database, resp::Args args, size_t elements = 1, bool watched = false);
   void add(int database, std::initializer_list<View> args, size_t elements = 1, bool watched = false) {
     add(database, resp::Args(args), elements, watched);
   }
-  void finish();  // waits until all has been applied
-  // Is called once all that has been added is applied and reported. It must not call the uploader.
-  void then(std::function<void()> task);
+  void finish();                                                       // waits until all has been applied
   void set_reported(bool is_reported) { is_reported_ = is_reported; }  // or else a failure of later commands throws
 
   // The commands between these are applied at once, however many they are. If the cluster's limits forbid that, it
@@ -56,7 +55,6 @@ class Uploader {
     whole_ = false;
     next_bond_ = Bond::kNone;
   }
-  void join_next() { next_bond_ = gathered_.empty() ? Bond::kNone : Bond::kWhole; }  // to those that are not sent yet
   void tie_next() { next_bond_ = Bond::kTied; }  // to the last command: both are applied at once, or both fail
   void excuse_missing_key() { gathered_.back().may_miss_key = true; }  // is no failure of the command just added
 
@@ -80,7 +78,6 @@ class Uploader {
     Bytes encoded;
     bool is_reported = true;
     bool may_miss_key = false;
-    std::vector<std::function<void()>> then;
   };
   using Commands = std::span<const Command>;
   struct Attempt {
@@ -88,8 +85,7 @@ class Uploader {
     size_t replies = 0;
   };
 
-  Bytes ask(std::initializer_list<View> args);  // what does no harm if it runs twice, while nothing is in flight
-  void finish_closed();                         // all but an open whole, which stays gathered
+  void finish_closed();  // all but an open whole, which stays gathered
   // Gives what has broken it off, if anything has.
   std::optional<Result<Bytes>> scan_once(int database, Visitor<void(View key)> visit, Instant& progressed);
   static size_t place_to_part(Commands commands);
@@ -109,6 +105,7 @@ class Uploader {
   void retry_or_fail(const Result<Bytes>& reply, Instant since);
   Client& client();
   void check_cluster(Client& fresh);  // closes it unless it leads there
+  void mark_as_import_source(Client& fresh);
   void read_clock();
 
   Errand& errand_;
@@ -121,6 +118,7 @@ class Uploader {
   uint64_t last_number_ = 0;
   uint64_t confirmed_ = 0;  // the last number that is known to have run
   bool has_reconnected_ = false;
+  bool is_import_source_ = false;
   bool has_met_stranger_ = false;
   size_t node_ = 0;
   std::optional<Client> client_;
