@@ -75,7 +75,9 @@ class Recording:
         fill(client, large=3000)
         client("RPUSH", "ballast", *range(2000))
         for start in range(0, 60_000, 1000):  # a tree of three levels
-            client("ZADD", "ladder", *(word for i in range(start, start + 1000) for word in (i % 977, f"player {i}")))
+            client(
+                "ZADD", "ladder", *(word for i in range(start, start + 1000) for word in (str(i % 977), f"player {i}"))
+            )
         draw = random.Random(1).randrange
         for _ in range(300):
             commands: list[Command] = [
@@ -119,7 +121,9 @@ class Recording:
 
     def once(self) -> None:
         for index, batch in enumerate(drawn(seed=4, count=30)):
-            wrapped = [("ONCE", f"id {index}", 1 + 2 * number, *command) for number, command in enumerate(batch)]
+            wrapped: list[Command] = [
+                ("ONCE", f"id {index}", 1 + 2 * number, *command) for number, command in enumerate(batch)
+            ]
             self.client.pipeline([*wrapped, *wrapped[::3]])
         for _ in range(2):
             self.client.pipeline([("MULTI",), BALLAST, ("INCR", "once"), ("ONCE", "other", 1, "EXEC")])
@@ -145,14 +149,15 @@ class Recording:
     def waiting_clients(self) -> None:
         with self.cluster.client(1) as waiter, self.cluster.client(1) as listener:
             listener("SUBSCRIBE", "news")
-            for wait, wake in [
+            pairs: list[tuple[Command, Command]] = [
                 (("BLMOVE", "jobs", "taken", "LEFT", "RIGHT", 30), ("RPUSH", "jobs", "job")),
                 (("BZPOPMIN", "timers", 30), ("ZADD", "timers", 1, "timer")),
                 (
                     ("XREADGROUP", "GROUP", "waiting", "ann", "BLOCK", 30_000, "STREAMS", "stream:empty", ">"),
                     ("XADD", "stream:empty", "*", "a", 1),
                 ),
-            ]:
+            ]
+            for wait, wake in pairs:
                 waiter.send(*wait)
                 wait_until(lambda: self.cluster.client(1).info("clients")["blocked_clients"] == "1")
                 self.client(*wake)
@@ -222,7 +227,7 @@ class Recording:
                 ]
             )
         client.pipeline([("ZADD", "large", *range(8000)), ("PEXPIRE", "large", 50)])
-        wait_until(lambda: client("DBSIZE") == 0, "the sweeps")
+        wait_until(lambda: not client("DBSIZE"), "the sweeps")
         client("SELECT", 0)
 
     def flushes(self) -> None:
