@@ -172,8 +172,15 @@ def test_both_releases_take_a_users_rules_alike_whatever_commands_they_name(make
     old_table, new_table = command_table(old_node.client()), command_table(new_node.client())
     assert [name for name in old_table if old_table[name] != new_table.get(name)] == []
 
-    write_users(f"-{name}" for name in ["del", *new_table.keys() - old_table.keys()])
-    new_node.restart()
+    # Rules are logged with each script, and the old node could not parse these.
+    assert new_node.stop() == 0
+    for name in new_table.keys() - old_table.keys():
+        write_users(["-del", f"-{name}"])
+        new_node.start()
+        assert new_node.wait() != 0 and "cannot be named in a rule" in new_node.output().splitlines()[-1]
+
+    write_users(["-del"])
+    new_node.start()
     new_node.wait_for("serving")
     client = new_node.client()
     client("AUTH", "game", "pw")
