@@ -40,3 +40,20 @@ would share, and put off wording a reply until the writes behind had come back. 
 refused. `OOM` speaks for one command. Two calls to the backend, two fields of each request in flight and about 50 lines went with it.
 
 The rules are now one class without I/O, `server::Refusals`.
+
+
+## Giving up the guesses (0.7.0)
+
+The 2 s above was the first of many guesses at where a pipeline ends: bursts, their sequels, packets of 512 bytes, and listening for up to 1.4 s before a refusal. Each mended one pace of input and left the next, and the head of a slow pipeline still ran twice. [No rule can tell the cases apart](bugs/no-end-of-a-pipeline-can-be-seen.md), so the interface gave way: **a connection that has written is refused only with `NOTRUN`, and is not closed for it.** That lapses after 10 s on the ports whose clients must move.
+
+It is the option that we had turned down twice. Its price is unchanged: a pooled connection's lone write gets an error that no library retries, and a writer leaves a node that is cut off after 10.4 s, where it took about 2. In return `refusals.cc` lost two thirds of its lines and 11 constants, and a lone read looks at the clock twice in the connection's code, where it did four times.
+
+| question | options | chosen, and why |
+| --- | --- | --- |
+| How to time the 10 s | The loop's clock; a count of sweeps, as for the 2 s; a sum of the sweeps' periods, each cut to 200 ms | The sum. A [jump of the clock](bugs/clock-jump-closes-refused-connections.md) costs the lease, so it would end the 10 s just as refusals begin. A count runs slow on a busy loop, and over 200 sweeps that adds up. The sum costs a write no clock read. On real processes the first `CLUSTERDOWN` came 10.3 s after the write |
+| From when | The write's apply; its reply's leaving | The latter. A slow reader is still inside its pipeline |
+| What is "already received" behind a refusal | Input within 250 ms, as before; the inbox only; the inbox and the socket | The last, by one `FIONREAD` at a new refusal. The first is a guess by pace, and the second lets the tail of a deep pipeline run behind its refused middle. Only requests that have come whole count, or each refusal would take in the head of the next without end |
+| A writer's next write after `LOCKSTEP AWAIT` got `TRYAGAIN` | Run it; close; `NOTRUN` for good; `NOTRUN` for 10 s and then close | The last. That reply may be a pipeline's first, so the write cannot run, and a pooled connection must not stay useless |
+| The `CLUSTERDOWN` that makes a cluster client fetch its map before a scan | Keep it for writers; turn it into `NOTRUN`; keep it owed | Owed. As `NOTRUN` it would be used up without any library having fetched the map |
+
+**What we had overlooked.** Our own bench left a node only at `LOADING` or `CLUSTERDOWN`, which its writers on the plain port no longer get. It now reads the reason in a `NOTRUN`. Any client that fails over by itself on that port has to do the like.

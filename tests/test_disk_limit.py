@@ -140,7 +140,7 @@ def test_a_digest_gives_way_to_writes_that_need_its_disk_space(make_cluster):
     names = load(cluster, 31)
     with rewriting(cluster, names) as acknowledged:
         wait_until(lambda: len(acknowledged) > 200 and select.select([asker.socket], [], [], 0)[0])
-    assert asker.read().prefix == "TRYAGAIN"
+    assert asker.read().prefix == "NOTRUN"
 
 
 def test_a_new_node_whose_disk_is_too_small_is_refused_and_stops_no_writes(make_cluster):

@@ -1,5 +1,7 @@
 # A clean stop can double the writes of a busy client in Sentinel mode
 
+Replaced: a node now [stops first and announces it last](../stop-first-announce-last.md), and waits for no pipeline.
+
 Found by: an engineer (a model), while checking [another fix](stop-refuses-a-client-that-fills-its-link.md) on real processes.
 
 **How it showed.** node-redis 5 sent ten `APPEND`s of 2 KB every 20 ms over a link of 9 Mbit/s, and its node got SIGTERM. Between 23 and 90 writes ran twice, with no error, in 9 runs of 9. Three of those were on 0.5.0.

@@ -1,5 +1,7 @@
 # An outage of over 8 s closed a pipeline of large values
 
+Replaced: a connection that has written now gets [only `NOTRUN`](../refusals.md#giving-up-the-guesses-070), and the guesses are gone.
+
 Found by: a tester (a model), in the fix for [that close in a shorter outage](pipeline-of-large-values-is-closed.md).
 
 **How it showed.** On the strict port, a pipeline of 40 KB pushes got `CLUSTERDOWN` and a close after its head had run. 0.5.0 was right.

@@ -1,5 +1,7 @@
 # Why a node cannot always keep a library from sending a pipeline twice
 
+Replaced: a connection that has written now gets [only `NOTRUN`](../refusals.md#giving-up-the-guesses-070), and the guesses are gone.
+
 `Refusals` guesses from pauses where a pipeline ends, and each new guess has brought a regression. We looked for a rule that needs none. There is none, unless a node may refuse what clients ordinarily do.
 
 ## What a node can see

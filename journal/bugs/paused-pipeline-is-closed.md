@@ -1,5 +1,7 @@
 # A pipeline that paused, or had a packet for each command, was closed in its middle
 
+Replaced: a connection that has written now gets [only `NOTRUN`](../refusals.md#giving-up-the-guesses-070), and the guesses are gone.
+
 Found by: an engineer (a model), as what [the earlier fix](pipeline-in-whole-commands-is-closed.md) had left. Two simulated tests were expected to fail.
 
 **Cause.** Such input is the same bytes as separate requests, so it got `CLUSTERDOWN`, and later a close, on which libraries resend everything.

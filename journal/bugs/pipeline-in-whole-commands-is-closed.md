@@ -1,5 +1,7 @@
 # A slow pipeline whose packets all ended with a command was closed, and ran twice
 
+Replaced: a connection that has written now gets [only `NOTRUN`](../refusals.md#giving-up-the-guesses-070), and the guesses are gone.
+
 Found by: a review, and shown by a tester of the clients (a model). redis-py behind a slow relay doubled over 5,100 counters across an outage of 2.4 s, with no error.
 
 **Cause.** [The earlier fix](slow-pipeline-closed-in-its-middle.md) counted packets that ended inside a command. Without those, each packet passed for a new pipeline, got `CLUSTERDOWN`, and so led to a close.

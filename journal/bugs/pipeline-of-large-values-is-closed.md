@@ -1,5 +1,7 @@
 # A slow pipeline of large values was closed in its middle
 
+Replaced: a connection that has written now gets [only `NOTRUN`](../refusals.md#giving-up-the-guesses-070), and the guesses are gone.
+
 Found by: a tester of the clients (a model), before the release. 400 pushes of 40 KB came at 2 MB/s, each in three pieces, across an outage of 4.5 s. Behind writes that had run came `CLUSTERDOWN` and a close, on which libraries resend everything.
 
 **Cause.** To move a client that writes large values, four bursts of one request each ended a refused pipeline. That held at once, and also on the plain port, where a close moves nobody.

@@ -1,5 +1,7 @@
 # A pipeline on a slow link was closed in its middle, and ran twice
 
+Replaced: a connection that has written now gets [only `NOTRUN`](../refusals.md#giving-up-the-guesses-070), and the guesses are gone.
+
 Found by: a tester of the clients (a model). redis-py sent 1.5 MB of `INCR`s at 2 Mbit/s, across an outage of 2.5 s. It raised no error, and thousands of counters were 2.
 
 **Cause.** Refusals keep up with the link. When a packet happened to end with a command, the connection looked idle, and the next refusal was `CLUSTERDOWN` in place of `NOTRUN`. That barred it, and it was closed when the log returned.

@@ -1,5 +1,7 @@
 # A node that stopped closed a slow pipeline between two packets
 
+Replaced: a node now [stops first and announces it last](../stop-first-announce-last.md), and waits for no pipeline.
+
 Found by: an engineer (a model), by reading. A simulated test showed it.
 
 **Cause.** A stopping node closed every idle connection, and on a slow link a pipeline is idle between its packets. Libraries then send all of it again.

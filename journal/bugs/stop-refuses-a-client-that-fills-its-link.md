@@ -1,5 +1,7 @@
 # A node that stopped refused a client that kept its link almost full
 
+Replaced: a node now [stops first and announces it last](../stop-first-announce-last.md), and waits for no pipeline.
+
 Found by: a tester of the clients (a model), as a regression of [waiting for a slow pipeline](stop-closes-a-slow-pipeline.md).
 
 **How it showed.** ioredis sent 20 KB every 20 ms over a link of 10 Mbit/s. At a clean stop 1,592 of its 5,950 writes got `NOTRUN`, which no library sends again. On 0.5.0 none failed.
