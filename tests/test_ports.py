@@ -84,6 +84,20 @@ def test_a_node_that_is_cut_off_closes_a_connection_that_it_has_refused(make_clu
             client("GET", "k")
 
 
+def test_a_connection_that_has_written_gets_only_notrun_and_outlasts_an_outage(make_cluster: Any) -> None:
+    cluster = make_cluster(logs=1, nodes=1)
+    (node,) = cluster.nodes
+    writers = [Client(port) for port in (node.port, node.strict_port, node.cluster_port)]
+    assert [writer("INCR", "n") for writer in writers] == [1, 2, 3]
+    cluster.logs[0].kill()
+    node.wait_for("cut_off")
+    for writer in writers:
+        assert [writer.ask(command, "n").prefix for command in ("GET", "INCR", "INCR")] == ["NOTRUN"] * 3
+    cluster.logs[0].start()
+    wait_until(lambda: cluster.client()("SET", "n", 0), "a write")
+    assert [writer("INCR", "n") for writer in writers] == [1, 2, 3]
+
+
 def test_a_client_sees_its_writes_at_whichever_node_a_map_has_named(cluster: Cluster) -> None:
     reader = Client(cluster.nodes[1].cluster_port)
     writer = Client(cluster.nodes[0].cluster_port, source=resident_of(cluster.nodes[0]))
