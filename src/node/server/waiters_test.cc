@@ -333,6 +333,13 @@ TEST_F(ThreeNodes, ALoneResendOfAPopThatTimedOutIsClosedAndNotRefused) {
   EXPECT_TRUE(other_.closed);
 }
 
+TEST_F(ThreeNodes, TheFirstTryOfSuchAResendIsNoWriteOfItsConnection) {
+  EXPECT_EQ(other_("ONCE me 1 BLPOP q 0.01"), "nil");
+  front_.world.run_for(100ms);
+  front_.after_each_request = [&] { front_.node(2).overloaded = true; };
+  EXPECT_THAT(front_.connect(2)("ONCE me 1 BLPOP q 0.01"), ::testing::StartsWith("-TRYAGAIN"));
+}
+
 TEST_F(ThreeNodes, AfterAPushTheElementIsSeenWhereItsWaitersPutIt) {
   block(0, "BLMOVE a b LEFT LEFT 0");
   block(1, "BLMOVE b c LEFT LEFT 0");

@@ -1,4 +1,5 @@
 // What a connection does with the requests that come back from the log, and with those that do not.
+#include "node/machine/once.h"
 #include "node/server/clients.h"
 #include "node/server/connection/pipeline.h"
 
@@ -19,6 +20,13 @@ constexpr View kReadInDoubt =
 bool is_headway(View reply, const machine::Outcome* outcome) {
   return server::is_headway(reply) ||
          (outcome != nullptr && outcome->failed && !outcome->turned_down && !outcome->refused_as_full);
+}
+
+// A blocking pop makes tries of its own. One may find nothing, or under ONCE find its other form remembered.
+bool had_no_effect(const InFlight& write, View reply, const machine::Outcome& outcome) {
+  if (outcome.refused_as_full) return true;
+  return write.asked && (outcome.blocked ||
+                         (reply.starts_with('-') && reply.substr(1).starts_with(machine::OnceLedger::kReusedError)));
 }
 
 }  // namespace
@@ -60,9 +68,11 @@ void Pipeline::complete(InFlight& request, View reply, const machine::Outcome& o
   if (request.writes) {
     unanswered_.note_irrevocable(request);
     unanswered_.note_version(request, outcome.version);
-    (request.asked && outcome.blocked) || outcome.refused_as_full
-        ? refusals_.on_write_without_effect()
-        : refusals_.on_write_answered(inbox_.received(), clients_.running_time());
+    if (had_no_effect(request, reply, outcome)) {
+      refusals_.on_write_without_effect();
+    } else {
+      refusals_.on_write_answered(inbox_.received(), clients_.running_time());
+    }
   }
   current_until_ = request.received;
   Bytes receivers;
