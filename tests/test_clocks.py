@@ -10,7 +10,7 @@ from harness.clocks import WrongClocks
 HOUR_S = 3600
 
 
-@pytest.mark.parametrize("error_s, followers", [(HOUR_S, 2), (HOUR_S, 1), (-30, 2), (-30, 1)])
+@pytest.mark.parametrize("error_s, followers", [(HOUR_S, 2), (-30, 2), (-30, 1)])
 def test_a_jump_of_the_leaders_clocks_moves_no_deadline(make_cluster, tmp_path, error_s, followers):
     cluster, clocks = make_cluster(nodes=1, form=False), WrongClocks(tmp_path)
     for replica in cluster.logs:
@@ -31,6 +31,26 @@ def test_a_jump_of_the_leaders_clocks_moves_no_deadline(make_cluster, tmp_path, 
         assert time.time() >= sent + 0.75
         assert HOUR_S // 2 - 30 < client("STRICT", "TTL", "login") < HOUR_S // 2
     assert "The clock of " + leader.address in lockstep("status", *cluster.admin_flags).stdout
+
+
+def test_a_jump_that_no_third_clock_can_outvote_stops_writes_until_one_can(make_cluster, tmp_path):
+    cluster, clocks = make_cluster(nodes=1, form=False), WrongClocks(tmp_path)
+    for replica in cluster.logs:
+        replica.command[:0] = clocks.wrapper(replica.directory)
+    cluster.form()
+    leader = cluster.leader()
+    away = next(replica for replica in cluster.logs if replica is not leader)
+    wait_until(lambda: all(log["state"] != "recovering" for log in cluster.status()["logs"]), "all to vote")
+    away.kill()
+    cluster.client()("SET", "login", 1, "EX", HOUR_S // 2)
+    clocks.set_error(leader.directory, HOUR_S)
+    time.sleep(3)
+    refusal = cluster.client().ask("SET", "lock", 1, "PX", 1000)
+    assert refusal != "OK" and refusal.prefix == "TRYAGAIN" and "clocks" in str(refusal)
+    assert "Writes are refused, because the clocks" in lockstep("status", *cluster.admin_flags).stdout
+    away.start()
+    wait_until(lambda: cluster.client()("SET", "lock", 1, "PX", 1000), "a write")
+    assert HOUR_S // 2 - 30 < cluster.client()("STRICT", "TTL", "login") < HOUR_S // 2
 
 
 def test_a_step_back_of_a_nodes_clocks_stops_no_timer(make_cluster, tmp_path):

@@ -24,3 +24,5 @@ Nodes [still have no vote](one-wrong-clock-expires-keys.md): they can prevent a 
 `Time.KnownLimitALongStandstillOfHalfTheNodesTooLooksLikeAJump` shows it.
 
 **Tests.** `Time.ALongStandstillDuringTheOnlyOthersPauseIsNotTakenForAJump`, and `Time.WithOneMachineOfThreeDownAnothersJumpIsKnownByTheSoundNode` for the other side.
+
+**Since 0.7.0** no gap is taken for a jump, and [the nodes have no say](../no-guess-at-a-clock-jump.md).

@@ -76,3 +76,5 @@ But when a machine with one replica and every node stood still for 5 s beside a 
 
 A dead replica's last reading, carried on by the leader's clock, seemed a fair third opinion for 2 s. But if that clock is the slow one, it is only the leader's own opinion again:
 stamps lagged by 205 ms.
+
+**Since 0.7.0** no gap is taken for a jump, and [the nodes have no say](../no-guess-at-a-clock-jump.md).

@@ -25,7 +25,6 @@ from .events import Span, now
 from .network import Network
 
 GIVE_UP_S = 60
-EVIDENT_JUMP_S = 600  # a replica's clocks that jump by more need no third one to be found wrong
 DISPUTE_S = 3
 STARVATION_SAMPLE_S, DISK_SAMPLE_S = 0.02, 0.5
 
@@ -63,7 +62,7 @@ class Testbed:
             self._security += ["--secret-file", directory / "secret"]
         self._cgroups: list[MemoryCgroup] = []
         self._clocks: Optional[WrongClocks] = None
-        self._doubtful_jump_at = 0.0
+        self._jumped_at = 0.0
         self._disputes_when_healed = 0
         self._closing = threading.Event()
         threading.Thread(target=self._note_disk_use, daemon=True).start()
@@ -242,7 +241,7 @@ class Testbed:
     def _clocks_may_disagree(self) -> bool:
         """Whether the wrong ones have jumped since about when a replica that could outvote them went away."""
         away = [log.paused_since if log.running else log.killed_at for log in self.logs[1:]]
-        return any(since is not None and since - 1 < self._doubtful_jump_at for since in away)
+        return any(since is not None and since - 1 < self._jumped_at for since in away)
 
     def _disputes(self) -> int:
         """How often a leader has refused writes for them. The status can miss it, since each jump begins a new term."""
@@ -261,10 +260,8 @@ class Testbed:
     def _jump_clocks(self, clocks: WrongClocks, chance: random.Random) -> None:
         error_s = 0
         while not self._closing.wait(chance.uniform(0, 8)):
-            jump_s = chance.choice((1, 1, 3, 60, 3600))
-            error_s += jump_s
-            if jump_s < EVIDENT_JUMP_S:
-                self._doubtful_jump_at = now()
+            error_s += chance.choice((1, 1, 3, 60, 3600))
+            self._jumped_at = now()
             clocks.set_error(self.logs[0].directory, error_s)
 
     def _note_disk_use(self) -> None:

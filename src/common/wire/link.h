@@ -15,7 +15,8 @@ constexpr uint8_t kOldestDialect = 3;
 constexpr uint8_t kDialect = 3;
 
 // What a connection is for. One listening port serves several.
-enum class Service : uint8_t { kRaft = 1, kFeed, kAdmin, kSnapshot, kNodes, kShare, kRing, kRoom, kClock };
+// Nodes of 0.6.0 may call service 9, which is not served.
+enum class Service : uint8_t { kRaft = 1, kFeed, kAdmin, kSnapshot, kNodes, kShare, kRing, kRoom };
 
 // Destroying a link closes it and ends its callbacks; that is allowed inside one of them.
 class Link {

@@ -5,7 +5,6 @@
 #include "common/base/logging.h"
 #include "log/feed/branches.h"
 #include "log/feed/bypass.h"
-#include "log/feed/clock_reports.h"
 #include "log/feed/detour.h"
 #include "log/feed/inbox.h"
 #include "log/feed/origin.h"
@@ -305,7 +304,6 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
     branches_.answer(relayed);
     outlook_ = answer.outlook;
     note_dispute(answer);
-    clock_reporter_.on_answer(answer);
     outbox_.set_members(outlook_.members);
     window_bytes_ = std::clamp(kClusterWindowBytes / std::max(1U, outlook_.members), kWindowBytesMin, kWindowBytesMax);
     gate_.on_answer(answer.ask, answer.commit);
@@ -344,7 +342,6 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
                    now - *waiting_since_ > kUnreachableAfter + std::min(3 * barrier_time_, kAllowedForDistanceMax);
     if (waiting_since_ && now - *waiting_since_ > kSaveAfter) want_checkpoint(self_.caller.bookmark.stamp.position);
     const bool lagging = watch_stream(now);
-    clock_reporter_.tick();
     release_ring();
     petitions_.hang_up_if_idle();
     bypass_.forget_through(inbox_.logged());
@@ -430,7 +427,6 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
   Inbox inbox_;
   Detour detour_;
   Bypass bypass_;
-  ClockReporter clock_reporter_{self_};
   Petitions petitions_{self_};
   Pulse pulse_;
   Outbox outbox_;

@@ -28,8 +28,6 @@ std::optional<UnixMs> ranked(Times times, size_t rank, Order order) {
 
 }  // namespace
 
-void LogClock::tick(Now now) { reckoning_.on_gap(now.steady - std::exchange(now_, now).steady, now.steady); }
-
 // A leader that hears no majority only repeats the floor, which says nothing of the present.
 void LogClock::follow(UnixMs leader_time) {
   if (leader_time > floor_) reckoning_.hear(leader_time, now_);

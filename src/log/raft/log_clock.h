@@ -33,7 +33,7 @@ class LogClock {
   LogClock(UnixMs floor, Now now) : floor_(floor), now_(now) {}
 
   // Everything below happens at the time of the last tick.
-  void tick(Now now);
+  void tick(Now now) { now_ = now; }
 
   // The latest log time that is known to have been used. A vote carries it, so that the next leader starts above it.
   UnixMs floor() const { return floor_; }
@@ -41,9 +41,6 @@ class LogClock {
   void follow(UnixMs leader_time);
   // The answer to a barrier that this replica asked for then.
   void hear_barrier(Instant asked, UnixMs present) { reckoning_.bound(asked, present, floor_, now_.steady); }
-  void hear_node(const Address& node, NodeClock clock, size_t nodes) {
-    reckoning_.hear_node(node, clock, nodes, now_.steady);
-  }
   UnixMs reckoned() const { return reckoning_.least(now_.steady); }
   bool wall_is_slow() const { return reckoned() - now_.wall > kClocksAgreeWithin / 1ms; }
   UnixMs no_later_than() const;

@@ -94,7 +94,6 @@ class Clocks : public ::testing::Test {
     if (!machine.up) return;
     LogClock& clock = machine.clock;
     clock.tick(machine.now());
-    clock.hear_node("node", {truth_}, 1);
     clock.follow(word);
     const Now now = machine.now();
     const UnixMs reckoned = clock.wall_is_slow() ? clock.reckoned() : 0;
@@ -121,7 +120,6 @@ class Clocks : public ::testing::Test {
   void lead() {
     const UnixMs before = clock_.floor();
     clock_.tick(leader_.now());
-    clock_.hear_node("node", {truth_}, 1);
     for (size_t index = 1; index < replicas_.size(); ++index)
       to_followers_.emplace_back(truth_ + out_ / 1ms, [=, this, at = leader_.steady] { answer(index, at, before); });
     deliver(to_followers_);

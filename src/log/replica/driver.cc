@@ -65,14 +65,6 @@ void Driver::on_synced(size_t writes) {
   core_.on_synced(writes);
 }
 
-void Driver::hear_clock(const feed::ClockReport& report) {
-  wake();
-  const raft::Membership& members = core_.log().latest();
-  if (members.find_seat(report.node) == nullptr) return;
-  const Duration ran = std::chrono::milliseconds(std::min<uint64_t>(report.ran_ms, Duration::max() / 1ms));
-  core_.clock().hear_node(report.node, {report.wall, ran}, members.seats.size());
-}
-
 feed::Upward* Driver::upward() {
   if (retired_) return nullptr;
   if (sequencer_) return &*sequencer_;

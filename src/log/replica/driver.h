@@ -2,7 +2,6 @@
 // go into the core as they come, and once a turn its work is carried out.
 #pragma once
 
-#include "log/feed/clock_reports.h"
 #include "log/feed/pulse.h"
 #include "log/replica/admin_protocol.h"
 #include "log/replica/forwarder.h"
@@ -54,7 +53,6 @@ class Driver final : private NodeService::Host {
 
   raft::Now now() { return {env_.loop.now(), env_.loop.wall_ms()}; }
   void work();
-  void hear_clock(const feed::ClockReport& report);
   void watch_disk();
   void check_unread();
   void keep_memento();
@@ -79,7 +77,6 @@ class Driver final : private NodeService::Host {
   Peers peers_;
   feed::Branches branches_;
   NodeService node_service_;
-  feed::ClockService clock_service_{endpoint_, [this](const feed::ClockReport& report) { hear_clock(report); }};
   feed::Pulse pulse_{env_.loop};
   Instant sparing_until_;
   Homing homing_;

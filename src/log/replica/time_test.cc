@@ -1,5 +1,4 @@
 // Stories of a whole log, of which one machine has wrong clocks.
-#include "testing/known_fault.h"
 #include "testing/log_story.h"
 
 namespace lockstep::log {
@@ -67,20 +66,6 @@ TEST_P(Time, AMachineWithAReplicaAndEveryNodeHasOneVote) {
   }
 }
 
-TEST_P(Time, KnownFaultItsJumpStopsWritesWhileTheThirdReplicaIsDown) {
-  bool stops = false;
-  for (const size_t wrong : {0, 1}) {
-    begin();
-    world().run_for(1s);
-    const size_t first = leader();
-    replica(first + 2).kill();
-    jump_with_every_node(first + wrong);
-    stops |= !cluster().settles_within(2s);
-    EXPECT_LT(cluster().ledger().time_lead_max, 150);
-  }
-  EXPECT_KNOWN_FAULT(stops, "no sound node bears the other replica out");
-}
-
 TEST_P(Time, AWriteThatWaitedWhileTheLeaderAndItsNodeStoodStillIsStampedOnTime) {
   for (const auto& [third_down, length] : {std::pair(false, 300ms), {true, 300ms}, {true, 900ms}}) {
     begin();
@@ -127,21 +112,6 @@ TEST_P(Time, ANodesWritesStayInOrderWhileTheyWaitForARound) {
   EXPECT_THAT(cluster().node(0)->take_slowest_write(), ::testing::AllOf(::testing::Gt(50ms), ::testing::Lt(65ms)));
 }
 
-TEST_P(Time, WithOneMachineOfThreeDownAnothersJumpIsKnownByTheSoundNode) {
-  for (const size_t wrong : {0, 1}) {
-    begin();
-    world().run_for(1s);
-    replica(leader() + 2).kill();
-    cluster().node_machine(2).kill();
-    replica(leader() + wrong).loop().step_clocks(1h);
-    cluster().node_machine(1).loop().step_clocks(1h);
-    world().run_for(2500ms);
-    ASSERT_TRUE(cluster().node(0)->write(10));
-    ASSERT_TRUE(cluster().poll_until([&] { return cluster().node(0)->idle(); }, 100ms));
-    EXPECT_NEAR(cluster().ledger().history.back().time, truth(), 250);
-  }
-}
-
 TEST_P(Time, TwoClocksThatAreWrongInTurnWithinAnElectionMakeNoMajority) {
   begin();
   const size_t first = leader();
@@ -165,13 +135,15 @@ TEST_P(Time, TwoClocksThatAreWrongInTurnWithinAnElectionMakeNoMajority) {
 
 TEST_P(Time, ALongStandstillDuringTheOnlyOthersPauseIsNotTakenForAJump) {
   for (const size_t frozen : {0, 1}) {
-    begin();
-    world().run_for(1s);
-    const size_t first = leader();
-    stand_still_for_long(first, frozen, 1);
-    EXPECT_TRUE(cluster().node(0)->client().clocks_disagree());
-    replica(first + 2).start();
-    expect_service_on_time();
+    for (const size_t frozen_nodes : {1, 2, 3}) {
+      begin();
+      world().run_for(1s);
+      const size_t first = leader();
+      stand_still_for_long(first, frozen, frozen_nodes);
+      EXPECT_TRUE(cluster().node(0)->client().clocks_disagree());
+      replica(first + 2).start();
+      expect_service_on_time();
+    }
   }
 }
 
@@ -209,14 +181,6 @@ TEST_P(Time, NorIsAShortOneOfAMachineThatHasEveryNodeToo) {
   EXPECT_FALSE(cluster().settles_within(2s)) << truth() - cluster().ledger().history.back().time << " ms behind";
   replica(first + 2).start();
   expect_service_on_time();
-}
-
-TEST_P(Time, KnownLimitALongStandstillOfHalfTheNodesTooLooksLikeAJump) {
-  begin();
-  world().run_for(1s);
-  stand_still_for_long(leader(), 1, 2);
-  EXPECT_KNOWN_FAULT(cluster().settles_within(2s) && cluster().ledger().history.back().time < truth() - 250,
-                     "writes get the time of the clocks that stood still");
 }
 
 TEST_P(Time, ARestartOfAllReplicasGoesBackOnNoBarrierThatOnlyAnAbsentNodeHad) {
@@ -319,7 +283,7 @@ TEST_P(Time, TwoClocksThatDriftApartStampNothingWrongAndKeepLeases) {
 }
 
 TEST_P(Time, AJumpThatNoThirdClockCanOutvoteIsNamedAsTheCauseUntilItIsPutRight) {
-  for (const Duration jump : {1500ms, 5000ms, 500'000ms}) {
+  for (const Duration jump : std::initializer_list<Duration>{1500ms, 5s, 500s, 1h, 100h}) {
     for (const size_t wrong : {0, 1}) {
       begin();
       const size_t first = leader();
