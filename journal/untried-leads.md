@@ -5,8 +5,6 @@ A lead comes from reading the code unless it says *seen*. Those marked *0.5.0* w
 
 ## The log
 
-- Removing a node while another's move is pending may leave a phantom member (`discharge`). This was noted before [directories had labels](bugs/moves-leave-phantoms.md).
-- Nodes that were seeded from a clone of a whole disk share a label for good, so [one's old directory may evict another](bugs/old-directory-evicts-another-node.md).
 - *Seen once:* a step of the round trip from 150 to 250 ms gave seconds of `CLUSTERDOWN`. At 380 ms a bounce would probably put a watched transaction in doubt.
 - The state's time can be 50 ms past its entry's, and exports and `restore` by time compare the two.
 - The simulator moves only serving nodes, to fresh addresses, and its orders give up no writes.

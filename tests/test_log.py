@@ -1,6 +1,7 @@
 """Forming the log, changing its members under load, and rebuilding it."""
 
 import random
+import shutil
 
 import pytest
 
@@ -78,6 +79,22 @@ def test_a_rebuild_keeps_all_that_the_nodes_have(cluster, survivors):
     load.check(cluster.client())
     assert cluster.client(1)("SET", "after", 1) == "OK"
     cluster.agreed_digest()
+
+
+def test_a_node_at_a_new_address_is_a_new_member(make_cluster):
+    cluster = make_cluster(logs=1, nodes=2)
+    old, new = cluster.nodes[1], cluster.add_node()
+    assert old.stop() == 0
+    shutil.rmtree(new.directory, ignore_errors=True)
+    old.directory.rename(new.directory)
+    new.start()
+    new.wait_for("serving")
+    advice = f"`lockstep remove-node {old.peer_address}`"
+    wait_until(lambda: advice in new.output(), "the node to name its former address")
+    wait_until(lambda: advice in " ".join(cluster.status()["problems"]), "the status to name it")
+    assert len(cluster.status()["nodes"]) == 3
+    lockstep("remove-node", old.peer_address, *cluster.admin_flags, check=True)
+    wait_until(lambda: cluster.status()["problems"] == [], "all to be well")
 
 
 def test_stopped_nodes_count_until_they_are_removed(make_cluster):

@@ -101,6 +101,19 @@ def test_metrics_count_and_cover_the_dashboard_and_alerts(watched):
         assert set(re.findall(r"lockstep_(?:node|log)_\w+", file.read_text())) <= offered, file
 
 
+def test_the_leader_names_a_node_that_is_absent_until_it_is_removed(watched):
+    def absent():
+        shown = {name for log in watched.logs for name, value in metrics(log).items() if value == 1}
+        return [name for name in shown if name.startswith("lockstep_log_node_absent")]
+
+    node = watched.nodes[2]
+    wait_until(lambda: absent() == [], "all nodes to report")
+    node.kill()
+    wait_until(lambda: absent() == [f'lockstep_log_node_absent{{address="{node.peer_address}"}}'], "its absence")
+    lockstep("remove-node", node.peer_address, *watched.admin_flags, check=True)
+    assert absent() == []
+
+
 def test_the_replicas_tell_how_old_the_last_backup_is(watched, tmp_path):
     def backed_up_to():
         return min(metrics(log)["lockstep_log_backed_up_to_seconds"] for log in watched.logs)

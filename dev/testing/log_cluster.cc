@@ -46,7 +46,7 @@ void LogCluster::boot_replica(size_t i) {
     const std::vector<Bytes>& list = frozen_lists_.contains(i) ? frozen_lists_[i] : addresses_;
     log::Options options{Bytes(kDirectory), addresses_[i],       list,
                          zone(i),           shape_.retain_bytes, shape_.drop_absent_after};
-    if (shape_.labelled) options.directory_id = directory_id;
+    if (shape_.identified) options.directory_id = directory_id;
     options.leader_zone = shape_.leader_zone;
     if (shape_.mementos) options.memento = &mementos_[&env];
     return std::make_unique<ReplicaProgram>(env, options);
@@ -70,9 +70,8 @@ void LogCluster::boot_node(size_t i) {
   nodes_[i]->boot([this, i, directory_id = hash64(nodes_[i]->name())](io::Env& env) {
     const feed::Member self{.peer_address = fmt::format("node{}:{}", i, kPort + moves_[i]), .zone = zone(i)};
     feed::ClientOptions options{.replicas = addresses_, .self = self, .directory_id = directory_id};
-    if (shape_.labelled)
-      options.origin = std::make_shared<feed::Origin>(env.disk, Bytes(ToyNode::kDirectory), /*birth=*/0,
-                                                      env.loop.entropy(), [](Task write) { write(); });
+    if (shape_.identified)
+      options.origin = std::make_shared<feed::Origin>(env.disk, Bytes(ToyNode::kDirectory), [](Task write) { write(); });
     options.promise = std::make_shared<feed::Promise>(env, Bytes(ToyNode::kDirectory), &node_mementos_[&env]);
     if (frozen_node_lists_.contains(i)) options.replicas = frozen_node_lists_[i];
     return std::make_unique<ToyNode>(env, ledger_, std::move(options));

@@ -26,7 +26,7 @@ class LogCluster {
     Duration drop_absent_after = 5min;
     Bytes planted;
     bool mementos = false;  // each machine keeps one, even without power
-    bool labelled = true;   // directories say whose they are, which those of releases up to 0.3.0 do not
+    bool identified = true;  // directories say whose they are, which those of releases up to 0.3.0 do not
     Bytes leader_zone;
   };
   static constexpr View kDirectory = "/log";

@@ -23,6 +23,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer."
           description: "Start it again. It catches up by itself."
+      - alert: LockstepAbsentNodeStillCounts
+        expr: max by (address) (lockstep_log_node_absent) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "No data node runs at {{ $labels.address }}, but it still counts. The log fills once over half are away."
+          description: "Start it again. If it is gone for good or now at another address, run `lockstep remove-node {{ $labels.address }}`."
       - alert: LockstepLeaderKeepsChanging
         expr: sum(increase(lockstep_log_terms_led_total[15m])) > 4
         labels: {severity: warning}

@@ -355,17 +355,17 @@ void Faults::remove_node() {
   reshuffle_.remove_node(*member);
 }
 
-// It restarts on its directory at new addresses. If it lost that too, an operator would have to remove the old address.
+// It restarts on its directory at a new address. The old one counts as a lost node until it is removed, so there is one
+// at a time.
 void Faults::move_node() {
   Member& member = cluster_.node(rng_.below(cluster_.nodes().size()));
-  if (std::ranges::count(forgetful_, &member) > 0 || may_stop(member)) return;
-  const auto serves = [&] { return member.node() != nullptr && member.node()->state() == feed::NodeState::kServing; };
-  for (uint64_t moves = 1 + rng_.below(3); moves > 0 && serves(); --moves) {
-    member.crash(rng_.chance(0.5));
-    member.move();
-    member.start();
-    world_.run_until(serves, a_while());
-  }
+  if (std::ranges::count(forgetful_, &member) > 0 || may_stop(member) || reshuffle_.has_former_address()) return;
+  if (member.node() == nullptr || member.node()->state() != feed::NodeState::kServing) return;
+  Bytes former_address = member.node_options.self.peer_address;
+  member.crash(rng_.chance(0.5));
+  member.move();
+  member.start();
+  reshuffle_.remove_former_address(member, std::move(former_address));
 }
 
 // One after the other, nodes stop or die for long enough to be dropped. It may be most of them.

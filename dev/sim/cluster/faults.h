@@ -17,7 +17,7 @@ class Faults {
   // For a cluster that has had no fault yet: puts one replica out of use until `heal`, which the others must outlast.
   void disable_replica();
   void heal();
-  bool over() const { return reshuffle_.subject() == nullptr; }
+  bool over() const { return reshuffle_.subject() == nullptr && !reshuffle_.has_former_address(); }
   bool is_being_removed(const Member& member) const { return !member.is_replica && reshuffle_.subject() == &member; }
 
   bool may_be_corrupt(const Member& member) const { return corrupted_.contains(&member); }

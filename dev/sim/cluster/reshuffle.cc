@@ -19,8 +19,24 @@ void Reshuffle::remove_node(const Member& node) {
   if (subject_ != nullptr) return;
   subject_ = &node;
   cluster_.admin().command(
-      log::RemoveNode{Cluster::peer_address(node.machine.name())}, [](View) {},
+      log::RemoveNode{node.node_options.self.peer_address}, [](View) {},
       [this](const Status& /*perhaps_refused*/) { subject_ = nullptr; });
+}
+
+void Reshuffle::remove_former_address(const Member& node, Bytes address) {
+  former_address_ = std::move(address);
+  const auto again = [this, &node] {
+    cluster_.world().after(100ms, [this, &node] { remove_former_address(node, former_address_); });
+  };
+  if (node.node() == nullptr || node.node()->state() != feed::NodeState::kServing) return again();
+  const bool is_alone = std::ranges::count(cluster_.nodes(), false, &Member::spare) == 1;
+  cluster_.admin().command(
+      log::RemoveNode{former_address_, is_alone}, [](View) {},
+      [this, again](const Status& status) {
+        // A removal that was given up on may have gone through since.
+        const bool done = status.ok() || status.message().find("no member has") != View::npos;
+        done ? former_address_.clear() : again();
+      });
 }
 
 void Reshuffle::command(Member& replica, bool add) {

@@ -11,8 +11,11 @@ class Reshuffle {
 
   // Adds the spare machine, with an empty disk, or if none is spare removes any replica. Insists until that is done.
   void change_replicas();
-  void remove_node(const Member& node);               // asks once; a node that is started again joins again
-  const Member* subject() const { return subject_; }  // null while nothing is under way
+  void remove_node(const Member& node);  // asks once; a node that is started again joins again
+  // Removes the address that a node has left, once it serves at its new one. Insists until that is done.
+  void remove_former_address(const Member& node, Bytes address);
+  const Member* subject() const { return subject_; }  // null while no member is being added or removed
+  bool has_former_address() const { return !former_address_.empty(); }
 
  private:
   void command(Member& replica, bool add);
@@ -20,6 +23,7 @@ class Reshuffle {
   Cluster& cluster_;
   Rng rng_;
   const Member* subject_ = nullptr;
+  Bytes former_address_;
 };
 
 }  // namespace lockstep::sim

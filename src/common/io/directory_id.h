@@ -15,7 +15,4 @@ Result<uint64_t> directory_id(View directory, bool ends_with_boot);
 // same number take the same lock.
 Result<uint64_t> lock_id(View directory);
 
-// One that also stays the same when the disk moves to another machine. Only a clone of the whole disk shares it.
-Result<uint64_t> directory_birth(View directory);
-
 }  // namespace lockstep::io

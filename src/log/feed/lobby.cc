@@ -4,7 +4,6 @@
 
 #include "log/feed/belonging.h"
 #include "log/feed/lineage.h"
-#include "log/feed/origin.h"
 #include "log/feed/provenance.h"
 
 namespace lockstep::feed {
@@ -22,8 +21,7 @@ constexpr Duration kRegisterInterval = 100ms;
 Lobby::Lobby(Identity& self, const ClientOptions& options, Listener& listener)
     : self_(self),
       restored_as_(options.restored_as),
-      description_(describe(options.self, {static_cast<uint32_t>(self.origin),
-                                           options.origin ? options.origin->label() : 0, options.rejoins})),
+      description_(describe(options.self, options.rejoins ? Provenance::kRejoins : Provenance::kStarted)),
       promise_(options.promise),
       listener_(listener),
       greet_(self.loop.alarm([this] { greet(); })) {

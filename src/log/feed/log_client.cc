@@ -142,7 +142,6 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
   void on_registered(ClusterId cluster) override {
     if (ended_) return;
     self_.endpoint.set_cluster(cluster);
-    origin_->save_label();  // not before, since a node that is refused leaves its directory as it was
     if (is_new_) settle_origin();
     inbox_.begin();
     outbox_.set_origin(self_.caller.incarnation);

@@ -6,7 +6,7 @@ namespace lockstep::feed {
 
 // It replaces nobody, so it is void once that node has joined by itself.
 void Petitions::keep_seat(const Member& absent) {
-  send(Register{{absent.peer_address, self_.rng(), describe(absent, kStandIn)}, 0});
+  send(Register{{absent.peer_address, self_.rng(), describe(absent, Provenance::kStandIn)}, 0});
 }
 
 void Petitions::hang_up_if_idle() {

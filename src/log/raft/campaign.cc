@@ -30,8 +30,6 @@ std::vector<Address> missing_witnesses(const State& state, const Witnesses& witn
     if (!state.log.holds(witness.seen)) continue;
     shown = std::max(shown, witness.seen.position);
     heard.insert(node);
-    if (const auto copy = state.copies.find(node); copy != state.copies.end() && witness.seen.position > 0)
-      heard.insert(copy->second.starts.begin(), copy->second.starts.end());
   }
   std::set<Address> missing;
   for (const NodeStart& node : state.log.witnesses_needed(shown)) {

@@ -318,7 +318,7 @@ void Core::rebuild(uint32_t epoch, std::optional<Base> base, const Rebuild& orde
     state_.append(make_record(stamp, state_.clock.floor(), state_.rng(), serialize(control), {}));
   };
   append(order);
-  if (!crew.empty()) append(change_crew(std::move(crew)));
+  if (!crew.empty()) append(enter_crew(std::move(crew)));
   step_down(0us);
 }
 

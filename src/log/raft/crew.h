@@ -3,7 +3,7 @@
 //
 // A node is of the crew from when it has held a copy. One that is still fetching its first is not, but until the first
 // trim every node has one, though it may die before it can say so. It leaves only when an operator removes it: not by
-// stopping, by silence, or by being dropped. A directory that moves to another address takes its place along.
+// stopping, by silence, or by being dropped. A node at a new address is a new member, whatever its directory.
 #pragma once
 
 #include "log/raft/log.h"

@@ -244,7 +244,7 @@ void Leader::on_ack(const Address& from, Incarnation incarnation, const Ack& ack
   } else if ((peer->named != incarnation || peer->named_at <= state_.log.base().stamp.position) && !handing_over()) {
     // Only a file beside its base tells a replica of the dropped nodes, and it cannot know that the file is missing.
     if (std::vector<Address> dropped = state_.log.latest().dropped(); !dropped.empty())
-      append(change_crew(std::move(dropped)));
+      append(enter_crew(std::move(dropped)));
     admit(*peer, incarnation, append(Rejoin{incarnation}));  // again if it was trimmed, for the peer may never see it
   }
   for (; !peer->in_flight.empty() && peer->in_flight.front().first <= peer->stored; peer->in_flight.pop_front()) {

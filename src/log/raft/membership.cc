@@ -17,9 +17,8 @@ uint64_t removal_at(View address) { return kNodeAddressBits | static_cast<uint64
 
 AddressTag tag_of(View address) { return static_cast<AddressTag>(hash64(address) >> 1 | 1); }
 
-CountCopies change_crew(std::vector<Address> entering, const std::vector<Address>& leaving) {
+CountCopies enter_crew(std::vector<Address> entering) {
   entering.emplace_back();
-  entering.insert(entering.end(), leaving.begin(), leaving.end());
   return {std::move(entering)};
 }
 

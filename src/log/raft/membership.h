@@ -48,13 +48,13 @@ struct Admit {
   FIELDS(through)
 };
 // These members have held a copy of the data, so from now on trimming waits for a majority that counts them.
-// If an empty address is among them, those before it enter the crew and those after it leave.
+// If an empty address is among them, those before it enter the crew. Those after it leave, which only 0.6.0 logs.
 // With no address at all: enough nodes have had the data with which a rebuilt or restored log begins.
 struct CountCopies {
   std::vector<Address> addresses;
   FIELDS(addresses)
 };
-CountCopies change_crew(std::vector<Address> entering, const std::vector<Address>& leaving = {});
+CountCopies enter_crew(std::vector<Address> entering);
 struct Remove {
   Address address;
   bool by_operator = false;

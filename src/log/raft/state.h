@@ -50,8 +50,6 @@ struct Copy {
   AddressTag origin = 0;  // the member whose directory it is, if it knows
   Position checkpointed = 0;
   UnixMs time = 0;                // of the last entry that it has applied
-  std::vector<Address> left;      // seats that its directory has had, by moves that have yet to be logged
-  std::vector<NodeStart> starts;  // in those seats, for which it can testify: they had ended when it joined
   uint64_t ended = 0;             // the nonce of a start that has said farewell on its directory
 };
 using Copies = std::map<NodeStart, Copy>;

@@ -65,7 +65,6 @@ std::optional<std::vector<Address>> nodes_to_hear(const State& state) {
   for (const auto& [node, copy] : state.copies) {
     absent.erase(node.address);
     if (copy.last.position == 0 || !log.holds(copy.last)) continue;
-    for (const Address& address : copy.left) absent.erase(address);
     const Seat* here = log.latest().find_seat(node.address);
     const bool seated = here != nullptr && here->nonce == node.nonce && crew.has(node.address);
     const auto member = members.find(seated || copy.origin == 0 ? tag_of(node.address) : copy.origin);

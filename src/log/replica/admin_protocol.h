@@ -3,6 +3,7 @@
 
 #include "log/feed/protocol.h"
 #include "log/raft/campaign.h"
+#include "log/replica/census.h"
 
 namespace lockstep::log {
 
@@ -76,6 +77,8 @@ struct NodeStanding {
   std::optional<feed::Vitals> vitals;  // its last word
   uint64_t silent_ms = 0;              // since then
   FIELDS(member, admitted, holder, vitals, silent_ms)
+
+  bool is_heard() const { return vitals && silent_ms < Census::kUnreachableAfter / 1ms; }
 };
 
 // A data node that is looking for a leader.

@@ -1,6 +1,6 @@
 // Stories of which nodes' disks count (raft/crew.h).
+#include "log/feed/provenance.h"
 #include "log/replica/layout.h"
-#include "testing/known_fault.h"
 #include "testing/log_story.h"
 
 namespace lockstep::log {
@@ -8,8 +8,6 @@ namespace {
 
 using ::testing::HasSubstr;
 using ::testing::IsEmpty;
-
-constexpr uint64_t kTrials = 20;
 
 class Crew : public lockstep::testing::LogStory {
  protected:
@@ -32,26 +30,6 @@ class Crew : public lockstep::testing::LogStory {
     machine.disk().restore(std::move(disk));
     machine.start();
     return machine;
-  }
-  // The last node of a new cluster goes from machine to machine, at new addresses or its former ones. Tells how.
-  Bytes move_about(uint64_t trial, size_t nodes) {
-    cluster_.emplace((1000 * GetParam()) + trial, lockstep::testing::LogCluster::Shape{.nodes = nodes});
-    EXPECT_TRUE(cluster().init().ok() && cluster().settles_within(2s));
-    world().run_for(1s);
-    Rng& rng = world().rng();
-    size_t at = nodes - 1;
-    Bytes story = fmt::format("node{}", at);
-    for (int moves = 0; moves < 6; ++moves) {
-      cluster().node_machine(at).kill();
-      if (rng.chance(0.2)) world().run_for(3s);
-      sim::DiskImage disk = cluster().node_machine(at).disk().copy();
-      at = nodes - 1 + rng.below(cluster().nodes() - nodes + 2);
-      at == cluster().nodes() ? start_on(std::move(disk)) : cluster().replace_node(at, std::move(disk));
-      const Duration lived = world().between(0s, std::array<Duration, 3>{30ms, 500ms, 3s}.at(rng.below(3)));
-      world().run_for(lived);
-      story += fmt::format(", node{} for {} ms", at, lived / 1ms);
-    }
-    return story;
   }
   size_t counted() { return standing().nodes.size() + standing().dropped.value().size(); }
   // Two of five nodes are dropped, of which a follower knows only by its file. It leads when a third node dies.
@@ -77,8 +55,8 @@ class Crew : public lockstep::testing::LogStory {
 INSTANTIATE_TEST_SUITE_P(Seeds, Crew, ::testing::Range<uint64_t>(1, 4));
 
 TEST_P(Crew, ADirectoryCountsOnceHoweverManyAddressesItHasHad) {
-  for (const bool labelled : {true, false}) {
-    begin({.labelled = labelled});
+  for (const bool identified : {true, false}) {
+    begin({.identified = identified});
     const Position lacked = kill({1, 2});
     write_megabytes(30);
     for (int moves = 0; moves < 3; ++moves) move(0);
@@ -86,11 +64,32 @@ TEST_P(Crew, ADirectoryCountsOnceHoweverManyAddressesItHasHad) {
   }
 }
 
-TEST_P(Crew, NodesThatMoveTakeTheirPlacesAlong) {
+TEST_P(Crew, NorTwiceWhileItWaitsToBeAdmittedAtAnotherMembersAddress) {
+  begin();
+  const Position lacked = kill({1, 2});
+  write_megabytes(20);
+  replica(leader() + 1).kill();
+  cluster().node(0)->checkpoint();
+  for (const size_t i : {0, 1}) {
+    const sim::DiskImage disk = cluster().node_machine(0).disk().copy();
+    cluster().node_machine(0).power_off();
+    cluster().replace_node(i, disk);
+    world().run_for(500ms);
+  }
+  world().run_for(3s);
+  EXPECT_LE(cluster().standing(leader())->first, lacked);
+  EXPECT_LT(cluster().replica_machine(leader()).program<lockstep::testing::ReplicaProgram>()->replica->consensus()->state().trimmable, lacked);
+}
+
+TEST_P(Crew, TheAddressesThatNodesHaveLeftCountUntilTheyAreRemoved) {
   begin();
   for (size_t i = 0; i < 3; ++i) move(i);
-  EXPECT_EQ(standing().nodes.size(), 3);
-  EXPECT_THAT(standing().dropped.value(), IsEmpty());
+  world().run_for(3s);
+  EXPECT_EQ(counted(), 6);
+  EXPECT_THAT(report(), HasSubstr("node0:7000, node1:7000, node2:7000: not heard from, but still counted"));
+  EXPECT_THAT(report(), HasSubstr("run `lockstep remove-node node0:7000`"));
+  for (size_t i = 0; i < 3; ++i) ASSERT_EQ(cluster().command(RemoveNode{fmt::format("node{}:7000", i)}), Status());
+  EXPECT_EQ(counted(), 3);
   const Position lacked = kill({0});
   write_megabytes(20);
   EXPECT_GT(standing().first, lacked);
@@ -101,23 +100,13 @@ TEST_P(Crew, SoDoesOneThatWasDropped) {
   kill({2});
   world().run_for(7s);
   move(2);
-  EXPECT_EQ(standing().nodes.size(), 3);
+  EXPECT_EQ(counted(), 4);
+  EXPECT_THAT(report(), HasSubstr("run `lockstep remove-node node2:7000`"));
+  ASSERT_EQ(cluster().command(RemoveNode{"node2:7000"}), Status());
   EXPECT_THAT(standing().dropped.value(), IsEmpty());
 }
 
-TEST_P(Crew, SoDoesOneThatStartsAgainBeforeItsMoveIsLogged) {
-  begin();
-  world().run_for(1s);
-  for (Duration lived = 0ms; lived < 40ms; lived += 1ms) {
-    cluster().move_node(2);
-    world().run_for(lived);
-    world().rng().chance(0.5) ? cluster().move_node(2) : cluster().node_machine(2).restart();
-    world().run_for(1s);
-    ASSERT_EQ(standing().nodes.size(), 3) << lived / 1ms;
-  }
-}
-
-TEST_P(Crew, SoDoThoseThatGetEachOthersAddresses) {
+TEST_P(Crew, NodesThatGetEachOthersAddressesReplaceEachOther) {
   begin();
   for (size_t first = 0; first < 4; ++first) {
     kill({first, first + 1, first + 2});
@@ -127,32 +116,9 @@ TEST_P(Crew, SoDoThoseThatGetEachOthersAddresses) {
       cluster().replace_node(i, cluster().node_machine(i - 1).disk().copy());
     }
     world().run_for(4s);
-    ASSERT_EQ(counted(), 3) << report();
+    ASSERT_EQ(counted(), 4) << report();
+    ASSERT_EQ(cluster().command(RemoveNode{fmt::format("node{}:7000", first)}), Status());
   }
-}
-
-TEST_P(Crew, NoSeriesOfQuickMovesLeavesAnAddressInIt) {
-  for (uint64_t trial = 0; trial < kTrials; ++trial) {
-    const Bytes story = move_about(trial, 3);
-    world().run_for(8s);
-    EXPECT_EQ(counted(), 3) << story;
-  }
-}
-
-TEST_P(Crew, AnAddressAtWhichADirectoryNeverArrivedDoesNotStayInIt) {
-  begin({.drop_absent_after = 5s});
-  kill({2});
-  const sim::DiskImage disk = cluster().node_machine(2).disk().copy();
-  for (const Duration pause : {0s, 7s, 0s}) {
-    sim::Machine& machine = start_on(disk);
-    cluster().node(cluster().nodes() - 1)->set_checkpoint_time(1min);
-    world().run_for(500ms);
-    machine.kill();
-    world().run_for(pause);
-  }
-  start_on(disk);
-  world().run_for(8s);
-  EXPECT_EQ(counted(), 3) << report();
 }
 
 TEST_P(Crew, ADirectoryDoesNotTakeThePlaceOfAnotherThatHasHadItsAddressSince) {
@@ -185,6 +151,17 @@ TEST(Membership, AMemberIsNotTakenForRemovedThoughAnEarlierReleaseKeptItsTag) {
   EXPECT_FALSE(members.was_removed("a"));
 }
 
+// A leader of 0.6.0 logged a move so, and put where the directory came from into each Join.
+TEST(Membership, AMoveThatAnEarlierReleaseLoggedIsReplayed) {
+  raft::Membership members;
+  members.apply({}, raft::enter_crew({"a", "b"}));
+  members.apply({}, raft::CountCopies{{"c", "", "a"}});
+  EXPECT_THAT(members.crew, ::testing::ElementsAre("b", "c"));
+  const uint64_t label_and_origin = uint64_t{0x1234'5677} << 33 | uint64_t{0x89ab'cdef} << 1;
+  EXPECT_EQ(feed::provenance_in(serialize(feed::Member{.incarnation = label_and_origin})), feed::Provenance::kStarted);
+  EXPECT_EQ(feed::provenance_in(serialize(feed::Member{.incarnation = label_and_origin | 1})), feed::Provenance::kRejoins);
+}
+
 TEST_P(Crew, ACopyOfARunningNodesDirectoryMakesItLarger) {
   begin();
   world().run_for(1s);
@@ -194,19 +171,15 @@ TEST_P(Crew, ACopyOfARunningNodesDirectoryMakesItLarger) {
   EXPECT_EQ(cluster().ledger().expulsions, 0);
 }
 
-TEST_P(Crew, KnownFaultACloneOfAStoppedNodesWholeDiskTakesItsPlace) {
+TEST_P(Crew, SoDoesACloneOfAStoppedNodesWholeDisk) {
   begin();
   kill({2});
   start_on(cluster().node_machine(2).disk().copy());
   world().run_for(5s);
-  EXPECT_KNOWN_FAULT(counted() == 3, "it is the same bytes as that disk on another machine");
-}
-
-TEST_P(Crew, KnownFaultANodeOfAnOlderReleaseLeavesItsFormerAddressInIt) {
-  begin({.labelled = false});
-  move(2);
-  world().run_for(5s);
-  EXPECT_KNOWN_FAULT(counted() == 4, "its Join does not say where it comes from");
+  EXPECT_EQ(counted(), 4);
+  const Position lacked = kill({1});
+  write_megabytes(10);
+  EXPECT_LE(standing().first, lacked);
 }
 
 TEST_P(Crew, NewNodesDoNotTakeThePlacesOfSilentOnes) {
@@ -295,47 +268,6 @@ TEST_P(Crew, TheNodesInTouchAtARebuildCountThoughALogIsKept) {
   ASSERT_TRUE(cluster().settles_within(5s));
   write_megabytes(30);
   EXPECT_EQ(standing().first, 1);
-}
-
-TEST_P(Crew, ARecoveryNeedsNoWitnessAtAnAddressThatItsDirectoryHasLeft) {
-  begin();
-  world().run_for(1s);
-  const size_t first = leader();
-  replica(first + 1).kill();
-  cluster().move_node(2);
-  cluster().node(2)->set_checkpoint_time(1min);
-  world().run_for(1s);
-  replica(first + 2).restart();
-  EXPECT_TRUE(cluster().settles_within(15s)) << report();
-}
-
-TEST_P(Crew, NoSeriesOfQuickMovesKeepsARecoveryWaiting) {
-  for (uint64_t trial = 0; trial < kTrials; ++trial) {
-    const size_t nodes = 1 + (trial % 3);
-    const Bytes story = move_about(trial, nodes);
-    for (size_t i = 0; i < 3; ++i) replica(i).restart();
-    EXPECT_TRUE(cluster().settles_within(15s)) << story;
-    EXPECT_TRUE(!cluster().leader() || cluster().poll_until([&] { return counted() == nodes; }, 8s, 100ms)) << story;
-  }
-}
-
-TEST_P(Crew, ARecoveryDoesNotAwaitTheAddressesThatANodeHasJustLeft) {
-  begin();
-  world().run_for(1s);
-  for (const size_t from : {1, 3, 4}) {
-    cluster().node_machine(from).kill();
-    start_on(cluster().node_machine(from).disk().copy());
-    world().run_for(400ms);
-  }
-  ASSERT_EQ(standing().nodes.size(), 6);
-  for (size_t i = 0; i < 3; ++i) replica(i).kill();
-  cluster().node_machine(0).kill();
-  for (size_t i = 0; i < 3; ++i) replica(i).start();
-  world().run_for(5s);
-  EXPECT_FALSE(cluster().leader().has_value());
-  cluster().node_machine(0).disk().wipe();
-  cluster().node_machine(0).start();
-  EXPECT_TRUE(world().run_until([&] { return cluster().leader().has_value(); }, 10s)) << report();
 }
 
 }  // namespace

@@ -181,6 +181,10 @@ TEST_P(Disks, ASmallOneThatIsBehindDoesNotKeepRebootedNodesOut) {
       cluster().replace_node(i, cluster().node_machine(i).disk().copy());
       if (moved) cluster().move_node(i);
     }
+    if (moved) {  // they are new members then, whose checkpoints do not count yet
+      world().run_for(5s);
+      ASSERT_EQ(cluster().recover(), Status()) << report();
+    }
     EXPECT_TRUE(cluster().settles_within(15s)) << report();
   }
 }

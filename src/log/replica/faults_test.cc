@@ -16,7 +16,7 @@ using lockstep::testing::LogCluster;
 
 constexpr Duration kRecoveryLimit = 15s;
 
-LogCluster::Shape draw_shape(uint64_t seed, View planted, bool labelled) {
+LogCluster::Shape draw_shape(uint64_t seed, View planted, bool identified) {
   Rng rng(seed);
   return {.replicas = rng.chance(0.3) ? 5U : 3U,
           .nodes = rng.chance(0.15) ? 14 + rng.below(30) : 1 + rng.below(5),
@@ -24,13 +24,13 @@ LogCluster::Shape draw_shape(uint64_t seed, View planted, bool labelled) {
           .drop_absent_after = rng.chance(0.3) ? 3s : 300s,
           .planted = Bytes(planted),
           .mementos = seed % 2 == 0,
-          .labelled = labelled};
+          .identified = identified};
 }
 
 class Storm {
  public:
-  explicit Storm(uint64_t seed, View planted = {}, bool labelled = true)
-      : cluster_(seed, draw_shape(seed, planted, labelled)),
+  explicit Storm(uint64_t seed, View planted = {}, bool identified = true)
+      : cluster_(seed, draw_shape(seed, planted, identified)),
         copies_(cluster_.replicas()),
         gone_back_(cluster_.replicas()) {}
 
@@ -261,18 +261,18 @@ class Storm {
   bool node_replaced_ = false;
 };
 
-void expect_no_violation(uint64_t seeds, bool mistaken_addresses, bool labelled = true) {
+void expect_no_violation(uint64_t seeds, bool mistaken_addresses, bool identified = true) {
   const auto [first, count] = lockstep::testing::seeds(seeds);
   if (count > 1) lockstep::testing::quiet_logs();
   for (uint64_t seed = first; seed < first + count; ++seed) {
-    const std::vector<Bytes> violations = Storm(seed, {}, labelled).run(mistaken_addresses);
+    const std::vector<Bytes> violations = Storm(seed, {}, identified).run(mistaken_addresses);
     EXPECT_TRUE(violations.empty()) << "seed " << seed << " " << violations.front();
   }
 }
 
 TEST(Faults, BreakNoPromise) { expect_no_violation(150, false); }
 TEST(Faults, BreakNoPromiseWithMistakenAddresses) { expect_no_violation(60, true); }
-TEST(Faults, BreakNoPromiseOnDirectoriesWithoutLabels) { expect_no_violation(30, false, false); }
+TEST(Faults, BreakNoPromiseOnDirectoriesThatDoNotSayWhoseTheyAre) { expect_no_violation(30, false, false); }
 
 TEST(Faults, ASeedReplays) {
   lockstep::testing::quiet_logs();

@@ -321,24 +321,20 @@ TEST_P(LostZone, ANodeThatWasStoppedCleanlyNeedsNoOrderAfterAReboot) {
   EXPECT_TRUE(only_node_serves_after_reboot(true));
 }
 
-TEST_P(LostZone, NorDoesOneThatMovesToAnotherAddressOfItsMachine) {
-  begin({.nodes = 1});
-  replica(leader() + 1).kill();
-  cluster().move_node(0);
-  EXPECT_TRUE(cluster().settles_within(2s)) << report();
-}
-
-TEST_P(LostZone, NorIfItMovesOnBeforeItHasBeenAdmitted) {
-  begin({.nodes = 1});
-  replica(leader() + 1).kill();
-  for (int move = 0; move < 3; ++move) {
+TEST_P(LostZone, ButOneAtANewAddressIsANewMemberAndDoes) {
+  for (const bool cleanly : {true, false}) {
+    begin({.nodes = 1});
+    replica(leader() + 1).kill();
+    if (cleanly) cluster().node(0)->client().say_farewell();
     cluster().move_node(0);
-    world().run_for(20ms);
+    EXPECT_FALSE(cluster().settles_within(5s));
+    EXPECT_THAT(report(), HasSubstr("see `lockstep recover`"));
+    EXPECT_EQ(recover(), Status());
+    EXPECT_TRUE(cluster().settles_within(5s)) << report();
   }
-  EXPECT_TRUE(cluster().settles_within(2s)) << report();
 }
 
-TEST_P(LostZone, ButACloneAtAnotherAddressWaits) {
+TEST_P(LostZone, AndACloneAtAnotherAddressWaits) {
   begin({.nodes = 1});
   replica(leader() + 1).kill();
   cluster().node_machine(0).pause();
@@ -347,16 +343,6 @@ TEST_P(LostZone, ButACloneAtAnotherAddressWaits) {
   clone.disk().restore(cluster().node_machine(0).disk().copy());
   clone.start();
   EXPECT_FALSE(cluster().poll_until([&] { return cluster().node(1)->serving(); }, 5s));
-}
-
-TEST_P(LostZone, NorAtANewAddress) {
-  begin({.nodes = 1});
-  replica(leader() + 1).kill();
-  cluster().node(0)->client().say_farewell();
-  cluster().node_machine(0).power_off();
-  cluster().replace_node(0, cluster().node_machine(0).disk().copy());
-  cluster().move_node(0);
-  EXPECT_TRUE(cluster().settles_within(2s)) << report();
 }
 
 TEST_P(LostZone, KnownFaultItDoesAfterASecondRebootWhileItWaitsToBeAdmitted) {
@@ -380,16 +366,14 @@ TEST_P(LostZone, ButOnlyOneOfTwoCopiesWithThatFarewellGetsIn) {
   replica(leader() + 1).kill();
   cluster().node(0)->client().say_farewell();
   cluster().node_machine(0).power_off();
-  const auto serves_on_a_copy = [&](size_t i) {
-    sim::Machine& machine = cluster().add_node();
-    machine.kill();
-    machine.disk().restore(cluster().node_machine(0).disk().copy());
-    machine.start();
-    return cluster().poll_until([&] { return cluster().node(i)->serving(); }, 5s);
+  const sim::DiskImage disk = cluster().node_machine(0).disk().copy();
+  const auto serves_on_a_copy = [&] {
+    cluster().replace_node(0, disk);
+    return cluster().poll_until([&] { return cluster().node(0)->serving(); }, 5s);
   };
-  ASSERT_TRUE(serves_on_a_copy(1));
-  cluster().node_machine(1).pause();
-  EXPECT_FALSE(serves_on_a_copy(2));
+  ASSERT_TRUE(serves_on_a_copy());
+  cluster().node_machine(0).pause();
+  EXPECT_FALSE(serves_on_a_copy());
 }
 
 TEST_P(LostZone, ButItsCloneWaitsOnceItHasRunAgain) {

@@ -6,8 +6,8 @@
 #include <ranges>
 
 #include "common/base/logging.h"
+#include "log/feed/provenance.h"
 #include "log/raft/succession.h"
-#include "log/replica/moves.h"
 
 namespace lockstep::log {
 namespace {
@@ -62,33 +62,25 @@ bool MemberManager::has_held_copy(const raft::Seat& seat) const {
 // One directory may have reported from several seats, one after the other. But one process at a time has it, so starts
 // that have all seen each other join are on as many disks.
 //
-// A start that waits to be admitted has seen nothing, and counts for the member whose directory it has. Its admission
-// may hang on a replica whose disk has no room until the log is trimmed.
+// A start that waits to be admitted has seen nothing, and counts only if its directory last served at that address. Its
+// admission may hang on a replica whose disk has no room until the log is trimmed.
 std::map<View, Position> MemberManager::checkpoints_on_distinct_disks(const raft::Crew& crew) const {
-  std::map<raft::AddressTag, std::pair<const raft::Seat*, Position>> waiting;
-  for (const auto& [node, copy] : core_.state().copies) {
-    const raft::Seat* seat = core_.log().latest().find_seat(node.address);
-    if (seat != nullptr && seat->nonce == node.nonce && !seat->may_serve() && core_.log().holds(copy.last))
-      waiting[copy.origin] = {seat, std::min(copy.checkpointed, copy.last.position)};
-  }
-  // In a seat that waits too, the directory may have been replaced by another that has moved.
-  const auto may_be_from = [](const raft::Seat& start, const raft::Seat& seat) {
-    return !seat.may_serve() ||
-           feed::provenance_in(start.description).may_share_directory(feed::provenance_in(seat.description));
-  };
+  const raft::Copies& copies = core_.state().copies;
   std::map<View, Position> checkpoints;
   std::map<View, const feed::Vitals*> reports;
   feed::Incarnation latest = 0;
   for (const auto& [address, seat] : crew.members()) {
     if (seat == nullptr) continue;
-    if (const auto start = waiting.find(raft::tag_of(address));
-        start != waiting.end() && may_be_from(*start->second.first, *seat)) {
-      checkpoints[address] = start->second.second;
-      latest = std::max(latest, start->second.first->incarnation);
+    const auto waiting = seat->may_serve() ? copies.end() : copies.find({raft::Address(address), seat->nonce});
+    if (waiting != copies.end() && waiting->second.origin == raft::tag_of(address) &&
+        core_.log().holds(waiting->second.last)) {
+      checkpoints[address] = std::min(waiting->second.checkpointed, waiting->second.last.position);
     } else if (const feed::Vitals* vitals = believed(*seat)) {
       reports[address] = vitals;
-      latest = std::max(latest, seat->incarnation);
+    } else {
+      continue;
     }
+    latest = std::max(latest, seat->incarnation);
   }
   for (const auto& [address, vitals] : reports) {
     if (vitals->seen.position >= latest) checkpoints[address] = vitals->report.checkpointed;
@@ -100,11 +92,7 @@ void MemberManager::enroll(const feed::Register& registration) {
   const raft::Seat* seat = core_.log().latest().find_seat(registration.join.address);
   if (seat != nullptr && (seat->nonce == registration.join.nonce || seat->incarnation != registration.replaces)) return;
   if (feed::is_of_removed_process(registration.join, core_.log().latest())) return;
-  const raft::Join join = with_home(registration.join, core_.log().latest());
-  const Position position = leader().append(join);
-  // It has replaced the member at that address, and counts by its seat until its own move is logged.
-  if (core_.log().latest().in_crew(join.address) && feed::provenance_in(join.description).has_moved_to(join.address))
-    leader().append(raft::change_crew({}, {join.address}));
+  const Position position = leader().append(registration.join);
   if (!core_.log().latest().find_seat(registration.join.address)->may_serve())
     unadmitted_ = std::min(unadmitted_, position);
 }
@@ -157,21 +145,14 @@ void MemberManager::work() {
 
 bool MemberManager::a_witness_has_ended(std::span<const feed::Incarnation> ended) const {
   const raft::Membership& members = core_.log().latest();
-  const auto may_serve = [&](View address) { return members.find_seat(address)->may_serve(); };
-  const auto has_ended = [&](const auto& member) {
-    const auto& [address, seat] = member;
-    if (!seat.may_serve()) return seat.usurper || std::ranges::any_of(trail_of(address, members), may_serve);
-    return std::ranges::count(ended, seat.incarnation) > 0 && trail_of(address, members).back() == address;
+  const auto has_ended = [&](const raft::Seat& seat) {
+    return seat.may_serve() ? std::ranges::count(ended, seat.incarnation) > 0 : seat.usurper;
   };
-  if (std::ranges::any_of(members.seats, has_ended)) return true;
+  if (std::ranges::any_of(members.seats | std::views::values, has_ended)) return true;
   // A removal does not end a process, and a log that lacks the removal still takes it for a member.
-  if (const auto last = core_.log().last_witness_removed()) {
-    const auto is_from_there = [&](const auto& member) {
-      return member.first == last->first || feed::provenance_in(member.second.description).is_from(last->first);
-    };
-    return std::ranges::count(ended, last->second.incarnation) > 0 || std::ranges::any_of(members.seats, is_from_there);
-  }
-  return std::ranges::none_of(members.seats | std::views::keys, may_serve);
+  if (const auto last = core_.log().last_witness_removed())
+    return std::ranges::count(ended, last->second.incarnation) > 0 || members.seats.contains(last->first);
+  return std::ranges::none_of(members.seats | std::views::values, &raft::Seat::may_serve);
 }
 
 void MemberManager::vouch_for_restarts(std::span<const feed::Incarnation> ended) {
@@ -184,23 +165,13 @@ void MemberManager::vouch_for_restarts(std::span<const feed::Incarnation> ended)
   }
 }
 
-// Whether a member has ended on the directory of a start that waits to be admitted: it has said farewell there, or has
-// held the lock that this start holds. Nobody can then testify for that member in a log that lacks this start.
+// Whether the member that a waiting start has replaced said that farewell. Nobody can then testify for that member in a
+// log that lacks this start.
 bool MemberManager::succeeds_a_member(View address, const raft::Seat& seat, uint64_t farewell) const {
-  if (farewell == 0 && !is_pending_move(address, core_.log().committed())) return false;
+  if (farewell == 0) return false;
   const raft::Membership before = core_.log().membership_at(seat.incarnation - 1);
-  const auto has_ended = [&](const raft::Seat& start) {
-    return (farewell != 0 && start.nonce == farewell) || held_one_lock(start, seat);
-  };
-  return std::ranges::any_of(before.seats, [&](const auto& member) {
-    const auto& [there, former] = member;
-    // A later start from that directory could testify for the member.
-    const auto is_harmless = [&](View other) {
-      const raft::Seat& start = *before.find_seat(other);
-      return start.incarnation < former.incarnation || has_ended(start);
-    };
-    return former.may_serve() && has_ended(former) && std::ranges::all_of(trail_of(there, before), is_harmless);
-  });
+  const raft::Seat* former = before.find_seat(address);
+  return former != nullptr && former->may_serve() && former->nonce == farewell;
 }
 
 void MemberManager::vouch_for_successors() {
@@ -410,80 +381,14 @@ void MemberManager::note_silences() {
   core_.set_silences(std::move(silences));
 }
 
-// Until its first checkpoint in a seat, a directory may still say that it is of the seat before.
-bool MemberManager::has_arrived(const raft::Seat& seat) const {
-  const feed::Vitals* vitals = believed(seat);
-  return vitals != nullptr && vitals->report.checkpointed >= seat.incarnation;
-}
-
-// Of two seats on one trail. Nothing while it is too early to tell.
-std::optional<bool> MemberManager::was_left_for(const raft::Seat& seat, const raft::Seat& later) const {
-  // If that node has seen the later one join, the later is on a clone of its disk.
-  if (const feed::Vitals* vitals = believed(seat); vitals != nullptr && vitals->seen.position >= later.incarnation)
-    return false;
-  if (raft::share_directory(seat.nonce, later.nonce) || silence_of(seat) > Census::kUnreachableAfter) return true;
-  return std::nullopt;
-}
-
-// The addresses from which its directory has come. Nothing while it is too early to tell.
-std::optional<std::vector<raft::Address>> MemberManager::addresses_left_by(const raft::Address& newcomer) const {
-  const raft::Membership& members = core_.log().latest();
-  const raft::Seat& own = *members.find_seat(newcomer);
-  std::vector<raft::Address> left;
-  if (!is_pending_move(newcomer, members)) return left;
-  for (const raft::Address& address : trail_of(newcomer, members)) {
-    if (address == newcomer) break;
-    const std::optional<bool> was_left = was_left_for(*members.find_seat(address), own);
-    if (!was_left) return std::nullopt;
-    if (*was_left) left.push_back(address);
-  }
-  if (const auto place = place_in_crew(own, members); place && !members.seats.contains(*place)) left.push_back(*place);
-  return left;
-}
-
-// Ends the seat of a pending move if its directory counts elsewhere. Returns whether the directory is there to stay.
-bool MemberManager::review_move(const raft::Address& address) {
-  const raft::Membership& members = core_.log().latest();
-  const raft::Seat& seat = *members.find_seat(address);
-  const raft::Seat& last = *members.find_seat(trail_of(address, members).back());
-  const std::optional<bool> was_left = &last == &seat ? false : was_left_for(seat, last);
-  if (was_left == false) {
-    if (has_arrived(seat)) return true;
-    if (silence_of(seat) <= options_.drop_absent_after) return false;
-    if (!place_in_crew(seat, members)) return true;
-  } else if (!was_left || !has_arrived(last)) {
-    return false;
-  }
-  log_info("dropping the data node {}, whose directory counts at another address", address);
-  leader().append(raft::Remove{address});
-  return false;
-}
-
 // Logs who is of the crew, so that they count even without their seats.
 void MemberManager::muster_crew() {
   const raft::Membership& members = core_.log().latest();
-  std::map<feed::Incarnation, raft::Address> newcomers;
-  for (const auto& [address, seat] : members.seats) {
-    if (!members.in_crew(address)) newcomers[seat.incarnation] = address;
-  }
   std::vector<raft::Address> added;
-  for (const auto& [joined, address] : newcomers) {
-    if (is_pending_move(address, members) && !review_move(address)) continue;
-    if (!members.find_seat(address)->holder) continue;
-    const std::optional<std::vector<raft::Address>> left = addresses_left_by(address);
-    if (!left) continue;
-    if (left->empty()) {
-      added.push_back(address);
-      continue;
-    }
-    if (!added.empty()) break;  // it may have come from one of those
-    for (const raft::Address& former : *left) {
-      log_info("the data node {} has moved to {}", former, address);
-      if (members.find_seat(former) != nullptr) leader().append(raft::Remove{former});
-    }
-    leader().append(raft::change_crew({address}, *left));
+  for (const auto& [address, seat] : members.seats) {
+    if (seat.holder && !members.in_crew(address)) added.push_back(address);
   }
-  if (!added.empty()) leader().append(raft::change_crew(std::move(added)));
+  if (!added.empty()) leader().append(raft::enter_crew(std::move(added)));
 }
 
 bool MemberManager::a_replica_is_lost() const {

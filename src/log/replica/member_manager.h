@@ -61,10 +61,6 @@ class MemberManager {
   Duration absence_of(const raft::Seat& seat) const;
   Duration absence_of(const raft::Leader::Peer& peer) const;
   void note_silences();
-  bool has_arrived(const raft::Seat& seat) const;
-  std::optional<bool> was_left_for(const raft::Seat& seat, const raft::Seat& later) const;
-  bool review_move(const raft::Address& address);
-  std::optional<std::vector<raft::Address>> addresses_left_by(const raft::Address& newcomer) const;
   void muster_crew();
   bool a_replica_is_lost() const;
   void drop_absent();

@@ -1,10 +1,9 @@
 #include "log/replica/node_service.h"
 
 #include <algorithm>
-#include <ranges>
 
+#include "log/feed/provenance.h"
 #include "log/raft/succession.h"
-#include "log/replica/moves.h"
 
 namespace lockstep::log {
 namespace {
@@ -26,22 +25,6 @@ bool can_give(const feed::Report& report, Position commit) {
          (report.state == feed::NodeState::kCatchingUp && report.applied >= commit);
 }
 
-void trace_moves(const feed::Caller& caller, const raft::Membership& members, raft::Copy& copy) {
-  if (std::ranges::includes(members.crew, members.seats | std::views::keys)) return;  // none is pending
-  const raft::Seat* own = members.find_seat(caller.address);
-  if (own != nullptr) copy.left = trail_of(caller.address, members);
-  if (own != nullptr && copy.left.back() != caller.address) copy.left.clear();
-  for (const raft::Address& address : copy.left) {
-    const raft::Seat& seat = *members.find_seat(address);
-    if (own->nonce == caller.nonce && caller.seen.position >= own->incarnation && held_one_lock(seat, *own))
-      copy.starts.push_back({address, seat.nonce});
-  }
-  for (const auto& [address, seat] : members.seats) {
-    if (raft::tag_of(address) == copy.origin && copy.last.position >= seat.incarnation)
-      std::ranges::move(trail_of(address, members), std::back_inserter(copy.left));
-  }
-}
-
 // Whether its copy is from before a rebuild that had no log to go by, and it was not in touch then. Those that were
 // became the crew, by the entry after the rebuild's.
 bool missed_rebuild_without_log(const feed::Caller& caller, const raft::Log& log) {
@@ -57,7 +40,7 @@ feed::Dismissed dismissal_of(const feed::Caller& caller, const raft::Membership&
   if (std::ranges::count(members.removed, caller.nonce) > 0) return {feed::Dismissed::Cause::kRemoved};
   const raft::Seat* seat = members.find_seat(caller.address);
   const bool replaced = seat != nullptr && seat->nonce != caller.nonce && seat->incarnation > caller.incarnation &&
-                        feed::provenance_in(seat->description) != feed::kStandIn;
+                        feed::provenance_in(seat->description) != feed::Provenance::kStandIn;
   return {replaced ? feed::Dismissed::Cause::kReplaced : feed::Dismissed::Cause::kDropped};
 }
 
@@ -115,7 +98,6 @@ void NodeService::on_hello(Guest& guest, feed::Hello hello) {
   raft::Copy& copy = core_.copies_in_touch()[guest.caller.start()];
   copy = {guest.caller.claim(), hello.origin, guest.checkpointed, guest.caller.bookmark.time};
   copy.ended = hello.ended.value_or(0);
-  if (core_.leader_address().empty()) trace_moves(guest.caller, core_.log().latest(), copy);  // for a recovery
   core_.witnesses_in_touch()[guest.caller.start()] = {guest.caller.epoch, hello.vitals.seen};
   if (guest.caller.incarnation != 0) {
     census_.hear(hello.vitals, guest.heard);

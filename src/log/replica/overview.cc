@@ -7,7 +7,6 @@
 #include <nlohmann/json.hpp>
 
 #include "common/base/size.h"
-#include "log/replica/census.h"
 
 namespace lockstep::log {
 namespace {
@@ -41,7 +40,7 @@ Bytes table(const std::vector<std::vector<Bytes>>& rows) {
 bool lacks_donor(const Standing& leader) {
   bool any = false;
   for (const NodeStanding& node : leader.nodes) {
-    if (!node.vitals || std::chrono::milliseconds(node.silent_ms) >= Census::kUnreachableAfter) continue;
+    if (!node.is_heard()) continue;
     if (std::max(node.vitals->report.applied, node.vitals->report.checkpointed) + 1 >= leader.first) return false;
     any = true;
   }
@@ -100,7 +99,7 @@ View Overview::state_of(const Result<Standing>& replica) const {
 
 View Overview::state_of(const NodeStanding& node) {
   if (!node.vitals) return node.admitted ? "unreachable" : "catching_up";
-  if (std::chrono::milliseconds(node.silent_ms) >= Census::kUnreachableAfter) return "unreachable";
+  if (!node.is_heard()) return "unreachable";
   switch (node.vitals->report.state) {
     case feed::NodeState::kServing:
       return "serving";
@@ -269,17 +268,23 @@ void Overview::explain_nodes(std::vector<Bytes>& problems) const {
   const auto note = [&](const std::vector<Bytes>& addresses, View what) {
     if (!addresses.empty()) problems.push_back(fmt::format("{}: {}", some_of(addresses), what));
   };
-  note(best_->dropped.value_or(std::vector<Bytes>()),
-       "dropped as absent, but still counted: the log fills once over half of the nodes are away. Restart, or if gone "
-       "for good run `lockstep remove-node`.");
+  const auto note_absent = [&](const std::vector<Bytes>& addresses, View how) {
+    if (addresses.empty()) return;
+    note(addresses, fmt::format("{}, but still counted: the log fills once over half of the nodes are away. Restart, "
+                                "or if gone for good or now at another address, run `lockstep remove-node {}`{}.",
+                                how, addresses.front(), addresses.size() > 1 ? ", and so on" : ""));
+  };
+  note_absent(best_->dropped.value_or(std::vector<Bytes>()), "dropped as absent");
   note(unadmitted,
        fmt::format("waiting to be admitted, which takes a running data node or else every replica.{}",
                    leader_ != nullptr
                        ? " For members that were dropped or whose machines have restarted, see `lockstep recover`."
                        : ""));
-  note(by_state["unreachable"], leader_ != nullptr
-                                    ? "not heard from. Restart, or if gone for good run `lockstep remove-node`."
-                                    : "not heard from.");
+  if (leader_ != nullptr) {
+    note_absent(by_state["unreachable"], "not heard from");
+  } else {
+    note(by_state["unreachable"], "not heard from.");
+  }
   if (leader_ != nullptr && leader_->heard && leader_->heard->size() + 1 < leader_->replicas.size() &&
       !by_state["unreachable"].empty())
     problems.emplace_back(

@@ -99,7 +99,7 @@ TEST_P(Reach, ANewcomerThatHasBeenRemovedStandsInForNobody) {
   EXPECT_LE(cluster().standing(leader())->first, absent_from + 1);
 }
 
-TEST_P(Reach, SeatsThatWereLeftForNewAddressesAreDroppedByALaterLeader) {
+TEST_P(Reach, TheAddressesThatANodeHasLeftCanBeRemovedHoweverMany) {
   begin({.drop_absent_after = 30s});
   for (int moves = 0; moves < 5; ++moves) {
     world().run_for(500ms);
@@ -108,22 +108,13 @@ TEST_P(Reach, SeatsThatWereLeftForNewAddressesAreDroppedByALaterLeader) {
   }
   replica(leader()).restart();
   world().run_for(40s);
-  EXPECT_EQ(cluster().standing(leader(), true)->nodes.size(), 3);
+  EXPECT_EQ(cluster().standing(leader(), true)->nodes.size(), 8);
+  for (int port = 7000; port < 7005; ++port)
+    ASSERT_EQ(cluster().command(RemoveNode{fmt::format("node2:{}", port)}), Status());
   cluster().node_machine(0).kill();
   const Position absent_from = cluster().standing(leader())->commit;
   write_megabytes(20);
   EXPECT_GT(cluster().standing(leader())->first, absent_from);
-}
-
-TEST_P(Reach, TheSeatsThatNodesLeaveForNewAddressesAreDroppedHoweverMany) {
-  begin({.drop_absent_after = 30s});
-  for (int moves = 0; moves < 5; ++moves) {
-    world().run_for(500ms);
-    cluster().move_node(2);
-    ASSERT_TRUE(cluster().settles_within(5s));
-  }
-  world().run_for(33s);
-  EXPECT_EQ(cluster().standing(leader(), true)->nodes.size(), 3);
 }
 
 TEST_P(Reach, AFarNodeJoinsPastTheLogsStartAndStaysInPlace) {

@@ -20,8 +20,6 @@ constexpr View kNodesCondition =
     "Data nodes that have restarted must be on the directories on which they last ran, not on copies whose originals "
     "may still be running.\n";
 
-bool is_heard(const NodeStanding& node) { return node.vitals && node.silent_ms < Census::kUnreachableAfter / 1ms; }
-
 bool a_node_needs_admission(const Standing& replica) {
   const auto is_member = [&](const Waiter& waiter) {
     return std::ranges::any_of(replica.nodes,
@@ -47,7 +45,7 @@ RecoveryPlan plan_for(const raft::Address& address, const Standing& replica, Byt
     if (std::ranges::count(replica.waiters, node.member.peer_address, &Waiter::address) > 0) continue;
     roll_call.call(node.member.peer_address, replica.cluster);
     const RollCall::Response response = roll_call.response_of(node.member.peer_address);
-    const bool is_absent = response != RollCall::Response::kAnswer && !is_heard(node);
+    const bool is_absent = response != RollCall::Response::kAnswer && !node.is_heard();
     if ((refusals_count && response == RollCall::Response::kRefusal) || (absent_ended && is_absent)) {
       ended.push_back(node.member.incarnation);
       names.push_back(node.member.peer_address);
@@ -133,7 +131,7 @@ bool shows_campaign(const Survey& survey) {
 // The word of a node that has just died is still fresh, so only one from within `waited` counts.
 bool has_serving_node(const Standing& leader, Duration waited) {
   return std::ranges::any_of(leader.nodes, [&](const NodeStanding& node) {
-    return node.admitted && is_heard(node) && std::cmp_less(node.silent_ms, waited / 1ms) &&
+    return node.admitted && node.is_heard() && std::cmp_less(node.silent_ms, waited / 1ms) &&
            node.vitals->report.state == feed::NodeState::kServing;
   });
 }
@@ -142,7 +140,7 @@ Result<Bytes> lack_of_service(const Standing& leader) {
   if (lacks_donor(leader))
     return failure(
         "the log goes on, but no running data node has the writes that it has trimmed; see `lockstep status`");
-  if (std::ranges::any_of(leader.nodes, [](const NodeStanding& node) { return node.admitted && is_heard(node); }))
+  if (std::ranges::any_of(leader.nodes, [](const NodeStanding& node) { return node.admitted && node.is_heard(); }))
     return "The log goes on, but the data nodes are still catching up; see `lockstep status`.";
   if (std::ranges::all_of(leader.nodes, &NodeStanding::admitted))
     return "The log goes on, but no data node is in touch; see `lockstep status`.";

@@ -58,7 +58,7 @@ Status Node::start() {
   cluster_ = directory->identity.cluster;
   saved_health_ = directory->chosen_after ? Identity::Health::kSound : directory->identity.health;
   recovery_.on_started(saved_health_);
-  origin_ = std::make_shared<feed::Origin>(env_.disk, options_.directory, options_.directory_birth, env_.loop.entropy(),
+  origin_ = std::make_shared<feed::Origin>(env_.disk, options_.directory,
                                            [this](Task write) { file_jobs_.run_at_once(std::move(write), nullptr); });
   RETURN_IF_ERROR(origin_->status());
   promise_ = std::make_shared<feed::Promise>(env_, options_.directory, options_.memento);

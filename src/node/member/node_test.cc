@@ -750,31 +750,26 @@ TEST_F(ThreeNodes, ASalvageDeletesNothingForAnErrorThatPasses) {
   }
 }
 
-TEST_F(ThreeNodes, OneSavesItsLabelAndOriginThoughTheFirstWritesFail) {
+TEST_F(ThreeNodes, OneSavesItsOriginThoughTheFirstWriteFails) {
   sim::Member& member = cluster.node(0);
   member.lose_disk(false);
-  for (const View path : {"data/label.new", "data/origin.new"}) member.machine.disk().fail_once(path, ENOSPC);
+  member.machine.disk().fail_once("data/origin.new", ENOSPC);
   member.start();
   ASSERT_TRUE(heals());
   world.run_for(1s);
-  for (const View name : {"label", "origin"}) EXPECT_TRUE(io::read_sealed(member.machine.disk(), "data", name).ok());
+  EXPECT_TRUE(io::read_sealed(member.machine.disk(), "data", "origin").ok());
 }
 
-TEST_F(ThreeNodes, OneKeepsItsLabelThoughItCannotReadItAtFirst) {
+TEST_F(ThreeNodes, OneDoesNotJoinWithoutAnOriginThatItCannotReadAtFirst) {
   sim::Member& member = cluster.node(0);
-  sim::Disk& disk = member.machine.disk();
   world.run_for(1s);
-  for (const auto& [error, times] : {std::pair(EIO, 1), std::pair(EMFILE, 4)}) {
-    const Bytes label = *io::read_sealed(disk, "data", "label");
-    member.crash(false);
-    for (int time = 0; time < times; ++time) disk.fail_once("data/label", error);
-    for (int start = 0; start < 2; ++start) {
-      member.start();
-      world.run_for(1s);
-    }
-    ASSERT_TRUE(heals());
-    EXPECT_EQ(io::read_sealed(disk, "data", "label").value_or(""), label) << error;
-  }
+  member.crash(false);
+  member.machine.disk().fail_once("data/origin", EMFILE);
+  member.start();
+  world.run_for(1s);
+  EXPECT_FALSE(member.machine.running());
+  member.start();
+  EXPECT_TRUE(heals());
 }
 
 // Which answers the writes under way before it ends the process.

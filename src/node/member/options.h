@@ -23,7 +23,6 @@ struct SkipOptions {
 struct Options {
   Bytes directory;
   uint64_t directory_id = 0;                  // no copy of the directory has the same
-  uint64_t directory_birth = 0;               // likewise, but it is the same on any machine
   feed::Promise::Memento* memento = nullptr;  // the same for each start with that `directory_id`
   std::vector<Bytes> replicas;
   feed::Member self;  // with the size of its disk

@@ -1,5 +1,7 @@
 #include "node/monitor/pages.h"
 
+#include <absl/strings/str_replace.h>
+
 #include <array>
 #include <ctime>
 #include <functional>
@@ -114,6 +116,17 @@ View trouble_of(const log::Standing& standing) {
   return standing.leader.empty() ? "no leader" : "";
 }
 
+// Only the leader hears from every node.
+void add_absences(Metrics& metrics, const log::Standing& standing) {
+  const auto add = [&](const Bytes& address, bool absent) {
+    const Bytes escaped = absl::StrReplaceAll(address, {{"\\", "\\\\"}, {"\"", "\\\""}, {"\n", "\\n"}});
+    metrics.gauge("node_absent", absent, fmt::format("{{address=\"{}\"}}", escaped));
+  };
+  for (const log::NodeStanding& node : standing.nodes)
+    add(node.member.peer_address, standing.leads() && node.holder && !node.is_heard());
+  for (const Bytes& address : standing.dropped.value_or(std::vector<Bytes>())) add(address, true);
+}
+
 Page replica_metrics(const log::Standing& standing) {
   Metrics metrics("lockstep_log");
   metrics.gauge("ready", trouble_of(standing).empty());
@@ -126,6 +139,7 @@ Page replica_metrics(const log::Standing& standing) {
   metrics.gauge("full", standing.full);
   metrics.gauge("wall_clock_seconds", static_cast<double>(standing.wall_time) / 1000);
   metrics.gauge("backed_up_to_seconds", static_cast<double>(standing.backed_up_to) / 1000);
+  add_absences(metrics, standing);
 
   const log::Counters& counters = standing.counters;
   metrics.counter("terms_led", counters.terms_led);
@@ -155,7 +169,7 @@ HttpServer::Pages node_pages(machine::Backend& node, const server::Server& serve
 
 HttpServer::Pages replica_pages(log::Replica& replica) {
   HttpServer::Pages pages;
-  pages["/metrics"] = [&] { return replica_metrics(replica.standing(false)); };
+  pages["/metrics"] = [&] { return replica_metrics(replica.standing(true)); };
   pages["/ready"] = [&]() -> Page {
     const View trouble = trouble_of(replica.standing(false));
     if (trouble.empty()) return {.text = "ready\n"};

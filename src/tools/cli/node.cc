@@ -81,9 +81,6 @@ class Node final : public Verb {
     RETURN_IF_ERROR(directory_id.status());
     options_.directory_id = *directory_id;
     options_.memento = &map_node_memento(*directory_id);
-    const Result<uint64_t> directory_birth = io::directory_birth(options_.directory);
-    RETURN_IF_ERROR(directory_birth.status());
-    options_.directory_birth = *directory_birth;
     log_info("data node {} starts, release {}, for clients at {}; it serves once the log at {} has a leader",
              options_.self.peer_address, LOCKSTEP_VERSION, options_.self.client_address,
              fmt::join(options_.replicas, ","));

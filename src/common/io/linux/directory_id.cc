@@ -39,12 +39,4 @@ Result<uint64_t> lock_id(View directory) {
   return hash64(fmt::format("{} {}", *id, facts.st_dev));
 }
 
-Result<uint64_t> directory_birth(View directory) {
-  struct statx facts{};
-  if (statx(AT_FDCWD, Bytes(directory).c_str(), 0, STATX_INO | STATX_BTIME, &facts) != 0)
-    return system_error("examine", directory);
-  const statx_timestamp born = (facts.stx_mask & STATX_BTIME) != 0 ? facts.stx_btime : statx_timestamp{};
-  return hash64(fmt::format("{} {}.{}", facts.stx_ino, born.tv_sec, born.tv_nsec));
-}
-
 }  // namespace lockstep::io
