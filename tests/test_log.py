@@ -47,12 +47,21 @@ def test_three_replicas_become_five_and_the_first_three_leave(cluster):
     cluster.agreed_digest()
 
 
-def test_a_removed_node_stops_and_the_last_two_copies_are_kept(cluster):
+def test_a_node_is_removed_only_out_of_service_and_the_last_two_copies_are_kept(cluster):
     first, second, _ = cluster.nodes
     wait_until(lambda: states(cluster, "nodes") == ["serving"] * 3, "all to report")
+    with Counting(lambda thread: first.client()) as load:
+        for flags in ([], ["--force"]):
+            refusal = lockstep("remove-node", first.peer_address, *flags, *cluster.admin_flags)
+            assert refusal.returncode == 1 and "is serving clients: stop it" in refusal.stderr
+        load.wait_for_progress()
+    assert load.errors == [] and load.lost_connections == 0
+    first.pause()
     lockstep("remove-node", first.peer_address, *cluster.admin_flags, check=True)
+    first.resume()
     assert first.wait() == 3 and "an operator has removed this node" in first.output()
     assert len(cluster.status()["nodes"]) == 2
+    assert second.stop() == 0
     assert "at least 2" in lockstep("remove-node", second.peer_address, *cluster.admin_flags).stderr
     assert "no member" in lockstep("remove-node", first.peer_address, *cluster.admin_flags).stderr
 

@@ -227,7 +227,9 @@ def test_a_node_that_is_removed_answers_its_writes_before_it_stops(cluster):
     with ThreadPoolExecutor(len(clients)) as pool:
         counts = pool.map(write_until_refused, clients)
         wait_until(runs, "the writes to begin")
+        node.pause()
         lockstep("remove-node", node.peer_address, *cluster.admin_flags, check=True)
+        node.resume()
         least, most = map(sum, zip(*counts))
     assert least <= wait_until(runs, "a strict read") <= most
     assert node.wait() == 3 and "removed" in node.output()

@@ -257,8 +257,8 @@ def test_nodes_are_added_and_all_the_first_ones_removed_under_load(make_cluster)
             new.start()
             new.wait_for("serving")
             in_use[place] = new
+            assert old.stop() == 0
             wait_until(lambda: lockstep("remove-node", old.peer_address, *cluster.admin_flags).returncode == 0)
-            assert old.wait() == 3
             counting.wait_for_progress()
     assert {node["address"] for node in cluster.status()["nodes"]} == {node.peer_address for node in in_use}
     counting.check(in_use[0].client())

@@ -30,6 +30,11 @@ class LogStory : public ::testing::TestWithParam<uint64_t> {
   bool trusted_within(size_t i, Duration limit) {
     return cluster().poll_until([&] { return cluster().standing(i % cluster().replicas())->trusted; }, limit);
   }
+  // A node that runs on can be removed once it says that it does not serve.
+  Status remove_running(size_t node, bool force = false) {
+    cluster().node(node)->leave_service();
+    return cluster().command(log::RemoveNode{fmt::format("node{}:7000", node), force});
+  }
   void write_megabytes(size_t count) {
     cluster().load(5ms, 20 * kKiB);
     world().run_for(count * 90ms);

@@ -151,7 +151,7 @@ void ToyNode::advance() {
     client_->settle(settled_);
   }
   if (checkpointed_ < checkpoint_wanted_ && checkpoint_wanted_ <= state_.applied && !refuses_checkpoints_) checkpoint();
-  const auto state = serving() ? feed::NodeState::kServing : feed::NodeState::kCatchingUp;
+  const auto state = serving() && is_in_service_ ? feed::NodeState::kServing : feed::NodeState::kCatchingUp;
   client_->report({.state = state, .applied = state_.applied, .checkpointed = checkpointed_});
 }
 

@@ -49,6 +49,7 @@ class ToyNode final : private feed::LogClient::Listener {
   void refuse_checkpoints(bool refusing);
   void set_checkpoint_time(Duration time) { checkpoint_time_ = time; }  // none by default
   void checkpoint();
+  void leave_service() { is_in_service_ = false; }  // it runs on, but reports that it does not serve
 
   bool serving() const;  // it holds a lease
   Position applied() const { return state_.applied; }
@@ -101,6 +102,7 @@ class ToyNode final : private feed::LogClient::Listener {
   Position checkpointed_ = 0;
   Position checkpoint_wanted_ = 0;
   bool refuses_checkpoints_ = false;
+  bool is_in_service_ = true;
   Status refusal_;
 
   std::deque<Duration> unsettled_;  // when each was proposed

@@ -33,22 +33,3 @@ def test_a_script_counts_the_keys_in_a_mass_expiry(make_cluster):
     reply = ask(node, "EVAL", "return redis.call('DBSIZE')", 0)
     expect(not prefix(reply), reply)
     assert reply == 0
-
-
-@open_bug("Removing a node that still serves puts its clients' writes in doubt", rare=True)
-def test_a_node_that_is_removed_answers_its_writes_first(make_cluster):
-    cluster = make_cluster(logs=1, nodes=3)
-    node = cluster.nodes[2]
-
-    def first_error(client):
-        with suppress(OSError, EOFError):
-            while not (error := prefix(client.ask("INCR", "visits"))):
-                pass
-            return error
-
-    with ThreadPoolExecutor(16) as pool:
-        errors = pool.map(first_error, [node.client() for _ in range(16)])
-        wait_until(lambda: ask(node, "GET", "visits"), "the writes to begin")
-        lockstep("remove-node", node.peer_address, *cluster.admin_flags, check=True)
-        assert node.wait() == 3
-        expect("INDOUBT" not in list(errors), "a write is in doubt")

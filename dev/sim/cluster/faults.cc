@@ -348,10 +348,18 @@ void Faults::cut_power_at_a_step() {
   member.start();
 }
 
+// One that serves is refused, so mostly it is first silenced, for about as long as the leader takes to miss it.
 void Faults::remove_node() {
-  const Member* member = any_forgetful();
+  Member* member = any_forgetful();
   if (member == nullptr || member->is_replica) return;
   told_to_stop_.insert(member);
+  const uint64_t kind = rng_.below(5);
+  const Duration length = world_.between(1500ms, 5s);
+  if (kind == 0) member->stop();
+  if (kind == 1) member->crash(rng_.chance(0.5));
+  if (kind == 2) member->pause();
+  if (kind == 3) isolate(*member, length);
+  if (kind < 3) later(length, [member, kind] { kind == 2 ? member->resume() : member->start(); });
   reshuffle_.remove_node(*member);
 }
 

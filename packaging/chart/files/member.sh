@@ -20,8 +20,8 @@ remove_node() {
   lockstep remove-node "$POD.$DOMAIN:7100" --config "$config"
 }
 
-# A node must answer its clients before it is removed, or their writes are in doubt. A preStop hook cannot see to that:
-# it runs before SIGTERM, and dies with the container's first process. So this shell stays that process.
+# A node must have stopped serving before it can be removed. A preStop hook cannot see to that: it runs
+# before SIGTERM, and dies with the container's first process. So this shell stays that process.
 supervise_node() {  # COMMAND...
   "$@" &
   node=$! stopping= status=0

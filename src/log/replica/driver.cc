@@ -402,7 +402,7 @@ Status Driver::remove_node(const RemoveNode& request) {
     if (kept >= core_.log().node_left_at()) return {};
     return absl::UnavailableError("another data node, or else every replica, must see the removal");
   }
-  if (seated && !request.force) RETURN_IF_ERROR(sequencer_->member_manager().prepare_removal(request.address));
+  if (seated) RETURN_IF_ERROR(sequencer_->member_manager().prepare_removal(request.address, request.force));
   (*leader)->append(raft::Remove{request.address, true});
   return absl::UnavailableError("the removal is not committed yet");
 }

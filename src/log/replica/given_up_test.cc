@@ -334,7 +334,7 @@ TEST_P(GivenUp, NorByARebuildFromANodesCopyIfASurvivorKnowsOfIt) {
 TEST_P(GivenUp, ButARebuildRevivesNoRemovalOfANodeThatHasJoinedSince) {
   begin();
   world().run_for(1s);
-  ASSERT_EQ(cluster().command(RemoveNode{"node2:7000"}), Status());
+  ASSERT_EQ(remove_running(2), Status());
   world().run_for(1s);
   replica(0).kill();
   node(2).restart();

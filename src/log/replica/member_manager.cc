@@ -330,13 +330,29 @@ Status MemberManager::check_removal(View address, Instant heard_since) {
                           : fmt::format(". If they are gone for good, first remove {}", fmt::join(dropped, ", "))));
 }
 
-Status MemberManager::prepare_removal(View address) {
+// The last word of a node that has just ended says that it serves, and may still be on its way.
+Status MemberManager::check_out_of_service(View address, Instant asked) const {
+  const raft::Seat& seat = *core_.log().latest().find_seat(address);
+  const Census::Word* word = census_.find(seat);
+  const bool is_word_current = word != nullptr && word->at >= began_;
+  if (!seat.may_serve() || (is_word_current && word->vitals.report.state != feed::NodeState::kServing)) return {};
+  if (is_word_current && word->at > asked + kReportsWithin)
+    return absl::FailedPreconditionError(fmt::format("{} is serving clients: stop it, and then remove it", address));
+  const bool is_timed = word != nullptr || unheard_since_.contains(seat.incarnation);  // from the next review on
+  if (is_timed && silence_of(seat) >= Census::kUnreachableAfter) return {};
+  return absl::UnavailableError(fmt::format("{} may still be serving clients", address));
+}
+
+Status MemberManager::prepare_removal(View address, bool force) {
   std::erase_if(removals_, [&](const auto& asked) { return now() - asked.second.last > kRemovalRememberedFor; });
   const auto asked = removals_.try_emplace(raft::Address(address), Asked{.first = now()}).first;
   asked->second.last = now();
-  Status verdict = check_removal(address, asked->second.first);
+  Status verdict = check_out_of_service(address, asked->second.first);
+  if (verdict.ok() && !force) {
+    verdict = check_removal(address, asked->second.first);
+    if (absl::IsUnavailable(verdict)) trimming_paused_until_ = now() + kTrimmingPause;
+  }
   if (!absl::IsUnavailable(verdict)) removals_.erase(asked);
-  if (absl::IsUnavailable(verdict)) trimming_paused_until_ = now() + kTrimmingPause;
   if (removals_.empty()) trimming_paused_until_ = {};
   return verdict;
 }

@@ -38,9 +38,9 @@ class MemberManager {
   // Unavailable: it can once the others have checkpointed, which they are now asked to.
   Status check_removal(View address, Instant heard_since = {});
   // The same for an operator, who asks again soon, by what the nodes say after the first time. It may follow a death.
-  // Trimming waits meanwhile, or it could keep ahead of the checkpoints
-  // that the removal waits for.
-  Status prepare_removal(View address);
+  // Trimming waits meanwhile, or it could keep ahead of the checkpoints that the removal waits for.
+  // A node that serves is refused even with `force`, since the writes that it has sent would be left in doubt.
+  Status prepare_removal(View address, bool force);
   // Most nodes have checkpointed past the last change of replicas, so no former set can deceive them (succession.h).
   bool nodes_remember_replicas() const;
 
@@ -61,6 +61,7 @@ class MemberManager {
   Duration absence_of(const raft::Seat& seat) const;
   Duration absence_of(const raft::Leader::Peer& peer) const;
   void note_silences();
+  Status check_out_of_service(View address, Instant asked) const;
   void muster_crew();
   bool a_replica_is_lost() const;
   void drop_absent();

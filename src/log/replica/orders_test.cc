@@ -21,8 +21,9 @@ class Orders : public lockstep::testing::LogStory {
     world().run_until([&] { return outcome.has_value(); }, 25s);
     return outcome.value_or(failure("the command has not ended"));
   }
-  // The log trims by nodes 0 and 1, always ahead of node 2.
+  // The log trims by nodes 0 and 1, always ahead of node 2. Node 0 does not serve, so it may be removed.
   void outrun_node_2() {
+    cluster().node(0)->leave_service();
     cluster().node(2)->set_checkpoint_time(500ms);
     cluster().load(5ms, 100);
     for (Duration at = 0ms; at < 30s; at += 80ms) {
@@ -54,6 +55,7 @@ TEST_P(Orders, ADeposedLeaderDoesNotSayThatOneIsCarriedOut) {
 
 TEST_P(Orders, ARemovalIsNotDoneWhileARecoveryCouldGiveItUp) {
   begin();
+  cluster().node(2)->leave_service();
   world().run_for(1s);
   const size_t first = leader();
   const std::vector<Bytes> unaware{replica(first + 2).name(), "node0", "node1", "node2"};

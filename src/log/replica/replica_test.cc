@@ -400,25 +400,49 @@ TEST_P(Story, ANodeThatHasJustDiedDoesNotCountAsOneThatStays) {
   world().run_for(1s);
   cluster().node_machine(1).kill();
   world().run_for(500ms);
-  EXPECT_THAT(message_of(cluster().command(RemoveNode{"node2:7000"})), HasSubstr("at least 2"));
+  EXPECT_THAT(message_of(remove_running(2)), HasSubstr("at least 2"));
 }
 
 TEST_P(Story, NorJustAfterAnotherWasRemoved) {
   begin({.nodes = 4});
   world().run_for(1s);
-  ASSERT_EQ(cluster().command(RemoveNode{"node3:7000"}), Status());
+  ASSERT_EQ(remove_running(3), Status());
   cluster().node_machine(1).kill();
   world().run_for(100ms);
-  EXPECT_THAT(message_of(cluster().command(RemoveNode{"node2:7000"})), HasSubstr("at least 2"));
+  EXPECT_THAT(message_of(remove_running(2)), HasSubstr("at least 2"));
 }
 
 TEST_P(Story, AnOperatorRemovesNodes) {
   begin();
   world().run_for(1s);
-  EXPECT_TRUE(cluster().command(RemoveNode{"node2:7000"}).ok());
+  EXPECT_TRUE(remove_running(2).ok());
   EXPECT_THAT(message_of(cluster().node(2)->refusal()), HasSubstr("removed"));
-  EXPECT_THAT(message_of(cluster().command(RemoveNode{"node1:7000"})), HasSubstr("at least 2"));
-  EXPECT_TRUE(cluster().command(RemoveNode{"node1:7000", true}).ok());
+  EXPECT_THAT(message_of(remove_running(1)), HasSubstr("at least 2"));
+  EXPECT_TRUE(remove_running(1, true).ok());
+}
+
+TEST_P(Story, ButNoneThatServes) {
+  begin();
+  world().run_for(1s);
+  for (const bool force : {false, true}) {
+    EXPECT_THAT(message_of(cluster().command(RemoveNode{"node2:7000", force})), HasSubstr("is serving clients"));
+    // A new leader has yet to hear from it.
+    replica(leader()).restart();
+    EXPECT_THAT(message_of(cluster().command(RemoveNode{"node2:7000", force})), HasSubstr("is serving clients"));
+  }
+  ASSERT_TRUE(cluster().settles_within(2s));
+  EXPECT_EQ(cluster().ledger().expulsions, 0);
+  EXPECT_EQ(cluster().standing(leader(), true)->nodes.size(), 3);
+}
+
+TEST_P(Story, OneThatHasJustDiedIsRemovedThoughItsLastWordSaysThatItServes) {
+  begin();
+  cluster().load(5ms, 100);
+  world().run_for(1s);
+  cluster().node_machine(2).kill();
+  const Duration died = world().now();
+  EXPECT_EQ(cluster().command(RemoveNode{"node2:7000"}), Status());
+  EXPECT_LT(world().now() - died, 3s);
 }
 
 TEST_P(Story, NoRemovalLeavesTheTrimmedEntriesWithAMinority) {
@@ -426,8 +450,8 @@ TEST_P(Story, NoRemovalLeavesTheTrimmedEntriesWithAMinority) {
   for (size_t i : {4, 5, 6}) cluster().node(i)->refuse_checkpoints(true);
   write_megabytes(10);
   ASSERT_TRUE(cluster().settles_within(2s));
-  EXPECT_TRUE(cluster().command(RemoveNode{"node0:7000"}).ok());
-  EXPECT_THAT(message_of(cluster().command(RemoveNode{"node1:7000"})), HasSubstr("at least 3"));
+  EXPECT_TRUE(remove_running(0).ok());
+  EXPECT_THAT(message_of(remove_running(1)), HasSubstr("at least 3"));
 }
 
 TEST_P(Story, TrimmingWaitsForTheSlowCheckpointThatARemovalNeeds) {
@@ -440,7 +464,7 @@ TEST_P(Story, TrimmingWaitsForTheSlowCheckpointThatARemovalNeeds) {
     });
   }
   world().run_for(1s);
-  EXPECT_EQ(cluster().command(RemoveNode{"node0:7000"}), Status());
+  EXPECT_EQ(remove_running(0), Status());
 }
 
 TEST_P(Story, StatusSaysWhenTheClusterIsFull) {

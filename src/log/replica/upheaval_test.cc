@@ -152,7 +152,11 @@ class Upheaval {
       clone.disk().restore(original);
       return clone.start();
     }
-    if (rng().chance(0.15)) return cluster_.command(RemoveNode{any_node().address(7000)}).IgnoreError();
+    if (rng().chance(0.15)) {
+      sim::Machine& leaving = any_node();
+      if (auto* node = leaving.program<lockstep::testing::ToyNode>()) node->leave_service();
+      return cluster_.command(RemoveNode{leaving.address(7000)}).IgnoreError();
+    }
     const bool add = members_.size() == (unlucky_ ? 3 : 1) || (members_.size() < 6 && rng().chance(0.4));
     const size_t subject = add ? cluster_.replicas() : any_member();
     if (add) cluster_.add_replica();

@@ -30,7 +30,7 @@ class RemoveNode final : public Verb {
   void declare(Flags& flags) override {
     flags
         .address("peer-address", request_.address,
-                 "The node, as `lockstep status` lists it. If it is running, it stops.")
+                 "The node, as `lockstep status` lists it. Stop it first: one that serves is refused.")
         .required();
     // Gains the removal of one of the last two nodes, which has no figure. Off, as one disk would then hold the only
     // copy. Turn it on when a dead one holds the other up (journal/bugs/node-skip-loses-other-writes.md).
