@@ -257,16 +257,19 @@ TEST_F(Clocks, AWallClockThatWasAlwaysFastHoldsNoWriteOnceTheThirdIsDown) {
   EXPECT_EQ(wait_max_, 0);
 }
 
-TEST_F(Clocks, ALongJumpIsKnownForOneEvenAmongTwo) {
+TEST_F(Clocks, ALongJumpAmongTwoIsDisputedUntilItIsPutRight) {
   run(1s);
   third_.up = false;
   for (Machine* machine : {&leader_, &follower_}) {
     machine->jump(1h);
     run(5s);
-    EXPECT_NEAR(error(), 0, 2 * kAgree);
+    EXPECT_TRUE(clock_.disputed());
+    EXPECT_NEAR(error(), 0, kTimeLeadMax / 1ms);
     machine->wall -= kHour;
+    run(2s);
+    EXPECT_FALSE(clock_.disputed());
+    EXPECT_NEAR(error(), 0, 2 * kAgree);
   }
-  EXPECT_LE(wait_max_, 300);
 }
 
 TEST_F(Clocks, TwoThatDriftApartMakeWritesWaitAndThenDispute) {

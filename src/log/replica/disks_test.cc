@@ -183,7 +183,7 @@ TEST_P(Disks, ASmallOneThatIsBehindDoesNotKeepRebootedNodesOut) {
     }
     if (moved) {  // they are new members then, whose checkpoints do not count yet
       world().run_for(5s);
-      ASSERT_EQ(cluster().recover(), Status()) << report();
+      ASSERT_EQ(cluster().recover(/*absent_ended=*/true), Status()) << report();
     }
     EXPECT_TRUE(cluster().settles_within(15s)) << report();
   }

@@ -329,7 +329,7 @@ TEST_P(LostZone, ButOneAtANewAddressIsANewMemberAndDoes) {
     cluster().move_node(0);
     EXPECT_FALSE(cluster().settles_within(5s));
     EXPECT_THAT(report(), HasSubstr("see `lockstep recover`"));
-    EXPECT_EQ(recover(), Status());
+    EXPECT_EQ(cluster().recover(true), Status());
     EXPECT_TRUE(cluster().settles_within(5s)) << report();
   }
 }
