@@ -25,7 +25,7 @@ class LogCluster {
     uint64_t retain_bytes = log::kRetainBytesMin;
     Duration drop_absent_after = 5min;
     Bytes planted;
-    bool mementos = false;  // each machine keeps one, even without power
+    bool mementos = false;   // each machine keeps one, even without power
     bool identified = true;  // directories say whose they are, which those of releases up to 0.3.0 do not
     Bytes leader_zone;
   };

@@ -5,7 +5,7 @@ namespace lockstep::sim {
 Reshuffle::Reshuffle(Cluster& cluster) : cluster_(cluster), rng_(cluster.world().rng()()) {}
 
 void Reshuffle::change_replicas() {
-  if (subject_ != nullptr) return;
+  if (subject_ != nullptr || has_former_address()) return;
   std::deque<Member>& replicas = cluster_.replicas();
   const auto spare = std::ranges::find_if(replicas, &Member::spare);
   if (spare == replicas.end()) return command(replicas[rng_.below(replicas.size())], false);
@@ -16,7 +16,7 @@ void Reshuffle::change_replicas() {
 }
 
 void Reshuffle::remove_node(const Member& node) {
-  if (subject_ != nullptr) return;
+  if (subject_ != nullptr || has_former_address()) return;
   subject_ = &node;
   cluster_.admin().command(
       log::RemoveNode{node.node_options.self.peer_address}, [](View) {},
@@ -28,7 +28,8 @@ void Reshuffle::remove_former_address(const Member& node, Bytes address) {
   const auto again = [this, &node] {
     cluster_.world().after(100ms, [this, &node] { remove_former_address(node, former_address_); });
   };
-  if (node.node() == nullptr || node.node()->state() != feed::NodeState::kServing) return again();
+  if (subject_ != nullptr || node.node() == nullptr || node.node()->state() != feed::NodeState::kServing)
+    return again();
   const bool is_alone = std::ranges::count(cluster_.nodes(), false, &Member::spare) == 1;
   cluster_.admin().command(
       log::RemoveNode{former_address_, is_alone}, [](View) {},

@@ -1,4 +1,5 @@
-// An operator who adds and removes members, whatever else is going on. The cluster has one machine to spare.
+// An operator who adds and removes members one at a time, whatever else is going on. The cluster has one machine to
+// spare.
 #pragma once
 
 #include "sim/cluster/cluster.h"

@@ -22,7 +22,7 @@ class Origin {
   void repeat_failed_writes();         // call now and then
 
   raft::AddressTag tag() const { return address_.empty() ? 0 : raft::tag_of(address_); }
-  uint64_t ended() const { return ended_; }           // the nonce of the last farewell, or 0
+  uint64_t ended() const { return ended_; }  // the nonce of the last farewell, or 0
 
  private:
   Bytes read(View name);

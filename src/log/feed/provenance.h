@@ -13,8 +13,8 @@ enum class Provenance : uint8_t {
   kStandIn,  // another node takes the seat in an absent member's name
 };
 
-// The lowest bit alone marks a stand-in. So a node that rejoins sets the next 32 too, to the value by which a replica of
-// 0.6.0 knows that it has not come from another address.
+// The lowest bit alone marks a stand-in. So a node that rejoins sets the next 32 too, to the value by which a replica
+// of 0.6.0 knows that it has not come from another address.
 inline Bytes describe(Member member, Provenance provenance) {
   const uint64_t own_address = static_cast<uint32_t>(raft::tag_of(member.peer_address));
   member.incarnation = provenance == Provenance::kStarted   ? 0

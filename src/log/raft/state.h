@@ -49,8 +49,8 @@ struct Copy {
   Stamp last;             // be it only in a checkpoint from before a restart
   AddressTag origin = 0;  // the member whose directory it is, if it knows
   Position checkpointed = 0;
-  UnixMs time = 0;                // of the last entry that it has applied
-  uint64_t ended = 0;             // the nonce of a start that has said farewell on its directory
+  UnixMs time = 0;     // of the last entry that it has applied
+  uint64_t ended = 0;  // the nonce of a start that has said farewell on its directory
 };
 using Copies = std::map<NodeStart, Copy>;
 

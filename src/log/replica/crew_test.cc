@@ -78,7 +78,13 @@ TEST_P(Crew, NorTwiceWhileItWaitsToBeAdmittedAtAnotherMembersAddress) {
   }
   world().run_for(3s);
   EXPECT_LE(cluster().standing(leader())->first, lacked);
-  EXPECT_LT(cluster().replica_machine(leader()).program<lockstep::testing::ReplicaProgram>()->replica->consensus()->state().trimmable, lacked);
+  EXPECT_LT(cluster()
+                .replica_machine(leader())
+                .program<lockstep::testing::ReplicaProgram>()
+                ->replica->consensus()
+                ->state()
+                .trimmable,
+            lacked);
 }
 
 TEST_P(Crew, TheAddressesThatNodesHaveLeftCountUntilTheyAreRemoved) {
@@ -159,7 +165,8 @@ TEST(Membership, AMoveThatAnEarlierReleaseLoggedIsReplayed) {
   EXPECT_THAT(members.crew, ::testing::ElementsAre("b", "c"));
   const uint64_t label_and_origin = uint64_t{0x1234'5677} << 33 | uint64_t{0x89ab'cdef} << 1;
   EXPECT_EQ(feed::provenance_in(serialize(feed::Member{.incarnation = label_and_origin})), feed::Provenance::kStarted);
-  EXPECT_EQ(feed::provenance_in(serialize(feed::Member{.incarnation = label_and_origin | 1})), feed::Provenance::kRejoins);
+  EXPECT_EQ(feed::provenance_in(serialize(feed::Member{.incarnation = label_and_origin | 1})),
+            feed::Provenance::kRejoins);
 }
 
 TEST_P(Crew, ACopyOfARunningNodesDirectoryMakesItLarger) {

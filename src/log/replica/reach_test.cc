@@ -77,8 +77,7 @@ TEST_P(Reach, ARunningNodeIsNotRemovedIfTheDroppedOnesWouldThenBeMost) {
   world().run_for(1s);
   for (const size_t i : {3, 4, 5}) cluster().node_machine(i).kill();
   world().run_for(7s);
-  EXPECT_THAT(Bytes(message_of(remove_running(2))),
-              ::testing::HasSubstr("first remove node3:7000"));
+  EXPECT_THAT(Bytes(message_of(remove_running(2))), ::testing::HasSubstr("first remove node3:7000"));
   EXPECT_EQ(cluster().command(RemoveNode{"node3:7000"}), Status());
   EXPECT_EQ(remove_running(2), Status());
 }
