@@ -12,3 +12,5 @@ After a power loss the lock shows nothing, and [`recover`](../../docs/regions.md
 A tester of this fix (a model) found that it [let in a volume's snapshot](snapshot-passes-for-its-volume.md), and that a node which moved again within 100 ms still waited. Starts in between are now passed over if they held the same lock.
 
 **Tests.** In `LostZone`: `NorIfItMovesOnBeforeItHasBeenAdmitted`, and `NorDoesOneThatMovesToAnotherAddressOfItsMachine`, with a replica down in place of a removed one. `ButACloneAtAnotherAddressWaits` guards the other side, and passed before too.
+
+**Since 0.7.0** moves and labels are gone, with their tests: [a new address is a new member](../a-new-address-is-a-new-member.md).

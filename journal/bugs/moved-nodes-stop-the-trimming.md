@@ -11,3 +11,5 @@ Found by: a tester of the log (a model), on the real system.
 **Cost.** Such a node then no longer holds back an upgrade or limits the data, as after any drop.
 
 **Tests.** `Crew.NodesThatMoveTakeTheirPlacesAlong` and `AnAbsentHalfHoldsUpAFillingLogOnlyForAsLongAsARestartTakes`.
+
+**Since 0.7.0** moves and labels are gone, with their tests: [a new address is a new member](../a-new-address-is-a-new-member.md).

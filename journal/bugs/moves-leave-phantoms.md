@@ -12,3 +12,5 @@ And it knew an abandoned seat only by the nonce, which differs between machines.
 A removal no longer gives its place to a seat outside the crew, which may be such a one.
 
 **Tests.** `Crew.SoDoThoseThatGetEachOthersAddresses` and `AnAddressAtWhichADirectoryNeverArrivedDoesNotStayInIt`.
+
+**Since 0.7.0** moves and labels are gone, with their tests: [a new address is a new member](../a-new-address-is-a-new-member.md).

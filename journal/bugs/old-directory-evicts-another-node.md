@@ -12,3 +12,5 @@ Comparing the copy's position with the seat's would need that too, and fails for
 **Cost.** One small file in each node's directory, and one beside a replica's base. A seat of an earlier release has no label, and goes by its address.
 
 **Test.** `Crew.ADirectoryDoesNotTakeThePlaceOfAnotherThatHasHadItsAddressSince`.
+
+**Since 0.7.0** moves and labels are gone, with their tests: [a new address is a new member](../a-new-address-is-a-new-member.md).

@@ -1,4 +1,4 @@
-# A node of an older release leaves its old address counted when it moves (open)
+# A node of an older release leaves its old address counted when it moves
 
 Found by: an engineer (a model), as a cost of [the rule for which disks count](which-disks-count.md#cost).
 
@@ -14,3 +14,5 @@ Found by: an engineer (a model), as a cost of [the rule for which disks count](w
 Both trade a wait for a disk too few, so neither was built.
 
 **Test.** `Crew.KnownFaultANodeOfAnOlderReleaseLeavesItsFormerAddressInIt`.
+
+**Since 0.7.0** moves and labels are gone, with their tests: [a new address is a new member](../a-new-address-is-a-new-member.md).

@@ -10,3 +10,5 @@ Found by: a tester of the log (a model). A random search in simulation then foun
 A seat that it has left ends once it has checkpointed in the last, also if that is its first address again. The label alone would be simpler, but clones of a disk share it.
 
 **Tests.** `Crew.NoSeriesOfQuickMovesLeavesAnAddressInIt` and `NoSeriesOfQuickMovesKeepsARecoveryWaiting`. Each passed 1,800 trials of six moves.
+
+**Since 0.7.0** moves and labels are gone, with their tests: [a new address is a new member](../a-new-address-is-a-new-member.md).

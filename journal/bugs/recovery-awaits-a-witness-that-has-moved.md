@@ -12,3 +12,5 @@ Ending the old seat at once would leave a directory that counts for nobody after
 **What is left.** On another machine the node may be a clone, so the old seat is awaited until it has ended, like that of [any lost node](../exclusion-of-a-lost-replica.md#the-waits-that-are-left).
 
 **Test.** `Crew.ARecoveryNeedsNoWitnessAtAnAddressThatItsDirectoryHasLeft`.
+
+**Since 0.7.0** moves and labels are gone, with their tests: [a new address is a new member](../a-new-address-is-a-new-member.md).

@@ -9,3 +9,5 @@ Found by: the simulator, with seed 372. One of three nodes moved three times in 
 **Test.** `Crew.ARecoveryDoesNotAwaitTheAddressesThatANodeHasJustLeft`.
 
 **What is left.** After such moves, a recovery may need every node where half would otherwise do.
+
+**Since 0.7.0** moves and labels are gone, with their tests: [a new address is a new member](../a-new-address-is-a-new-member.md).

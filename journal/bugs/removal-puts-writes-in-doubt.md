@@ -1,4 +1,4 @@
-# Removing a node that still serves puts its writes in doubt: fixed for the chart, open by hand
+# Removing a node that still serves puts its writes in doubt
 
 Found by: a tester of the tools (a model), on real processes. It is so on 0.5.0 too.
 
@@ -20,3 +20,15 @@ We scaled from seven nodes to two, and with a replica down to three and to two, 
 
 **A fault of the chart's fix.** A tester (a model) scaled from five nodes to two while one of the two restarted. The three had stopped, so their removals were refused, and each gave up after 11 s. They stayed a majority, and writes stopped once the log was full.
 A pod now goes on trying for most of its grace period. The chart's test has that step. Scaling to one node removes none, and the manual says to look.
+
+## By hand, in 0.7.0
+
+The leader now refuses a node that serves, with `--force` too. That needs no new message, and so covers nodes of 0.6.0. Asking the node from the command was weighed, but its peer port need not be open to the operator.
+
+The last report of a node that was just killed also says that it serves, and "kill, then remove" must work. So the leader refuses only on a report that comes over 0.5 s after the request. It goes on at once if the last report says otherwise, or after 2 s of silence, which a new leader counts from its start.
+
+**Cost.** Removing a node that has just ended takes up to 2 s. A paused node is silent, so it is removed, and its writes in flight are in doubt as in any long pause.
+
+`member.sh leave` is gone, since only pods from before 0.6.0 called it.
+
+**Tests.** `Story.ButNoneThatServes`, `OneThatHasJustDiedIsRemovedThoughItsLastWordSaysThatItServes`, and `test_a_node_is_removed_only_out_of_service_and_the_last_two_copies_are_kept`.

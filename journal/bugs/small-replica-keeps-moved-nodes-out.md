@@ -7,3 +7,5 @@ Found by: a tester of the log (a model), by reading. It was then shown in simula
 **Fix.** It counts for the member whose directory it has, once.
 
 **Test.** `Disks.ASmallOneThatIsBehindDoesNotKeepRebootedNodesOut`, now also with moves.
+
+**Since 0.7.0** moves and labels are gone, with their tests: [a new address is a new member](../a-new-address-is-a-new-member.md).

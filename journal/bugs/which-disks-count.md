@@ -46,3 +46,5 @@ After a rebuild the crew is the nodes that were in touch, since the order is to 
 The simulator's check of trimming went by the log's own seats, so it shared the mistake, and it never dropped nodes from a cluster of five. It now goes by machines, each of which counts until an operator's removal.
 Two new faults move nodes, and stop or kill most of them for long enough to be dropped.
 They found a flaw in the first form of the rule: a node that moved twice within one review left its first address in the crew (`Crew.SoDoesOneThatStartsAgainBeforeItsMoveIsLogged`).
+
+**Since 0.7.0** moves and labels are gone, with their tests: [a new address is a new member](../a-new-address-is-a-new-member.md).
