@@ -764,7 +764,7 @@ TEST_F(ThreeNodes, OneDoesNotJoinWithoutAnOriginThatItCannotReadAtFirst) {
   sim::Member& member = cluster.node(0);
   world.run_for(1s);
   member.crash(false);
-  member.machine.disk().fail_once("data/origin", EMFILE);
+  for (int time = 0; time < 4; ++time) member.machine.disk().fail_once("data/origin", EMFILE);
   member.start();
   world.run_for(1s);
   EXPECT_FALSE(member.machine.running());
