@@ -71,7 +71,8 @@ void LogCluster::boot_node(size_t i) {
     const feed::Member self{.peer_address = fmt::format("node{}:{}", i, kPort + moves_[i]), .zone = zone(i)};
     feed::ClientOptions options{.replicas = addresses_, .self = self, .directory_id = directory_id};
     if (shape_.identified)
-      options.origin = std::make_shared<feed::Origin>(env.disk, Bytes(ToyNode::kDirectory), [](Task write) { write(); });
+      options.origin =
+          std::make_shared<feed::Origin>(env.disk, Bytes(ToyNode::kDirectory), [](Task write) { write(); });
     options.promise = std::make_shared<feed::Promise>(env, Bytes(ToyNode::kDirectory), &node_mementos_[&env]);
     if (frozen_node_lists_.contains(i)) options.replicas = frozen_node_lists_[i];
     return std::make_unique<ToyNode>(env, ledger_, std::move(options));
