@@ -1,4 +1,4 @@
-"""A replica whose file system refuses direct I/O, or silently ignores it, fails to write one frame, which its page cache still shows."""
+"""A replica fails to write one frame, which its page cache still shows, whether or not direct I/O was refused."""
 
 import itertools
 import os
