@@ -363,11 +363,11 @@ void Faults::remove_node() {
   reshuffle_.remove_node(*member);
 }
 
-// It restarts on its directory at a new address. The old one counts as a lost node until it is removed, so there is one
-// at a time.
+// It restarts on its directory at a new address. The old one counts as a lost node until it is removed, and may hold
+// up another change of members. So the operator must be free.
 void Faults::move_node() {
   Member& member = cluster_.node(rng_.below(cluster_.nodes().size()));
-  if (std::ranges::count(forgetful_, &member) > 0 || may_stop(member) || reshuffle_.has_former_address()) return;
+  if (std::ranges::count(forgetful_, &member) > 0 || may_stop(member) || !over()) return;
   if (member.node() == nullptr || member.node()->state() != feed::NodeState::kServing) return;
   Bytes former_address = member.node_options.self.peer_address;
   member.crash(rng_.chance(0.5));
