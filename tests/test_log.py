@@ -1,7 +1,6 @@
 """Forming the log, changing its members under load, and rebuilding it."""
 
 import random
-import shutil
 
 import pytest
 
@@ -90,12 +89,12 @@ def test_a_rebuild_keeps_all_that_the_nodes_have(cluster, survivors):
     cluster.agreed_digest()
 
 
-def test_a_node_at_a_new_address_is_a_new_member(make_cluster):
+@pytest.mark.parametrize("copied", [True, False])
+def test_a_node_at_a_new_address_is_a_new_member(make_cluster, copied):
     cluster = make_cluster(logs=1, nodes=2)
     old, new = cluster.nodes[1], cluster.add_node()
     assert old.stop() == 0
-    shutil.rmtree(new.directory, ignore_errors=True)
-    old.directory.rename(new.directory)
+    (old.copy_disk() if copied else old.directory).rename(new.directory)
     new.start()
     new.wait_for("serving")
     advice = f"`lockstep remove-node {old.peer_address}`"

@@ -40,18 +40,6 @@ def test_a_dropped_node_finds_the_log_where_it_has_moved(make_cluster):
     away.wait_for("serving")
 
 
-@pytest.mark.parametrize("copied", [True, False])
-def test_a_moved_directory_takes_its_place_along_but_a_copy_does_not(cluster, copied):
-    stopped, added = cluster.nodes[2], cluster.add_node()
-    assert stopped.stop() == 0
-    (stopped.copy_disk() if copied else stopped.directory).rename(added.directory)
-    added.start()
-    added.wait_for("serving")
-    if copied:
-        time.sleep(3)  # a move would be logged by now
-    wait_until(lambda: len(cluster.status()["nodes"]) == (4 if copied else 3), "the right number of members", 10)
-
-
 def test_with_a_replica_down_the_only_node_restarts_but_a_copy_of_it_waits(make_cluster):
     cluster = make_cluster(nodes=1)
     node, down = cluster.nodes[0], next(log for log in cluster.logs if log is not cluster.leader())
