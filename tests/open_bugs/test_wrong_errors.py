@@ -1,10 +1,6 @@
 """An error must have a cause, and name it."""
 
 import time
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
-
-from harness import lockstep, wait_until
 
 from . import expect, open_bug
 from .clients import ask, insist, prefix

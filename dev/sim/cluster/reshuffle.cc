@@ -28,8 +28,7 @@ void Reshuffle::remove_former_address(const Member& node, Bytes address) {
   const auto again = [this, &node] {
     cluster_.world().after(100ms, [this, &node] { remove_former_address(node, former_address_); });
   };
-  if (node.node() == nullptr || node.node()->state() != feed::NodeState::kServing)
-    return again();
+  if (node.node() == nullptr || node.node()->state() != feed::NodeState::kServing) return again();
   const bool is_alone = std::ranges::count(cluster_.nodes(), false, &Member::spare) == 1;
   cluster_.admin().command(
       log::RemoveNode{former_address_, is_alone}, [](View) {},
