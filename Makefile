@@ -99,7 +99,7 @@ ifeq ($(shell command -v micromamba),)
 else
 	[ -x $(VALKEY) ] || micromamba create -y -q -p $(CURDIR)/build/valkey -c conda-forge 'valkey-server=9.1'
 	REDIS_SERVER=$(VALKEY) $(pytest) tests/test_differential.py tests/test_migration.py tests/test_following.py -k 'with_valkey or deadlines_on_fields'
-	REDIS_SERVER=$(VALKEY) $(pytest) tests/test_change_feed.py
+	REDIS_SERVER=$(VALKEY) $(pytest) tests/test_change_feed.py tests/test_export_expiry.py
 endif
 
 # Nor has it Helm.

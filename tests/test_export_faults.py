@@ -1,5 +1,6 @@
 """An export's target keeps its old data and gets all the new, through lost replies, kills and its own limits."""
 
+import os
 import random
 import select
 import socket
@@ -17,6 +18,8 @@ from importing import addresses, held
 from test_skipping import incident_on, skip
 
 PASS, LOSE_REQUEST, LOSE_REPLY = range(3)
+IS_VALKEY = "valkey" in os.environ.get("REDIS_SERVER", "")
+needs_evictions = pytest.mark.skipif(IS_VALKEY, reason="Valkey evicts nothing in import mode")
 
 
 class Gate:
@@ -96,9 +99,13 @@ def test_a_standby_keeps_a_key_until_its_new_value_is_whole(pair, tmp_path, caus
         await_output(export, "following")
         target("CONFIG", "SET", "work-limit-units", 5000)
         gate.judge = measure
-        if cause == "repair":
+        if cause == "repair":  # a new run cannot tell since when nothing has expired there
+            export.kill()
             guest = ("HSETEX", "credit", "PX", 1, "FIELDS", 1, "guest", 1)
             client.pipeline([("MULTI",), guest, ("HINCRBY", "credit", "user:0", 1), ("EXEC",)])
+            wait_until(lambda: not client("HEXISTS", "credit", "guest"))
+            export.start()
+            await_output(export, "following", 2)
         else:
             write(client, "SUNIONSTORE", "crowd", "crowd")
         if killed:
@@ -107,7 +114,7 @@ def test_a_standby_keeps_a_key_until_its_new_value_is_whole(pair, tmp_path, caus
             killed = False
             stuck.clear()
             export.start()
-            await_output(export, "following", 2)
+            await_output(export, "following", 3 if cause == "repair" else 2)
         finish(export)
     assert len(sizes) > 2 and min(sizes) == len(members)
     target("CONFIG", "SET", "work-limit-units", 1_000_000)
@@ -384,6 +391,7 @@ def test_a_library_that_the_target_cannot_load_ends_the_export(make_cluster, red
     assert [library[-1] for library in target("FUNCTION", "LIST", "WITHCODE")] == [source]
 
 
+@needs_evictions
 @pytest.mark.parametrize("keeps_policy", [False, True])
 def test_a_target_that_evicted_and_restarted_gets_its_keys_again(make_cluster, tmp_path, keeps_policy):
     cluster, policy = make_cluster(logs=1, nodes=1), ["--maxmemory", "1gb", "--maxmemory-policy", "volatile-lru"]
@@ -532,6 +540,7 @@ def test_an_export_shows_a_certificate(make_cluster, tmp_path):
             await_target(cluster.client(), target.client())
 
 
+@needs_evictions
 def test_a_target_that_has_evicted_keys_is_no_success(make_cluster, redis_server, tmp_path):
     cluster, target = make_cluster(logs=1, nodes=1), redis_server.client()
     target("CONFIG", "SET", "maxmemory", "12mb", "maxmemory-policy", "volatile-lru")
@@ -543,6 +552,7 @@ def test_a_target_that_has_evicted_keys_is_no_success(make_cluster, redis_server
         assert export.stop() == 1 and "has evicted keys" in export.output()
 
 
+@needs_evictions
 def test_nor_once_it_has_been_full_and_has_forgotten_them(make_cluster, redis_server, tmp_path):
     cluster, target, gate = make_cluster(logs=1, nodes=1), redis_server.client(), Gate(redis_server.port)
 

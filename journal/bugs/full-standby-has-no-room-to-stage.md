@@ -14,4 +14,6 @@ Found by: an engineer (a model), by reading; then shown on the real system.
 | Leave the key in doubt, and follow on | The standby would have a wrong value for as long as it is full. The bookmark's exact position would stand too, so once the log is trimmed no later run could resume |
 | Send only what differs, in place | It needs no room, but a comparison for each type of value. It is the way to go on |
 
+**Since 0.7.0** the standby is in [import mode](../export-uses-import-mode.md), so a late write costs no copy (`test_so_a_full_standby_needs_no_room_for_it`). It still does if the export was killed, and the deadline passed before its next run began.
+
 **Test.** `test_a_full_standby_has_room_for_a_key_that_is_sent_again` is expected to fail.

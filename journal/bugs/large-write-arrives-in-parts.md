@@ -1,6 +1,6 @@
 # A write that is too large for one transaction reaches a standby in parts
 
-Found by: a review (by a model). It is still open.
+Found by: a review (by a model). Fixed in 0.7.0: [a large write is committed](../large-writes-are-committed.md). The rest is as it was written before.
 
 ## When it shows
 

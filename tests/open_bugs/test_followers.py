@@ -1,6 +1,5 @@
 """The change feed and exports resume where they can, and show nothing wrong."""
 
-import random
 import time
 from contextlib import suppress
 from pathlib import Path
@@ -11,6 +10,7 @@ import pytest
 from harness import PROGRAM, ROOT, Process, RedisServer, lockstep, wait_until
 from harness.counting import Counting
 from importing import addresses
+from test_export_expiry import fill_beside_an_album
 from test_export_faults import LOSE_REPLY, PASS, Gate, write
 
 from . import expect, open_bug
@@ -33,21 +33,13 @@ def test_a_full_standby_has_room_for_a_key_that_is_sent_again(make_cluster, tmp_
     cluster, standby = (make_cluster(logs=1, nodes=1, node_flags=["--disk", "256mb"]) for _ in range(2))
     client, target = cluster.client(), standby.client()
     with exporter(cluster, addresses(standby), tmp_path) as export:
-        await_output(export, "following")
-        for field in range(40):
-            write(client, "HSET", "album", field, random.randbytes(1 << 20))
-        write(client, "SET", "picture:0", random.randbytes(1 << 20))
-        pictures = 1
-        while "OOM" not in str(reply := client.ask("COPY", "picture:0", f"picture:{pictures}", "REPLACE")):
-            pictures += reply == 1
-        write(client, "HPEXPIRE", "album", 3000, "FIELDS", 1, 0)
-        wait_until(lambda: target("HPTTL", "album", "FIELDS", 1, 0)[0] > 0)
-        export.pause()
+        pictures = fill_beside_an_album(client, target, export)
+        export.kill()  # so the next run cannot tell since when the standby has been in import mode
         write(client, "HPERSIST", "album", "FIELDS", 1, 0)
         wait_until(lambda: target("HLEN", "album") == 39)
-        export.resume()
-        wait_until(lambda: target.ask("HLEN", "album") == 40 or not export.running)
-        has_gone_on = export.running
+        export.start()
+        await_output(export, "following", 2)
+        has_gone_on = export.stop() == 0
         assert has_gone_on or "OOM" in export.output()
     write(client, "DEL", *(f"picture:{number}" for number in range(pictures)))
     with exporter(cluster, addresses(standby), tmp_path, "again"):

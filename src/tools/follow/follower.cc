@@ -168,6 +168,7 @@ void Follower::on_entry_applied() {
   const machine::Checkpoint& state = machine_->state();
   Applied applied{state.roster.bookmark().stamp, state.time, effects_.take_committed(), effects_.take_incomplete()};
   if (!applied.writes.empty()) quiet_since_ = state.position;
+  is_paused_ = state.position == pause_at_;
   if (state.position <= given_) return;
   is_paused_ = pauses_ && applied.is_incomplete;
   applied_bytes_ += weight_of(applied_.emplace_back(std::move(applied)));
@@ -232,6 +233,7 @@ void Follower::save() {
     applied_.clear();
     applied_bytes_ = 0;
     is_paused_ = false;
+    pause_at_ = 0;
     given_ = std::max(given_, fed_);
     machine_->applier().resume();
     await([&] { return machine_->state().position == fed_; });

@@ -1,5 +1,6 @@
 #include "tools/follow/key_commands.h"
 
+#include "node/data/keyspace/expiry_index.h"
 #include "node/data/keyspace/field_deadlines.h"
 #include "node/data/keyspace/string.h"
 #include "node/data/streams/spelling.h"
@@ -79,16 +80,14 @@ class KeySpeller {
   KeySpeller(const Copy& copy, int database, TakePart take)
       : records_(*copy.records),
         pages_(copy.state.catalog.databases[database].pages),
-        now_(copy.state.time),
         database_(database),
         take_(take) {}
 
   void add(std::initializer_list<View> words) { add_words(words); }
 
-  // Returns whether the key is alive.
-  bool spell(View key, View record) {
+  // Also an overdue one, on which the cluster's own import source may build.
+  void spell(View key, View record) {
     const auto header = keyspace::Header::read(record);
-    if (header.expired(now_)) return false;
     const View body = record.substr(header.size());
     if (header.type == Type::kStream) {
       spell_stream(key, body);
@@ -100,7 +99,16 @@ class KeySpeller {
       spell_elements(key, header.type, record);
     }
     if (header.deadline != kNoDeadline) add({"PEXPIREAT", key, fmt::to_string(header.deadline)});
-    return true;
+  }
+
+  void spell_expiring_fields(View key, View record, UnixMs until) {
+    const auto header = keyspace::Header::read(record);
+    must(
+        types::walk_timed(records_, pages_, record.substr(header.size()), [&](View field, View value, UnixMs deadline) {
+          if (deadline != kNoDeadline && deadline <= until)
+            add({"HSETEX", key, "PXAT", fmt::to_string(deadline), "FIELDS", "1", field, value});
+        }));
+    if (header.deadline != kNoDeadline) add({"PEXPIREAT", key, fmt::to_string(header.deadline)});  // if they were all
   }
 
   void end_part(bool goes_on = false) {
@@ -159,7 +167,6 @@ class KeySpeller {
 
   const store::Snapshot& records_;
   store::Space pages_;
-  UnixMs now_;
   int database_;
   TakePart take_;
   Effects part_;
@@ -193,7 +200,8 @@ uint64_t spell_all(const Copy& copy, TakePart take) {
   for (int database = 0; database < std::ssize(catalog.databases); ++database) {
     KeySpeller speller(copy, database, take);
     scan(copy, catalog.databases[database].keys, [&](View key, View record) {
-      keys += speller.spell(key, record) ? 1 : 0;
+      ++keys;
+      speller.spell(key, record);
       speller.end_part();
     });
   }
@@ -206,6 +214,21 @@ void spell_key(const Copy& copy, int database, View key, TakePart take) {
   if (const auto record = must(copy.records->get(store::Key::of(copy.state.catalog.databases[database].keys, key))))
     speller.spell(key, *record);
   speller.end_part();
+}
+
+void spell_expiring(const Copy& copy, UnixMs until, TakePart take) {
+  for (int database = 0; database < copy.state.catalog.database_count(); ++database) {
+    const keyspace::Contents& contents = copy.state.catalog.databases[database];
+    KeySpeller speller(copy, database, take);
+    must(keyspace::ExpiryIndex::each_until(*copy.records, contents.pages, until, [&](View key) {
+      const auto record = must(copy.records->get(store::Key::of(contents.keys, key)));
+      const auto header = keyspace::Header::read(record.value_or(""));
+      if (header.deadline != kNoDeadline && header.deadline <= until) return spell_key(copy, database, key, take);
+      if (!record || !has_field_deadlines(header.type, View(*record).substr(header.size()))) return;
+      speller.spell_expiring_fields(key, *record, until);
+      speller.end_part();
+    }));
+  }
 }
 
 }  // namespace lockstep::follow

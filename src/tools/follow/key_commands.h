@@ -11,6 +11,8 @@ using TakePart = Visitor<void(std::vector<Effects::Command> part, bool goes_on)>
 uint64_t spell_all(const Copy& copy, TakePart take);  // for an empty server; with libraries. Returns the number of keys
 void spell_libraries(const Copy& copy, TakePart take);
 void spell_key(const Copy& copy, int database, View key, TakePart take);  // replaces or deletes what is there
+// Puts back the keys and fields whose deadlines are up to that time.
+void spell_expiring(const Copy& copy, UnixMs until, TakePart take);
 
 bool has_key(const Copy& copy, int database, View key);
 void scan(const Copy& copy, store::Space space, Visitor<void(View name, View record)> visit);

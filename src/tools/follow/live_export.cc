@@ -21,8 +21,8 @@ constexpr size_t kSureTransactionBytes = kMiB;  // the least client-query-buffer
 constexpr Duration kBetweenBookmarks = 1s;      // while nothing is written
 constexpr Duration kBetweenVitals = 10s;
 constexpr int64_t kKeysScannedAtEndMax = 100'000;  // the application's writers are waiting then
-constexpr Duration kBetweenRepairsMin = 100ms;     // and the longest that writes are held back for one
-constexpr Duration kBetweenRepairsMax = 60s;       // while it is far behind, when most would have to be repeated
+constexpr Duration kBetweenRepairsMin = 100ms;
+constexpr Duration kBetweenRepairsMax = 60s;  // while it is far behind, when most would have to be repeated
 constexpr int kRestPerRepair = 4;
 // So many attempts in a row have not got through, each followed by an empty transaction that did.
 constexpr int kAbortsBeforeHalving = 2;
@@ -101,9 +101,8 @@ class LiveExport {
   void step() {
     gather_writes(UINT64_MAX);
     const Instant due = follower_.is_near_end() ? repair_allowed_ : repair_allowed_ + kBetweenRepairsMax;
-    const bool awaits_repair = has_late_ && !is_full() && errand_.now() + kBetweenRepairsMin >= due;
-    if (!awaits_repair) pass_on();
-    if ((has_doubts() || has_late_) && errand_.now() >= due && position() >= sent_->entry.position) repair();
+    pass_on();
+    if (has_doubts() && errand_.now() >= due && position() >= sent_->entry.position) repair();
     if (errand_.now() >= vitals_due_) read_vitals();
     follower_.save_if_due();
   }
@@ -151,6 +150,7 @@ class LiveExport {
 
   void resume() {
     const Position start = sent_->exact;
+    follower_.pause_at(start);
     sent_ = take_over();
     if (!sent_ || sent_->exact < start) fail("{} has just lost writes. Run this again", target_.address());
     follower_.expect(sent_->entry);
@@ -160,8 +160,20 @@ class LiveExport {
     others_ = sent_->others;
     earlier_failures_ = read_vitals();
     if (target_.is_standby()) target_.drop_staged(sent_->note());
-    if (sent_->staged_in < 0 || sent_->commands_of_next > 0) return;
-    gather({{sent_->staged_in, {"DEL", target_.staging_key()}}});  // of a repair, which begins anew
+    if (sent_->staged_in >= 0 && sent_->commands_of_next == 0) {  // of a repair, which begins anew
+      gather({{sent_->staged_in, {"DEL", target_.staging_key()}}});
+      send_gathered();
+    }
+    const bool is_at_start = sent_->exact == start && sent_->entry.position <= start;
+    if (target_.enter_import_mode() && is_at_start) send_expired_again();
+  }
+
+  // The target has expired keys and fields since the last run ended, and the writes to come may build on them. They go
+  // back as they were then, and only this export finds them.
+  void send_expired_again() {
+    for (; follower_.applied() < sent_->exact; follower_.save_if_due()) follower_.wait();
+    spell_expiring(follower_.copy(), target_.take_expired(),
+                   [&](std::vector<Effects::Command> part, bool goes_on) { gather(std::move(part), goes_on); });
     send_gathered();
   }
 
@@ -181,6 +193,8 @@ class LiveExport {
       watch_for_loop();
       if (take_over()) fail("another export has begun to follow into {}. To end it, run this again", target_.address());
     }
+    target_.enter_import_mode();
+    target_.take_expired();  // it gets every key
     const Copy copy = follower_.copy();
     others_ = target_.other_writers();
     read_vitals();
@@ -231,6 +245,7 @@ class LiveExport {
     send_gathered();
     read_vitals();
     if (has_doubts()) return false;
+    target_.leave_import_mode();
     if (missing > 0)
       fail("{} lacks at least {} of the cluster's keys. Let nobody else write there, empty it, and run this again",
            target_.address(), missing);
@@ -262,8 +277,6 @@ class LiveExport {
 
   void gather_writes(Position at_most) {
     follower_.wait();
-    const UnixMs arrival = target_.time_of_next();
-    const auto is_late = [&](const Effects::Command& command) { return StaleKeys().note(command, arrival); };
     while (!is_full()) {
       std::optional<Follower::Applied> applied = follower_.next(at_most);
       if (!applied) break;
@@ -273,7 +286,6 @@ class LiveExport {
         if (first == write.size()) continue;
         if (write.shelved.empty()) {
           write.commands.erase(write.commands.begin(), write.commands.begin() + static_cast<ptrdiff_t>(first));
-          has_late_ = has_late_ || std::ranges::any_of(write.commands, is_late);
           add(std::move(write.commands), reached_, write.version);
         } else {
           send_alone(std::move(write), first, reached_);
@@ -320,22 +332,12 @@ class LiveExport {
       gather_writes(copy.state.position);
       if (is_full()) pass_on();
     }
-    gather_late_keys(copy);
     pass_on();
     send_stale(copy);
     note_if_exact();
     const Duration work = errand_.now() - start - 2 * target_.round_trip();  // a far target is no cause to rest
     repair_allowed_ = errand_.now() + std::max(kBetweenRepairsMin, kRestPerRepair * work);
     return copy;
-  }
-
-  // Those that the gathered writes will leave stale. If one transaction has room for both, no reader sees them so.
-  void gather_late_keys(const Copy& copy) {
-    StaleKeys late;
-    const UnixMs arrival = target_.time_of_next();
-    for (const Effects::Command& command : gathered_.commands) late.note(command, arrival);
-    const auto take = [&](std::vector<Effects::Command> part, bool goes_on) { gather(std::move(part), goes_on); };
-    for (const auto& [database, key] : late.take()) spell_key(copy, database, key, take);
   }
 
   void send_stale(const Copy& copy) {
@@ -401,7 +403,6 @@ class LiveExport {
     gathered_.shelved.clear();
     wholes_.clear();
     gathered_bytes_ = 0;
-    has_late_ = false;
     bookmark_due_ = errand_.now() + kBetweenBookmarks;
   }
 
@@ -431,8 +432,7 @@ class LiveExport {
   }
 
   Status send(Batch batch, std::span<const Whole> wholes, Target::Retry retry) {
-    const Whole* write = nullptr;  // the last; keys that are sent again may follow it
-    for (const Whole& whole : wholes) write = whole.version != 0 ? &whole : write;
+    const Whole* write = !wholes.empty() && wholes.back().version != 0 ? &wholes.back() : nullptr;
     if (write != nullptr) target_.expect_no_loop(batch);
     const Staging staging = Staging::of(batch, staged_, !wholes.empty() && wholes.back().goes_on);
     std::optional<Progress> after = sent_;
@@ -456,8 +456,8 @@ class LiveExport {
   void note_unanswered(Batch batch, Failures failures) {
     batch.each([&](const Effects::Command& command, size_t /*place*/) {
       const bool is_stale = may_have_failed(command, failures);
-      is_stale ? stale_.add(command) : void(stale_.note(command, target_.time()));
-      is_stale || failures == Failures::kNone ? void(unconfirmed_.note(command, target_.time()))
+      is_stale ? stale_.add(command) : void(stale_.note(command, target_.expired_until()));
+      is_stale || failures == Failures::kNone ? void(unconfirmed_.note(command, target_.expired_until()))
                                               : unconfirmed_.add(command);
       return true;
     });
@@ -476,8 +476,8 @@ class LiveExport {
       unexplained = fmt::format("a command: {}", quoted(View(own->second)));
     batch.each([&](const Effects::Command& command, size_t place) {
       const auto error = errors.find(place);
-      unconfirmed_.note(command, target_.time());
-      if (stale_.note(command, target_.time()) || error == errors.end()) return true;
+      unconfirmed_.note(command, target_.expired_until());
+      if (stale_.note(command, target_.expired_until()) || error == errors.end()) return true;
       stale_.add(command);
       Bytes& first = has_met_limit(command, error->second) ? past_limit : unexplained;
       const View subject = command.words.size() > 1 ? command.words[1] : View();
@@ -513,8 +513,7 @@ class LiveExport {
   Effects::Write gathered_;  // of several small writes, or of one large one
   std::vector<Whole> wholes_;
   size_t gathered_bytes_ = 0;
-  raft::Stamp reached_;    // the last entry whose writes were gathered
-  bool has_late_ = false;  // a gathered command builds on something that has expired in the target
+  raft::Stamp reached_;  // the last entry whose writes were gathered
   size_t transaction_bytes_max_;
   size_t quick_bytes_ = SIZE_MAX;  // a tighter limit, from a lost reply until its keys have been sent again
   size_t transaction_bytes_ = transaction_bytes_max_;

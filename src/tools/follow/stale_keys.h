@@ -1,6 +1,6 @@
 // The keys and libraries that may be wrong in a target. A command may have failed there while its reply was lost. And
-// the target expires keys by its own clock, so a command that comes late can build on a key that is gone there, such as
-// one whose deadline the command was to extend.
+// outside import mode the target expires keys by its own clock, so a command that comes late can build on a key that is
+// gone there, such as one whose deadline the command was to extend.
 #pragma once
 
 #include <set>
@@ -18,7 +18,8 @@ class StaleKeys {
  public:
   using Keys = std::set<std::pair<int, Bytes>>;  // with their databases
 
-  // For each command in order, with the target's time after it. Returns whether it may have gone wrong.
+  // For each command in order, with the time up to which the target may have expired keys after it. Returns whether it
+  // may have gone wrong.
   bool note(const keyspace::Effects::Command& command, UnixMs ran_by);
   void add(const keyspace::Effects::Command& command);  // instead, if all that it writes is in doubt
 

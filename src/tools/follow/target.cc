@@ -114,10 +114,46 @@ Bytes Target::next_bookmark(View note) { return fmt::format("{:016x}.{} {}", run
 
 void Target::note_time(const std::vector<resp::Value>& time) {
   time_ = transfer::milliseconds_in(time) + 1;
-  time_read_at_ = errand_.now();
+  expired_until_ = std::min(expired_until_, time_);
 }
 
-UnixMs Target::time_of_next() const { return time_ + (errand_.now() - time_read_at_ + round_trip_) / 1ms; }
+// A node of a standby may not have applied the last change of the mode, until it has answered a strict read.
+Bytes Target::import_source_requests() const {
+  Bytes requests;
+  is_standby() ? encode_request({"STRICT", "EXISTS", key_}, requests) : encode_request({"PING"}, requests);
+  encode_request({"CLIENT", "IMPORT-SOURCE", "ON"}, requests);
+  return requests;
+}
+
+bool Target::enter_import_mode() {
+  std::optional<std::vector<Bytes>> replies;
+  while (!replies) replies = exchange(import_source_requests(), 2);
+  const bool was_off = is_error(replies->back());
+  if (const Bytes reply = was_off ? ask({"CONFIG", "SET", "import-mode", "yes"}) : Bytes(); is_error(reply)) {
+    log_warning("{} will expire keys by its own clock, since it refuses import mode: {}", address(),
+                quoted(parse(reply).text));
+    return false;
+  }
+  log_info("{} is in import mode. If this export is killed for good, send it CONFIG SET import-mode no", address());
+  is_import_source_ = true;
+  expired_until_ = keyspace::kNever;
+  disconnect();
+  if (const Bytes time = ask({"TIME"}); !is_error(time)) note_time(parse(time).items);
+  return was_off;
+}
+
+void Target::leave_import_mode() {
+  if (!std::exchange(is_import_source_, false)) return;
+  disconnect();
+  if (const Bytes reply = ask({"CONFIG", "SET", "import-mode", "no"}); is_error(reply))
+    log_warning("{} stays in import mode until it gets CONFIG SET import-mode no: {}", address(),
+                quoted(parse(reply).text));
+}
+
+void Target::disconnect() {
+  client_.reset();
+  watched_.reset();
+}
 
 Bytes Target::last_note() {
   while (true) {
@@ -146,6 +182,7 @@ Bytes Target::take_over(View first_note) {
 
 // A full server refuses the note, but not a deletion. Keys without a bookmark stop a later run too.
 void Target::condemn(View note) {
+  leave_import_mode();
   if (run({}, {}, note).ok()) return;
   Bytes request;
   encode_request({"DEL", key_}, request);
@@ -284,8 +321,7 @@ Result<Target::Outcome> Target::run(Batch batch, const Staging& staging, View no
     if (*found != bookmark_ && *found != next) {
       if (std::exchange(has_looked_twice, true))
         fail("another export has taken over {}, or it has lost writes. In that case, run this again", address());
-      client_.reset();
-      watched_.reset();
+      disconnect();
       errand_.sleep(kStalenessMax);
       continue;
     }
@@ -386,8 +422,13 @@ std::optional<Result<Target::Outcome>> Target::transact(Batch batch, const Stagi
   }
   encode_request({"EXEC"}, steps.requests);
   encode_watch(key_, steps.requests);  // for the next one
-  if (send_up_to(own_steps + (batch.is_staged ? 2 : count) + 4)) note_watched(parse(replies->back()).text);
+  // Valkey tells that the mode has ended only if it is asked.
+  const size_t checks = is_import_source_ ? 1 : 0;
+  if (checks > 0) encode_request({"CLIENT", "IMPORT-SOURCE", "ON"}, steps.requests);
+  const bool has_no_error = send_up_to(own_steps + (batch.is_staged ? 2 : count) + 4 + checks);
   if (!replies) return std::nullopt;
+  replies->resize(replies->size() - checks);
+  if (has_no_error) note_watched(parse(replies->back()).text);
   if (const auto error = std::ranges::find_if(*replies, is_error); error < replies->end() - 2)
     return refusal_of(*error);
   const resp::Value reply = parse(replies->end()[-3]);
@@ -434,6 +475,20 @@ bool Target::connect() {
   may_admit_ = is_standby() && parse_integer(transfer::info_field(info, "behaviour_version")).value_or(0) >= 5;
   if (reverse_key() == key_)
     fail("{} is a node of the cluster that is being exported. Give --to another server", address());
+  const Bytes run(transfer::info_field(info, "run_id"));
+  const bool has_restarted = std::exchange(server_run_, run) != run && !is_standby();  // or failed over
+  if (!is_import_source_) return true;
+  request.clear();
+  if (has_restarted) {
+    expired_until_ = keyspace::kNever;
+    encode_request({"CONFIG", "SET", "import-mode", "yes"}, request);
+  }
+  const auto marked = exchange(request + import_source_requests(), has_restarted ? 3 : 2);
+  if (!marked) {
+    if (has_restarted) server_run_.clear();
+    return false;
+  }
+  if (is_error(marked->back())) fail("{} refused import mode: {}", address(), quoted(parse(marked->back()).text));
   return true;
 }
 
@@ -447,6 +502,11 @@ std::optional<std::vector<Bytes>> Target::exchange(View requests, size_t count) 
     if (!reply.ok() && errand_.now() - start > node_silence_max_)  // a large command may take so long on a slow link
       node_silence_max_ = std::min(kPatience, 2 * node_silence_max_);
     if (!reply.ok()) return reconnect(reply.status());
+    if (is_import_source_ && reply->starts_with("-ERR Server is not in import mode"))
+      fail(
+          "the import mode of {} has been turned off, by an operator or since another export has taken over and ended. "
+          "Unless the application has moved there, run this again",
+          address());
     if (transfer::is_passing(*reply))
       return reconnect(failure("{} answers {}", address(), quoted(parse(*reply).text)), *reply);
     replies.push_back(*std::move(reply));
@@ -465,8 +525,7 @@ std::nullopt_t Target::reconnect(const Status& cause, View reply) {
     fail("{}{}", message_of(cause),
          is_committing_ ? ". A large write may be past its work limit: raise work-limit-units or --memory there" : "");
   }
-  client_.reset();
-  watched_.reset();
+  disconnect();
   current_ = destination_.node_after(current_, reply);
   errand_.sleep(100ms);
   return std::nullopt;

@@ -36,6 +36,13 @@ class Target {
   void drop_staged(View note) { run_for_staged({"DEL", staged_list()}, note); }
   [[noreturn]] void give_up_staged(const Status& cause, View note);
   void condemn(View note);  // leaves a last note, or else no bookmark
+  // In import mode a server removes nothing for its deadline, and this export's commands find what is overdue. Returns
+  // whether it has just turned the mode on. Redis has none.
+  bool enter_import_mode();
+  void leave_import_mode();
+  // The target may have removed keys and fields with deadlines up to this time.
+  UnixMs expired_until() const { return is_import_source_ ? expired_until_ : time_; }
+  UnixMs take_expired() { return std::exchange(expired_until_, 0); }  // by one who is about to send those again
   // Fails if these writes are by an export from the target. A bookmark in a copy may be of one that ended long ago.
   void expect_no_loop(Batch logged) const;
 
@@ -54,7 +61,6 @@ class Target {
   std::optional<std::set<Bytes>> libraries();                                        // their sources, unless it refuses
   bool has_libraries();                  // a user that may not list them has none
   UnixMs time() const { return time_; }  // by its own clock, no earlier than the last transaction or answer
-  UnixMs time_of_next() const;           // about what that will be after a transaction that is sent now
   Duration round_trip() const { return round_trip_; }  // the shortest so far
   const Bytes& address() const { return destination_.nodes[current_]; }
 
@@ -72,6 +78,8 @@ class Target {
   Bytes staged_list() const { return key_ + ":commands"; }
   void run_for_staged(std::vector<Bytes> words, View note);
   bool connect();
+  void disconnect();
+  Bytes import_source_requests() const;
   bool is_write(const Bytes& command);  // by the target's own account
   bool is_known_empty();
   void note_time(const std::vector<resp::Value>& time);
@@ -95,7 +103,9 @@ class Target {
   std::map<Bytes, bool> writing_commands_;
   int checked_database_ = 0;  // the highest that this connection has found
   UnixMs time_ = 0;
-  Instant time_read_at_;
+  bool is_import_source_ = false;
+  UnixMs expired_until_ = 0;  // in import mode; kNever until the time is next read
+  Bytes server_run_;
   Duration round_trip_ = Duration::max();
   Duration node_silence_max_;  // after which another node is tried
   std::optional<Instant> failing_since_;

@@ -1,5 +1,7 @@
 #include "node/data/keyspace/expiry_index.h"
 
+#include "node/storage/tree/whole.h"
+
 namespace lockstep::keyspace {
 namespace {
 
@@ -59,6 +61,15 @@ UnixMs ExpiryIndex::first_time() const {
 
 void ExpiryIndex::search(uint64_t count, Visitor<bool(View key)> visit) const {
   tree_.search({0, count}, tree::Direction::kForward, [&](View item) { return visit(item.substr(kTimeBytes)); });
+}
+
+Status ExpiryIndex::each_until(const store::Snapshot& records, Space pages, UnixMs time,
+                               Visitor<void(View key)> visit) {
+  const auto root = records.get(store::Key::of(pages, kRootName));
+  if (!root.ok() || !*root) return root.status();
+  return tree::walk(records, pages, **root, [&](View item) {
+    if (time_of(item) <= time) visit(item.substr(kTimeBytes));
+  });
 }
 
 }  // namespace lockstep::keyspace

@@ -20,6 +20,9 @@ class ExpiryIndex {
   UnixMs first_time() const;                                         // kNever if it is empty
   void search(uint64_t count, Visitor<bool(View key)> visit) const;  // the first items, until false
 
+  // The keys of a snapshot's database that are listed up to that time. Blocks.
+  static Status each_until(const store::Snapshot& records, Space pages, UnixMs time, Visitor<void(View key)> visit);
+
  private:
   RecordHome home_;
   tree::Tree tree_;
