@@ -38,3 +38,7 @@ That test at first failed with Valkey as the source, where it resumed the import
 
 **A wrong forecast tore transactions.** A tester (a model) emptied a hash before its deadline, and filled it again later in a transaction. The import took the key for expired, and left that write to a fetch, so 98% of reads saw the rest of the transaction without it. No write of a transaction is left out now (`test_a_transaction_stays_whole_that_fills_a_key_which_once_had_a_deadline`).
 So such a write can again show a wrong value if the hold ends early, as 41 of 1,089 did under steady late writes (`test_nor_what_a_transaction_builds_on_an_expired_key`, expected to fail).
+
+## Since 0.7.0
+
+[Import mode](../import-mode.md) has replaced the probes, the timed holds and the forecast. The tests that were expected to fail now pass, in `tests/test_following.py`.

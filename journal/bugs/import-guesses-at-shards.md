@@ -21,3 +21,8 @@ The guard does not know imports by 0.5.0, those whose samples have all been dele
 ## Test
 
 `test_a_small_file_does_not_flush_what_may_be_another_shard` and `test_numbered_keys_do_not_pass_for_a_shard`.
+
+## The end of it
+
+Four more guards followed, by sample keys, recorded slots, gaps and the chance of a crowd in one gap. A shard of ten keys, one with few hash tags, and one with scattered slots still got through. A file does not have the fact, so from 0.7.0 `--flush` is refused with any file, and all the guards are gone.
+The operator sends `FLUSHALL`, and so says what is meant. Test: `test_a_file_is_refused_with_flush`.

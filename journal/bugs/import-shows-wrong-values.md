@@ -28,3 +28,7 @@ A key that expired here before its write arrived is known to be in doubt only fr
 ## Test
 
 `test_a_fetched_value_arrives_with_its_transaction` and `test_keys_in_doubt_are_fetched_behind_a_source_that_never_pauses`. What stays is `test_nor_one_that_it_cannot_hold_back`. [A later fix](import-foresees-an-expiry.md) holds back writes to expired keys too.
+
+## Since 0.7.0
+
+[Import mode](../import-mode.md) has replaced the probes, the timed holds and the forecast. The tests that were expected to fail now pass, in `tests/test_following.py`.

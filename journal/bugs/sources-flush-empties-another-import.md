@@ -27,3 +27,8 @@ Another tester (a model) saw a named import's flush of 10,000 keys in part, sinc
 
 We made the deletions one transaction, and a third tester (a model) found that worse. A flush of 300,000 keys took 13.7 s in place of 2.5, held up another client for 1.6 s, and came in parts all the same. One of 20,000 cold keys on a slow disk got `TRYAGAIN` until the import ended, in three runs of three.
 So that was undone. `test_a_sources_flush_is_one_write_also_with_a_name` is expected to fail.
+
+## Since 0.7.0
+
+A follower takes no `--name`, so its name is always its slots, and any import that flushes those ends it. The entries for named followers are gone. A flush by a client that is no import is still not noticed, as no other write of a client is.
+A flush in a shared cluster [is one staged write](../import-mode.md#a-flush-in-a-shared-cluster). Tests: `test_a_follower_is_refused_with_a_name` and `test_with_replace_a_sources_flush_is_one_write`.
