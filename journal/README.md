@@ -42,6 +42,9 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [The relay tree](relay-tree.md)
 - [A second way for the stream](detour.md)
 - [How members prove the secret](members-secret.md)
+- [A new address is a new member](a-new-address-is-a-new-member.md)
+- [A jump of any size is a dispute](no-guess-at-a-clock-jump.md)
+- [A witness's promise has to outlast its process](promise-of-a-witness.md)
 
 ### Applying the log
 
@@ -111,6 +114,7 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [Users with rules](users.md)
 - [Compatibility with Redis](compatibility.md)
 - [Real libraries, beside Valkey](libraries-beside-valkey.md)
+- [A node stops first, and announces it last](stop-first-announce-last.md)
 
 ### Upgrades and tools
 
@@ -123,6 +127,11 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [An import's ONCE ids come from its name](imports-have-names.md)
 - [An export renames `server` by Lua's rules of scope](export-renames-by-scope.md)
 - [What running it as an operator found](operating.md)
+- [An export keeps its target in import mode](export-uses-import-mode.md)
+- [Import mode: a copy that waits for its source's deletions](import-mode.md)
+- [A large write is staged on a list, and committed by one command](large-writes-are-committed.md)
+- [Replaying one log on both programs](replaying-on-both-programs.md)
+- [Rolling upgrades start from the previous release](rolling-only-from-0.6.0.md)
 
 ### Testing
 

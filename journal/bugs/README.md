@@ -200,9 +200,10 @@ Each file tells how one bug showed, its cause, and its fix. The [design decision
 - [A client stayed with a node that was cut off, whether or not it sent UNWATCH](unwatch-ties-a-client-to-its-node.md)
 - [A retried second `WATCH` lost an update beside a node of 0.4.0](further-watch-during-an-upgrade.md)
 - [A transaction that watched an absent key ran into cold data unprepared](absent-watch-stalls-a-cold-transaction.md)
-- [A clean stop doubled the writes of a busy client in Sentinel mode](clean-stop-doubles-a-sentinel-clients-writes.md)
+- [A clean stop can double the writes of a busy client in Sentinel mode](clean-stop-doubles-a-sentinel-clients-writes.md)
 - [A wrapper's watch guarded nothing after a restore or a rebuild](watch-token-outlives-a-rebuild.md)
 - [The wrappers never finished a read of over 6 s](wrappers-give-up-on-a-long-read.md)
+- [A node that the map listed as a replica said that it was a master](listed-replica-says-it-is-master.md)
 
 ## Upgrades
 
@@ -216,7 +217,7 @@ Each file tells how one bug showed, its cause, and its fix. The [design decision
 - [The chart's way to grow a volume kept every member from starting](chart-sets-a-setting-twice.md)
 - [`helm upgrade` could take down a majority of the replicas](chart-upgrade-takes-down-a-majority.md)
 - [The chart wrote numbers as floats](chart-writes-numbers-as-floats.md)
-- [A node of 0.4.0 that missed the upgrade waits for ever](old-node-waits-for-ever.md)
+- [A node of 0.4.0 that missed the upgrade waited for ever](old-node-waits-for-ever.md)
 
 ## Scripts
 
@@ -359,10 +360,12 @@ Each file tells how one bug showed, its cause, and its fix. The [design decision
 - [A leader that only small packets reached stopped the cluster](leader-behind-an-mtu-hole.md)
 - [The only node moved, and was never admitted](moved-node-waits-for-a-witness.md)
 - [Between regions, a new leader cut off the nodes that it had fed](new-leader-drops-far-nodes.md)
-- [A node of an older release leaves its old address counted when it moves (open)](older-node-moves-without-its-place.md)
+- [A node of an older release leaves its old address counted when it moves](older-node-moves-without-its-place.md)
 - [`recover` said that the cluster goes on, when its nodes had just died](recover-takes-dead-nodes-for-serving.md)
 - [Frozen nodes outvoted one that had run through the standstill](running-node-is-outvoted-on-the-time.md)
-- [A node joined a leader that a duplicate replica had deposed, and ended](node-joins-a-deposed-leader.md)
+- [A node that restarted served under a leader that a duplicate replica had deposed](node-joins-a-deposed-leader.md)
+- [A file system took `O_DIRECT` and ignored it, so the guards against failed syncs were off](ignored-direct-io-hides-lost-pages.md)
+- [A node that slept through two rebuilds served writes that the first had given up](node-sleeps-through-two-rebuilds.md)
 
 ## Users and settings
 
@@ -542,6 +545,7 @@ Each file tells how one bug showed, its cause, and its fix. The [design decision
 - [Hung donors delayed a returning node](hung-donors-delay-a-return.md)
 - [A node that stopped before it had joined said that it had diverged](new-node-doubts-its-empty-copy.md)
 - [One slow donor kept a returning node out for minutes](slow-donor-holds-a-return.md)
+- [Nodes on file systems smaller than `--disk` all ended together](file-system-smaller-than-the-flag.md)
 
 ## Commands, cold data and memory
 
@@ -661,7 +665,7 @@ Each file tells how one bug showed, its cause, and its fix. The [design decision
 - [Release 0.5.0 would have resumed an export in the middle of a write, at the wrong command](older-export-resumes-half-a-write.md)
 - [A firewall's refusal passed for an ended node](refusal-passes-for-an-ended-node.md)
 - [A node that joined again seemed to have no copy, and a peer served unchosen data](rejoining-node-reports-no-copy.md)
-- [Removing a node that still serves puts its writes in doubt: still open](removal-puts-writes-in-doubt.md)
+- [Removing a node that still serves puts its writes in doubt](removal-puts-writes-in-doubt.md)
 - [A starved node answered writes late, since it timed them from when it read them](request-ages-in-its-socket.md)
 - [A very far node lost its lease as it took its shortcut](shortcut-voids-barriers.md)
 - [A node at 0.7 of the others' speed dropped out under costly writes](slightly-slower-node-drops-out.md)
@@ -676,3 +680,4 @@ Each file tells how one bug showed, its cause, and its fix. The [design decision
 - [A following import kept an old value where the source had an empty hash](empty-hash-keeps-an-old-value.md)
 - [A lookup of a huge member in a large set killed every node](set-lookup-copies-a-huge-member.md)
 - [A node at 0.3 of the speed gets the others' costly writes refused](slow-node-gets-others-refused.md)
+- [Clients that did not read held hundreds of megabytes outside `--memory`](sockets-hold-memory-outside-the-budget.md)
