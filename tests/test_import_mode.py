@@ -102,3 +102,19 @@ def test_the_mode_is_for_administrators(make_cluster, redis_server, tmp_path):
     login = ["--user", "game", "--password-file", tmp_path / "password"]
     with start_following(redis_server, cluster, tmp_path, *login) as importer:
         assert importer.wait() == 1 and "for administrators" in importer.output()
+
+
+def test_a_restored_cluster_has_the_mode_and_the_keys_that_were_overdue(make_cluster, tmp_path):
+    cluster, restored = make_cluster(logs=1, nodes=1), make_cluster(form=False, logs=1, nodes=1)
+    backup, directory = tmp_path / "backup", restored.nodes[0].directory
+    source, as_source = cluster.client(), ("CLIENT", "IMPORT-SOURCE", "ON")
+    source.pipeline([("CONFIG", "SET", "import-mode", "yes"), as_source, ("SET", "gold", 100, "PXAT", 5)])
+    for _ in range(2):  # the second adds to the first from the log
+        source("INCR", "gold")
+        lockstep("backup", *cluster.admin_flags, "--dir", backup, check=True)
+    lockstep("restore", "--from", backup, "--dir", directory, check=True)
+    for member in restored.members:
+        member.start()
+    lockstep("init", *restored.admin_flags, "--from", directory, check=True)
+    restored.wait_until_serving()
+    assert restored.client().pipeline([("GET", "gold"), as_source, ("GET", "gold")]) == [None, "OK", b"102"]
