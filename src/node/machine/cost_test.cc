@@ -245,6 +245,7 @@ TEST_P(Costs, OfEveryCommandAndOptionAreCloseToWhatIsCharged) {
     rig_.go_cold();
     for (const commands::Command& command : family.commands) {
       if (command.run == nullptr || command.has(commands::kAdmin) || family.group == "scripting") continue;
+      if (command.name == "lockstep|commit") continue;  // as a script does, it runs the others
       std::set<Bytes> untried = options_of(command);
       untried.emplace(command.name.substr(0, command.name.find('|')));
       uint64_t units = 0;
