@@ -1,6 +1,8 @@
 // The points at which the simulator may switch threads. They cost nothing in the program that ships.
 #pragma once
 
+#include "common/base/bytes.h"
+
 namespace lockstep::io {
 
 // Runs simulated threads one at a time, each on a stack of its own.
@@ -22,5 +24,9 @@ inline void interleave() {
 
 // Call this in each round of a loop that only another thread can end.
 void wait_for_others();
+
+// For what another thread will do within microseconds, unless it has lost its core. Returns false if it has not by
+// then.
+bool spin_until(Visitor<bool()> has_happened);
 
 }  // namespace lockstep::io

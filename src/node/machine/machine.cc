@@ -10,6 +10,7 @@ namespace {
 constexpr keyspace::Version kOperationsPerCheckpointMax = 1'500'000;
 constexpr Duration kWorkPerCheckpointMax = 5s;
 constexpr int kReadWaitsMax = 16;
+constexpr int kOvertakenRunsMax = 4;
 constexpr cache::WorkLimit kBriefPatience{.units = 2048, .bytes = kMiB};  // about what a round of the log takes
 constexpr size_t kCacheBytesMin = 32 * kKiB;
 
@@ -189,10 +190,22 @@ Backend::Read Machine::await_sweep(Backend::Waiter& waiter) {
 
 bool Machine::read_aside(const Request& request, const Aside& aside, resp::Reply& reply, Outcome& outcome) {
   if (aside.thread == 0) return run_aside(request, aside, aside.snapshot, reply, outcome);
-  const cache::Epochs::Guard guard(cache_.epochs(), aside.thread);
-  Snapshot* latest = publisher_.latest(guard);
-  return latest != nullptr && request.watches.empty() &&
-         run_aside(request, aside, aside.snapshot != nullptr ? aside.snapshot : latest, reply, outcome);
+  if (!request.watches.empty()) return false;
+  for (int runs = 0; runs < kOvertakenRunsMax; ++runs) {
+    const cache::Epochs::Guard guard(cache_.epochs(), aside.thread);
+    Snapshot* latest = publisher_.latest(guard);
+    if (latest == nullptr) return false;
+    if (aside.snapshot != nullptr) return run_aside(request, aside, aside.snapshot, reply, outcome);
+    if (const auto generation = latest->records.generation();
+        generation && *generation != cache_.locks().generation()) {
+      io::spin_until([&] { return publisher_.latest(guard) != latest; });
+      continue;
+    }
+    if (run_aside(request, aside, latest, reply, outcome)) return true;
+    if (!client_threads_[aside.thread] || !client_threads_[aside.thread]->records.was_overtaken()) return false;
+  }
+  publisher_.note_turned_away();
+  return false;
 }
 
 bool Machine::run_aside(const Request& request, const Aside& aside, Snapshot* snapshot, resp::Reply& reply,
@@ -200,13 +213,14 @@ bool Machine::run_aside(const Request& request, const Aside& aside, Snapshot* sn
   if (snapshot != nullptr && snapshot->records.revoked()) return false;
   std::unique_ptr<ClientThread>& own = client_threads_[aside.thread];
   if (!own) own = std::make_unique<ClientThread>(cache_);
-  own->records.read_from(snapshot != nullptr ? &snapshot->records : nullptr, aside.cold_records);
+  if (!own->records.read_from(snapshot != nullptr ? &snapshot->records : nullptr, aside.cold_records)) return false;
   own->runner.read_from(own->records, snapshot != nullptr ? snapshot->catalog : state_.catalog);
   Runner::Run how = how_to_read(snapshot);
   if (!request.timely) how.set_clock(aside.clock, aside.clock_doubt_ms);
   how.patience = kBriefPatience;
   const auto no_hold = []() -> cache::Hold& { DIE("a client thread cannot wait"); };
   if (own->runner.run(&request, how, reply, outcome, no_hold) != Runner::End::kDone) return false;
+  outcome.version = std::max(outcome.version, own->records.version_seen());
   shared_counts_[aside.thread].add(std::exchange(own->runner.counts(), {}));
   return true;
 }
@@ -217,8 +231,7 @@ void Machine::expect_keys(int database, std::span<const uint64_t> hashes, size_t
   const Snapshot* latest = publisher_.latest(guard);
   if (latest == nullptr || latest->records.revoked()) return;
   cache::SharedSnapshot records(cache_);
-  records.read_from(&latest->records);
-  records.expect(latest->catalog.keys_of(database), hashes);
+  if (records.read_from(&latest->records)) records.expect(latest->catalog.keys_of(database), hashes);
 }
 
 keyspace::KeyCounts Machine::key_counts() const {
@@ -258,7 +271,10 @@ void Machine::checkpoint(Callback<void(SnapshotPtr)> done) {
 }
 
 void Machine::on_signal(Kind kind, feed::Incarnation origin, View detail) {
-  if (kind == Kind::kUpgrade) cache_.recent_changes().note_all(state_.version);
+  if (kind == Kind::kUpgrade) {
+    cache_.recent_changes().note_all(state_.version);
+    cache_.locks().begin_generation();
+  }
   swept_ = swept_ || kind == Kind::kSweep;
   listener_.on_signal(kind, origin, detail);
 }
@@ -274,6 +290,7 @@ void Machine::on_entry_applied() {
 }
 
 void Machine::on_rest() {
+  if (applier_->suspended()) publisher_.keep_old_versions();
   publisher_.refresh();
   if (env_.chaos.sometimes("everything goes cold")) cache_.evict_all();
   write_if_due();

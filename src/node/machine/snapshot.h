@@ -15,6 +15,17 @@ struct Snapshot {
         time(state.time),
         version(state.version),
         catalog(state.catalog.copy_for_reads()) {}
+  // Of the latest records, under their keys' locks.
+  Snapshot(cache::Cache& cache, Checkpoint& state, cache::KeyLocks& locks)
+      : records(
+            cache,
+            [&](store::Space space) {
+              return std::ranges::count(state.catalog.databases, space, &keyspace::Contents::keys) > 0;
+            },
+            locks),
+        time(state.time),
+        version(state.version),
+        catalog(state.catalog.copy_for_reads()) {}
 
   cache::RetainedSnapshot records;
   UnixMs time;

@@ -318,6 +318,7 @@ void Database::swap(Database other) {
   context_->record(index_, {"SWAPDB", IntegerText(index_).view(), IntegerText(other.index_).view()});
   note_removal_of_all(other);
   other.note_removal_of_all(*this);
+  txn().note_swap();
   const Contents mine = contents();
   assign(txn(), contents(), other.contents());
   assign(txn(), other.contents(), mine);

@@ -145,6 +145,7 @@ Progress Applier::apply_first() {
   Progress progress = Progress::kWaits;
   if (executor_.is_ready(first)) {
     note_wait_over();
+    listener_.before_operation();
     progress = executor_.advance(first);
   }
   admission_.set_held_up(!Executor::is_done(progress));

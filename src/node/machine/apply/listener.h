@@ -12,7 +12,8 @@ class ApplyListener {
   virtual ~ApplyListener() = default;
   virtual Observer* observer() { return nullptr; }
   virtual bool takes_entry() { return true; }  // if not, it calls Applier::resume when it does
-  virtual void on_changed() {}                 // after an operation, before its events are passed on
+  virtual void before_operation() {}
+  virtual void on_changed() {}  // after an operation, before its events are passed on
   virtual void on_own(uint64_t /*ticket*/, View /*reply*/, const Outcome& /*outcome*/) {}
   virtual void on_signal(Kind /*kind*/, feed::Incarnation /*origin*/, View /*detail*/) {}
   virtual void on_entry_applied() {}

@@ -67,11 +67,13 @@ SpaceState* Cache::find_space(Space id) const {
 
 SpaceState& Cache::find_or_make_space(Space id) {
   if (SpaceState* found = find_space(id)) return *found;
+  locks_.begin_generation();
   return *(spaces_[id] = std::make_unique<SpaceState>(epochs_, table_bytes_));
 }
 
 // Its items stay in their queues, and are the first to go when their turns come.
 void Cache::drop(Space id) {
+  locks_.begin_generation();
   total_.subtract(space(id).size);
   if (auto node = spaces_.extract(id)) dropped_spaces_.insert(std::move(node));
   if (spaces_.capacity() > kSpacesKept + (8 * spaces_.size())) spaces_.rehash(0);

@@ -18,6 +18,7 @@
 #include "node/storage/cache/hash_index.h"
 #include "node/storage/cache/heap.h"
 #include "node/storage/cache/hold.h"
+#include "node/storage/cache/key_locks.h"
 #include "node/storage/cache/load_queue.h"
 #include "node/storage/cache/overflow.h"
 #include "node/storage/cache/presence_guess.h"
@@ -78,10 +79,11 @@ class Cache final : private store::Store::Reader {
   void adopt(const store::Key& key, std::optional<View> value, uint64_t store_writes);
   void prefetch_places(store::Point point);  // into the processor's cache: those that adopting or evicting it changes
 
-  // These two are for any thread. The count changes with each write to the store, before what that wrote can be
+  // These three are for any thread. The count changes with each write to the store, before what that wrote can be
   // evicted. No two caches ever have the same.
   uint64_t store_writes() const { return store_writes_.load(std::memory_order_acquire); }
   Epochs& epochs() { return epochs_; }
+  KeyLocks& locks() { return locks_; }
 
   // Call this after a snapshot has been retired. The old versions that only it saw are still in the processor's cache,
   // so freeing them now costs far less than it would later. A very few are not worth disturbing the readers for.
@@ -269,6 +271,7 @@ class Cache final : private store::Store::Reader {
   void evict(Item* item);
 
   Epochs epochs_;
+  KeyLocks locks_{epochs_};
   std::atomic<uint64_t> store_writes_;
   const PlantedBugs planted_;
   io::Loop& loop_;

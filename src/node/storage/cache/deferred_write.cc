@@ -37,6 +37,7 @@ void DeferredWrite::settle_changes(bool committed) {
 }
 
 void DeferredWrite::install_all() {
+  cache().locks_.close();
   snapshot_->supersede();
   for (const Slot& slot : opened().slots()) cache().versions_.wake_for(slot.hash);
   constexpr size_t kSlotsAhead = 8;

@@ -12,13 +12,13 @@ void Epochs::close() {
 
 void Epochs::collect() {
   if (retired_.empty()) return;
-  current_.store(++epoch_);
+  advance();
   io::interleave();
   free_before(oldest_in_use() + (strikes(frees_early_) ? 1 : 0));
 }
 
 void Epochs::await_readers() {
-  current_.store(++epoch_);
+  advance();
   while (oldest_in_use() < epoch_) io::wait_for_others();
   free_before(epoch_);
 }

@@ -56,7 +56,12 @@ class Epochs {
   }
   size_t retired_bytes() const { return retired_bytes_; }
 
-  void collect();        // begins a new epoch, and frees what it can
+  uint64_t advance() {  // begins a new epoch, and returns it
+    current_.store(++epoch_);
+    return epoch_;
+  }
+  uint64_t oldest_in_use() const;  // the current one, if no reader is in any
+  void collect();                  // begins a new epoch, and frees what it can
   void await_readers();  // until all have left the epochs that they are in, and frees all that has been retired
 
  private:
@@ -73,7 +78,6 @@ class Epochs {
     uint64_t epoch;
   };
 
-  uint64_t oldest_in_use() const;
   void free_before(uint64_t epoch);
 
   std::array<Thread, io::kClientThreadsMax> threads_;

@@ -18,6 +18,14 @@ RetainedSnapshot::RetainedSnapshot(Cache& cache, Task on_revoked)
   cache.versions_.add(*this);
 }
 
+RetainedSnapshot::RetainedSnapshot(Cache& cache, Visitor<bool(Space)> has_keys, KeyLocks& locks)
+    : Snapshot(cache), total_(cache.total()), generation_(locks.generation()), detached_(true) {
+  for (const auto& [id, state] : cache.spaces_)
+    spaces_.push_back({id, state->size, state.get(), state->has_keys = state->has_keys || has_keys(id)});
+  std::ranges::sort(spaces_, {}, &SeenSpace::id);
+  locks.open();
+}
+
 void RetainedSnapshot::detach() {
   revoked_.store(true, std::memory_order_relaxed);
   if (!std::exchange(detached_, true)) cache().versions_.remove(*this);

@@ -6,6 +6,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include "node/storage/cache/key_locks.h"
 #include "node/storage/cache/snapshot.h"
 
 namespace lockstep::cache {
@@ -17,6 +18,9 @@ class RetainedSnapshot final : public Snapshot {
   // `on_revoked` may be called inside some transaction. It must see to it that a paused reader ends soon, though not in
   // the call.
   RetainedSnapshot(Cache& cache, Task on_revoked);
+  // This one keeps no old versions, and is only for a SharedSnapshot, which then reads the latest records under their
+  // keys' locks. It lasts for one generation of those, and its sizes are as of now.
+  RetainedSnapshot(Cache& cache, Visitor<bool(Space)> has_keys, KeyLocks& locks);
   ~RetainedSnapshot() override { detach(); }
   void detach();  // revokes it silently, while it has no reader
 
@@ -34,6 +38,8 @@ class RetainedSnapshot final : public Snapshot {
 
   // It kept too much memory from others, or its reader wanted what the store has removed.
   bool revoked() const { return revoked_.load(std::memory_order_acquire); }
+
+  std::optional<uint64_t> generation() const { return generation_; }  // none if it keeps old versions
 
   void begin(const ReadSet& /*opened*/) override { ++readers_; }
   void end(ReadSet& opened, uint64_t lookups) override;
@@ -54,6 +60,7 @@ class RetainedSnapshot final : public Snapshot {
     Space id;
     SpaceSize size;
     mutable const SpaceState* state_until_lost;
+    bool has_keys = false;
   };
 
   const SeenSpace* find_space(Space space) const {  // null if it was empty
@@ -68,6 +75,7 @@ class RetainedSnapshot final : public Snapshot {
   std::atomic<bool> revoked_ = false;
   absl::InlinedVector<SeenSpace, 8> spaces_;  // by id
   SpaceSize total_;
+  std::optional<uint64_t> generation_;
   Task on_revoked_;
   OldVersions kept_;  // that no later snapshot sees
   absl::InlinedVector<uint64_t, 2> resting_on_;

@@ -10,6 +10,8 @@ constexpr int kProbesMax = 4;  // the writer may have lost its core in the middl
 
 }  // namespace
 
+SharedSnapshot::SharedSnapshot(Cache& cache) : Snapshot(cache), locks_(cache.locks()) {}
+
 void SharedSnapshot::expect(Space space, std::span<const uint64_t> hashes) const {
   const HashIndex& table = table_of(space);
   for (const uint64_t hash : hashes) table.fetch_part(hash);
@@ -17,27 +19,46 @@ void SharedSnapshot::expect(Space space, std::span<const uint64_t> hashes) const
   for (const uint64_t hash : hashes) table.fetch_item(hash, 2 * HashIndex::kUsualBytes);
 }
 
+Snapshot::Found SharedSnapshot::open(const store::Key& key, Lookup lookup, Fetcher& fetcher) {
+  if (!takes_locks_) return {.item = find(key, lookup, fetcher)};
+  const RetainedSnapshot::SeenSpace* seen = retained_->find_space(key.space);
+  if (seen != nullptr && seen->has_keys) {
+    seen->state()->table.fetch_cell(key.hash);
+    was_overtaken_ = !locks_.lock(key.hash);
+  }
+  Item* item = was_overtaken_ ? nullptr : find(key, lookup, fetcher);
+  was_overtaken_ = was_overtaken_ || !locks_.is_current();
+  if (was_overtaken_) fetcher.give_up();
+  return {.item = item};
+}
+
+// Only pages are peeked at, so their key is locked. With none, the caller opens the record, and so gives up.
+const Item* SharedSnapshot::peek(const store::Key& key) {
+  const Item* item = Snapshot::peek(key);
+  return !takes_locks_ || locks_.is_current() ? item : nullptr;
+}
+
 // A change since the snapshot would have left an old version. So after a miss the snapshot sees the latest version,
 // and the store has that. The second probe shows that this still held while the store was asked.
-Snapshot::Found SharedSnapshot::open(const store::Key& key, Lookup lookup, Fetcher& fetcher) {
-  if (Item* item = probe(key, lookup, fetcher)) return {.item = item};
-  if (size(key.space).records == 0) return {};
+Item* SharedSnapshot::find(const store::Key& key, Lookup lookup, Fetcher& fetcher) {
+  if (Item* item = probe(key, lookup, fetcher)) return item;
+  if (is_empty(key.space)) return nullptr;
   const bool may_ask = cold_records_ != nullptr && !cache().overflow().store_is_stale();
   const uint64_t store_writes = cache().store_writes();
   io::interleave();
   Item* stored = may_ask ? cold_records_->find(key, lookup, store_writes) : nullptr;
   if (stored == nullptr) {
     fetcher.make_cold();
-    return {};
+    return nullptr;
   }
   io::interleave();
   Item* item = strikes(cache().planted_.probes_once) ? nullptr : probe(key, lookup, fetcher);
-  return {.item = item != nullptr ? item : stored};
+  return item != nullptr ? item : stored;
 }
 
 Item* SharedSnapshot::probe(const store::Key& key, Lookup lookup, Fetcher& fetcher) const {
   const SpaceState* state = state_of(key.space);
-  if (state == nullptr && size(key.space).records == 0) return nullptr;
+  if (state == nullptr && is_empty(key.space)) return nullptr;
   for (int probes = 0; state != nullptr && probes < kProbesMax; ++probes) {
     const std::optional<Item*> item = state->table.find_surely(key.hash, key.name, lookup.bytes, number());
     io::interleave();

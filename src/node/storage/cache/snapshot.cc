@@ -100,6 +100,7 @@ void LiveSnapshot::begin(const ReadSet& opened) { cache().live_read_set_ = &open
 
 void LiveSnapshot::end(ReadSet& opened, uint64_t lookups) {
   cache().live_read_set_ = nullptr;
+  cache().locks_.unlock();
   Snapshot::end(opened, lookups);
 }
 
@@ -111,6 +112,7 @@ Snapshot::Found LiveSnapshot::open(const store::Key& key, Lookup lookup, Fetcher
   } while (item->loading != 0 && fetcher.wait_for(key, lookup.expect));
   state.table.note_opened(*item);
   cache().versions_.wake_for(key.hash);
+  if (state.has_keys && cache().locks_.is_open()) cache().locks_.note_opened(key.hash);
   return {.item = item, .known_absent = lookup.expect == Lookup::Expect::kAbsent};
 }
 

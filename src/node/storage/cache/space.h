@@ -29,6 +29,7 @@ struct SpaceState {
   HashIndex table;
   alignas(64) SpaceSize size;   // most writes change it, so it is kept out of the cache line that all readers need
   uint64_t cached_records = 0;  // present ones in the table
+  bool has_keys = false;        // which readers lock: see KeyLocks
 };
 
 }  // namespace lockstep::cache

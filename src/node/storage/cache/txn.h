@@ -88,6 +88,7 @@ class Txn final : public Read {
   // For a record that exists, with a value of that length. It is never cold. The caller never uses the name again.
   void erase_unread(Space space, View name, size_t value_bytes);
   void drop(Space space) { write().drop(space); }  // in constant time. The caller never uses the space again
+  void note_swap() { write().note_swap(); }        // it is about to give spaces other parts to play
   // For replicated state that is not in records: a rollback restores it.
   void save(std::span<std::byte> part) { write().save(part); }
   // A warning about what it has just written, for the process's log. A rollback takes it back.

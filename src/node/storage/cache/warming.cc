@@ -27,7 +27,10 @@ void Cache::warm(std::span<Expected> records, Expected::Use use) {
     record.is_cached = false;
     if (state == nullptr) continue;
     state->table.fetch_part(record.hash);
-    if (use == Expected::Use::kWrite) recent_changes_.fetch_place_of(record.hash);
+    if (use == Expected::Use::kWrite) {
+      recent_changes_.fetch_place_of(record.hash);
+      if (locks_.is_open()) locks_.fetch(record.hash);
+    }
     all[count++] = {&record, &state->table, nullptr};
   }
   const std::span lookups = std::span(all).first(count);

@@ -169,6 +169,7 @@ void Write::erase_unread(const store::Key& key, size_t value_bytes) {
 
 void Write::note_changes(uint64_t version, Visitor<bool(Space)> is_asked_about) {
   if (!has_effect()) return;
+  cache_.locks_.set_version(version);
   RecentChanges& recent = cache_.recent_changes();
   if (!dropped_.empty()) recent.note_all(version);
   for (const Slot& slot : opened_.slots()) {

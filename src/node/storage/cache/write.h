@@ -49,6 +49,7 @@ class Write {
   // See Txn for these.
   void erase_unread(const store::Key& key, size_t value_bytes);  // of a record that is not open
   void drop(Space space) { dropped_.push_back(space); }
+  void note_swap() { cache_.locks_.begin_generation(); }
   void save(std::span<std::byte> part) { words_.save(part); }
   void warn_on_commit(Bytes line) { warnings_.emplace_back(undo_.size(), std::move(line)); }
   void fingerprint_into(uint64_t& sum) { fingerprint_ = &sum; }
