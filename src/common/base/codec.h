@@ -59,8 +59,9 @@ class Decoder {
     const View bytes = raw(sizeof(T));
     return ok_ ? load<T>(bytes.data()) : T{};
   }
-  uint64_t varint() {
+  [[gnu::always_inline]] uint64_t varint() {  // a call would keep the decoder out of registers
     uint64_t value = 0;
+#pragma nounroll
     for (int shift = 0; shift < 64 && !rest_.empty(); shift += 7) {
       const auto byte = static_cast<uint8_t>(rest_.front());
       rest_.remove_prefix(1);

@@ -22,6 +22,7 @@ class Rng {
   uint64_t below(uint64_t bound) { return static_cast<uint64_t>((static_cast<__uint128_t>((*this)()) * bound) >> 64); }
   double fraction() { return static_cast<double>((*this)() >> 11) * 0x1.0p-53; }  // in [0, 1)
   bool chance(double probability) { return fraction() < probability; }
+  bool operator==(const Rng&) const = default;
 
   static constexpr uint64_t min() { return 0; }
   static constexpr uint64_t max() { return std::numeric_limits<uint64_t>::max(); }

@@ -8,6 +8,10 @@ constexpr uint64_t kBytesPerUnit = 8 * kKiB;
 
 constexpr uint64_t kScriptRecords = 32;  // until behaviour 3, which has a cache::FootprintLimit instead
 
+cache::WorkLimit limit_of(uint64_t units, uint64_t records, uint64_t disk_units) {
+  return {units, units < Allowances::kOrdinaryUnits ? units * kBytesPerUnit : UINT64_MAX, records, disk_units};
+}
+
 }  // namespace
 
 uint64_t Allowances::unforeseen_records(const Request& request, uint32_t behaviour) {
@@ -31,8 +35,13 @@ uint64_t Allowances::grant(const Terms& terms, size_t request_bytes) const {
 cache::WorkLimit Allowances::grant(const Request& request, size_t request_bytes, uint32_t behaviour) const {
   const uint64_t units = grant(*request.terms, request_bytes);
   const uint64_t planned = request.terms->plan ? request.terms->plan->records : 0;
-  return {units, units < kOrdinaryUnits ? units * kBytesPerUnit : UINT64_MAX,
-          unforeseen_records(request, behaviour) + planned + planned / 8, behaviour >= 3 ? units : UINT64_MAX};
+  return limit_of(units, unforeseen_records(request, behaviour) + planned + planned / 8,
+                  behaviour >= 3 ? units : UINT64_MAX);
+}
+
+cache::WorkLimit Allowances::grant_plain(const Terms& terms, size_t request_bytes) const {
+  const uint64_t units = grant(terms, request_bytes);
+  return limit_of(units, kOrdinaryRecords, units);
 }
 
 void Allowances::spend(const Terms& terms, size_t request_bytes, uint64_t units) {

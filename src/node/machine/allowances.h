@@ -32,6 +32,7 @@ class Allowances {
   uint64_t grant(const Terms& terms, size_t request_bytes) const;  // units
   cache::WorkLimit grant(const Request& request, size_t request_bytes,
                          uint32_t behaviour) const;                                // for one that has terms
+  cache::WorkLimit grant_plain(const Terms& terms, size_t request_bytes) const;    // the same, for a plain write
   static uint64_t unforeseen_records(const Request& request, uint32_t behaviour);  // see cache::Txn::records_met
   void spend(const Terms& terms, size_t request_bytes, uint64_t units);
 

@@ -24,6 +24,8 @@ class Depths {
     return kind % kKinds;
   }
 
+  static uint16_t kind_of(const commands::Command& plain) { return hash64(plain.name, 0) % kKinds; }  // the same
+
   bool is_deep(uint16_t kind) const { return credits_[kind] > 0; }
   // The same for a dry run, which uses up some of the credit that the kind's last deep miss gave it.
   bool spend(uint16_t kind) {

@@ -101,9 +101,10 @@ Backend::Read Machine::run_read(const Request& request, UnixMs clock, resp::Repl
   how.patience = request.brief ? kBriefPatience : kUnslicedWork;
   const bool is_long = (hold != nullptr && hold->waits() > kReadWaitsMax) || env_.chaos.sometimes("a read seems long");
   Runner& runner = runner_for(snapshot);
-  const Runner::End end =
-      is_long ? Runner::End::kGaveUp
-              : runner.run(&request, how, reply, outcome, [&]() -> cache::Hold& { return *cold_read(waiter).hold; });
+  const auto make_hold = [&]() -> cache::Hold& { return *cold_read(waiter).hold; };
+  const Runner::End end = is_long               ? Runner::End::kGaveUp
+                          : snapshot == nullptr ? plain_runner_.read(request, how, reply, outcome, make_hold)
+                                                : runner.run(&request, how, reply, outcome, make_hold);
   reply.free_rewound();  // nobody counts a client's spare room, and any number of them may be waiting
   if (end != Runner::End::kDone && !is_long && LongReads::is_huge(request, runner.txn())) waiter.has_read_much = true;
   if (end == Runner::End::kCold) return Backend::Read::kCold;
@@ -219,7 +220,7 @@ bool Machine::run_aside(const Request& request, const Aside& aside, Snapshot* sn
   if (!request.timely) how.set_clock(aside.clock, aside.clock_doubt_ms);
   how.patience = kBriefPatience;
   const auto no_hold = []() -> cache::Hold& { DIE("a client thread cannot wait"); };
-  if (own->runner.run(&request, how, reply, outcome, no_hold) != Runner::End::kDone) return false;
+  if (own->plain_runner.read(request, how, reply, outcome, no_hold) != Runner::End::kDone) return false;
   outcome.version = std::max(outcome.version, own->records.version_seen());
   shared_counts_[aside.thread].add(std::exchange(own->runner.counts(), {}));
   return true;

@@ -95,6 +95,7 @@ class Machine final : private Applier::Listener {
 
     cache::SharedSnapshot records;
     Runner runner;
+    PlainRunner plain_runner{runner};
   };
   struct alignas(64) SharedCounts {  // a thread's keyspace::KeyCounts, for the loop to read
     void add(const keyspace::KeyCounts& counts) {
@@ -143,6 +144,7 @@ class Machine final : private Applier::Listener {
   std::unique_ptr<store::Store> store_;
   cache::Cache cache_;
   Runner runner_;
+  PlainRunner plain_runner_{runner_};
   SnapshotLender lender_{cache_, state_, [this] { long_reads_->on_revoked(); }};
   std::optional<Runner> snapshot_runner_;                                            // for short reads of those
   std::array<std::unique_ptr<ClientThread>, io::kClientThreadsMax> client_threads_;  // each makes its own

@@ -52,7 +52,7 @@ void encode_plan(const Terms::Plan& plan, Encoder& out) {
     out.fixed<uint32_t>(plan.seed >> 32).string(plan.preflight.filter).varint(plan.preflight.at).varint(plan.time);
 }
 
-void decode_terms(Decoder& in, bool has_links_seen, Terms& terms) {
+[[gnu::always_inline]] inline void decode_terms(Decoder& in, bool has_links_seen, Terms& terms) {
   terms.connection = static_cast<uint32_t>(in.varint());
   terms.scale = in.fixed<uint8_t>();
   terms.until = in.fixed<uint16_t>();
@@ -269,6 +269,25 @@ bool Operation::decode(View bytes) {
   request.steps = steps_;
   request.watches = watches_;
   return request.transaction || steps_.size() <= 1;
+}
+
+bool PlainOperation::decode(View bytes, const commands::Command* command) {
+  Decoder in(bytes);
+  const auto flags = in.fixed<uint8_t>();
+  const auto who = in.fixed<uint8_t>();
+  if (flags != kHasTerms || (who & (kHasRules | kHasMore)) != 0) return false;
+  database = who & 0x0f;
+  privilege = static_cast<commands::Privilege>(who >> 4);
+  terms.reply_room = 0;
+  terms.plan.reset();
+  decode_terms(in, false, terms);
+  const size_t count = in.varint();
+  if (count > kArgsMax || terms.plan || terms.heavy() || privilege > commands::Privilege::kAdmin) return false;
+  for (View& arg : std::span(args_).first(count)) arg = in.string();
+  if (!in.finished()) return false;
+  step.args = std::span(args_).first(count);
+  step.command = command != nullptr ? command : commands::lookup(step.args);
+  return step.command != nullptr && step.command->run != nullptr;
 }
 
 bool Operation::keep_removals_of_libraries() {

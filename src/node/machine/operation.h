@@ -71,4 +71,22 @@ class Operation {
   std::vector<keyspace::Watch> watches_;
 };
 
+// The operations that may be plain writes (plain_runner.h), in a form that is quick to fill and small to keep.
+class PlainOperation {
+ public:
+  static constexpr size_t kArgsMax = 64;
+
+  // Safe on any input. Returns false unless it is a request of one command, with terms that are ordinary and nothing
+  // else. `command` spares looking that up again.
+  bool decode(View bytes, const commands::Command* command = nullptr);
+
+  Step step;
+  int database = 0;
+  commands::Privilege privilege = commands::Privilege::kAdmin;
+  Terms terms;
+
+ private:
+  std::array<View, kArgsMax> args_;
+};
+
 }  // namespace lockstep::machine

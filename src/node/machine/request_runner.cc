@@ -9,9 +9,6 @@
 namespace lockstep::machine {
 namespace {
 
-constexpr size_t kBriefReplyBytesMax = 512 * kKiB;  // a client thread cannot have the cache make room
-constexpr size_t kReplyBytesMax = kGiB;             // places in a reply are counted in 32 bits
-
 // A request is in memory several times while it runs, and a node's headroom allows for one that fits a log entry.
 // Any more comes out of what behaviour 4 has added to the limit.
 void charge_for_copies(const Request& request, const keyspace::Context& context) {
@@ -98,7 +95,7 @@ void RequestRunner::run_bounded(const Request& request, keyspace::Context& conte
   if (txn_.tracks_working_set()) charge_for_copies(request, context);
   bool over_limit = false;
   const bool brief = txn_.kind() == cache::Txn::Kind::kShared;
-  const uint64_t weight_max = std::min<uint64_t>(brief ? kBriefReplyBytesMax : kReplyBytesMax, txn_.limit().bytes / 2);
+  const uint64_t weight_max = reply_weight_max(txn_);
   reply.limit_weight(weight_max, &reply_grows_);
   try {
     steps_.run(request, context, reply, outcome);

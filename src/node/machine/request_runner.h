@@ -25,6 +25,7 @@ class RequestRunner {
   }
   void run(const Request& request, keyspace::Context& context, resp::Reply& reply, Outcome& outcome);
   void report(Outcome& outcome) { steps_.report(outcome); }
+  script::Engine& scripts() { return steps_.scripts(); }
 
  private:
   void run_once(const Request& request, const Once& once, keyspace::Context& context, resp::Reply& reply,

@@ -142,15 +142,10 @@ Runner::End Runner::try_run(const Request* request, const Run& how, resp::Reply&
   if (how.purpose == Purpose::kRead && is_lone(request, commands::kNoScript)) context.stretch = &stretch_;
   context.total_before = txn_.total_before();
   context.has_script = request != nullptr && has_script(*request);
-  cache::WorkLimit limit = how.purpose == Purpose::kPrepare ? kPrepareLimit : work_limit_of(context);
-  limit = {std::min(limit.units, how.allowance.units), std::min(limit.bytes, how.allowance.bytes),
-           how.allowance.records, how.allowance.disk_units};
+  const cache::WorkLimit limit = how.purpose == Purpose::kPrepare ? kPrepareLimit : work_limit_of(context);
   const cache::WorkLimit setting = catalog_->settings.work;
-  txn_.begin(limit, how.hold);
-  txn_.set_prices({.passes = catalog_->behaviour >= 2,
-                   .huge_records = catalog_->behaviour >= 3,
-                   .large_jobs = catalog_->behaviour >= 4,
-                   .searches = catalog_->behaviour >= 5});
+  txn_.begin(within(limit, how.allowance), how.hold);
+  txn_.set_prices(prices_in(catalog_->behaviour));
   txn_.give_up_past(how.patience);
   if (request != nullptr && how.purpose != Purpose::kPrepare) choose_accounting(context, txn_.has_patience());
   first_look_.reset();
@@ -255,8 +250,7 @@ Runner::End Runner::try_run(const Request* request, const Run& how, resp::Reply&
 
 void Runner::rehearse(Visitor<const Request*(Run&)> next) {
   txn_.begin(kPrepareLimit);
-  first_look_.reset();
-  may_give_up_ = true;
+  begin_timing();
   Run how;
   while (const Request* request = next(how)) {
     txn_.restart_limit(kPrepareLimit);

@@ -94,10 +94,18 @@ class Runner {
   void move_counts_to(keyspace::KeyCounts& total) { total.add(std::exchange(counts_, {})); }
   cache::Txn& txn() { return txn_; }
 
+  // These are for a PlainRunner.
+  keyspace::Context context_for(const Run& how);
+  script::Engine& scripts() { return requests_.scripts(); }
+  keyspace::Stretch& stretch() { return stretch_; }
+  void begin_timing() {  // see `give_up_by`
+    first_look_.reset();
+    may_give_up_ = true;
+  }
+
  private:
   End try_run(const Request* request, const Run& how, resp::Reply& reply, Outcome& outcome,
               Visitor<cache::Hold&()> make_hold);
-  keyspace::Context context_for(const Run& how);
   void open_keys(const Request& request);
   void store_scripts(std::span<const View> sources);
   void limit_footprint(const Request& request, bool allows_links);

@@ -48,6 +48,7 @@ class StepRunner {
   bool may_read_replies() const {  // to tell whether their commands had an effect
     return lists_no_effects_ || (rerun_ != nullptr && !rerun_->no_effects.empty());
   }
+  script::Engine& scripts() { return scripts_; }
   bool has_failed() const { return !ran_through_; }
   void note_failure() { ran_through_ = false; }
   // The request has been undone, and all of its reply is the error at `start`.

@@ -17,4 +17,29 @@ Bytes over_limit_error(const keyspace::Context& context);
 // data before it. It goes by what the operation has done, so no command can add to the data unnoticed.
 std::optional<Bytes> lack_of_room(cache::SpaceSize before, keyspace::Context& context);
 
+// A quick test for a write that has left the cluster with room to spare, so that `lack_of_room` would find nothing.
+inline bool surely_has_room(const keyspace::Context& context) {
+  const keyspace::Capacity& capacity = context.catalog.capacity;
+  return capacity.holds(context.txn.total()) &&
+         context.txn.bytes() <= capacity.share(keyspace::Share::kOneWrite).stored_bytes;
+}
+
+inline cache::WorkLimit within(const cache::WorkLimit& limit, const cache::WorkLimit& allowance) {
+  return {std::min(limit.units, allowance.units), std::min(limit.bytes, allowance.bytes), allowance.records,
+          allowance.disk_units};
+}
+
+inline cache::WorkMeter::Prices prices_in(uint32_t behaviour) {
+  return {.passes = behaviour >= 2,
+          .huge_records = behaviour >= 3,
+          .large_jobs = behaviour >= 4,
+          .searches = behaviour >= 5};
+}
+
+inline uint64_t reply_weight_max(const cache::Txn& txn) {
+  constexpr uint64_t kBriefBytesMax = 512 * kKiB;  // a client thread cannot have the cache make room
+  constexpr uint64_t kBytesMax = kGiB;             // places in a reply are counted in 32 bits
+  return std::min(txn.kind() == cache::Txn::Kind::kShared ? kBriefBytesMax : kBytesMax, txn.limit().bytes / 2);
+}
+
 }  // namespace lockstep::machine

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "node/machine/apply/operation_queue.h"
+#include "node/machine/plain_runner.h"
 
 namespace lockstep::machine {
 
@@ -14,6 +15,17 @@ inline bool is_void(const QueuedOperation& queued, const Request& request, const
 Runner::Run settings_for(const QueuedOperation& queued, const Request& request, const Checkpoint& state,
                          const Rerun* rerun = nullptr);
 
+inline PlainRunner::Run settings_for(const QueuedOperation& queued, const PlainOperation& operation,
+                                     const cache::WorkLimit& patience, const Checkpoint& state) {
+  return {.step = operation.step,
+          .database = operation.database,
+          .privilege = operation.privilege,
+          .allowance = state.allowances.grant_plain(operation.terms, queued.bytes.size()),
+          .patience = patience,
+          .hold = queued.hold.get(),
+          .reply_room = operation.terms.reply_room};
+}
+
 struct Charge {
   uint64_t units = 0;
   uint64_t disk_units = 0;
@@ -24,5 +36,13 @@ struct Charge {
 // it was given no units at all.
 Charge charge(const QueuedOperation& queued, const Request& request, const cache::Txn& txn, const Outcome& outcome,
               bool was_denied, Checkpoint& state);
+
+// The same for a plain write, which has not bounced.
+inline Charge charge(const QueuedOperation& queued, const Terms& terms, const cache::Txn& txn, Checkpoint& state) {
+  const uint64_t granted = state.allowances.grant(terms, queued.bytes.size());
+  const Charge cost{.units = std::min(txn.units(), granted), .disk_units = std::min(txn.disk_units(), granted)};
+  state.allowances.spend(terms, queued.bytes.size(), cost.units + cost.disk_units);
+  return cost;
+}
 
 }  // namespace lockstep::machine

@@ -40,9 +40,14 @@ Applier::Applier(const DryRun::Ground& ground, Admission& admission, Listener& l
           },
           env_.chaos.planted("no-deduplication")),
       preparer_(ground, queue_, suspects_, counters_),
-      executor_(ground, {queue_, suspects_, replay_, admission, listener, counters_,
-                         [this](View key) { return preparer_.count_behind_first(key); }}) {
+      executor_(ground, parts_of_executors()),
+      plain_executor_(ground, parts_of_executors(), executor_) {
   measure_capacity(state_);
+}
+
+Executor::Parts Applier::parts_of_executors() {
+  const auto followers = [this](View key) { return preparer_.count_behind_first(key); };
+  return {queue_, suspects_, replay_, admission_, listener_, counters_, followers};
 }
 
 void Applier::receive(feed::Entry entry, Outbox* outbox) {
@@ -75,10 +80,10 @@ void Applier::pump() {
 }
 
 bool Applier::apply_until(Instant deadline, bool is_behind) {
-  for (int steps = 1; may_go_on(); ++steps) {
+  for (int steps = 0; may_go_on();) {
     if (!in_entry_) begin_entry();
-    if (steps == 1 && !suspended()) preparer_.prepare_arrivals(deadline, executor_.has_begun());
-    const Progress progress = queue_.first_entry_is_applied() ? Progress::kDone : apply_first();
+    if (steps == 0 && !suspended()) preparer_.prepare_arrivals(deadline, executor_.has_begun());
+    const Progress progress = apply_next(steps);
     if (!Executor::is_done(progress)) return prepare_while_waiting(deadline);
     if (queue_.first_entry_is_applied()) end_entry();
     if (progress == Progress::kDoneAfterLongWork || replies_pile_up_) return true;
@@ -137,6 +142,20 @@ void Applier::end_entry() {
   in_entry_ = false;
   preparer_.on_entry_applied();
   listener_.on_entry_applied();
+}
+
+Progress Applier::apply_next(int& steps) {
+  if (queue_.first_entry_is_applied()) {
+    ++steps;
+    return Progress::kDone;
+  }
+  const PlainExecutor::Batch batch =
+      plain_executor_.apply(kOperationsPerClockReading - (steps % kOperationsPerClockReading), preparer_);
+  if (batch.reply_bytes) note_reply(*batch.reply_bytes);
+  if (batch.stalled) preparer_.on_stall(false);
+  steps += std::max(batch.applied, 1);
+  if (batch.applied == 0) return apply_first();
+  return batch.was_long ? Progress::kDoneAfterLongWork : Progress::kDone;
 }
 
 Progress Applier::apply_first() {

@@ -1,11 +1,10 @@
 // Applies entries in log order, and shares the loop's time between that and the node's clients. It never waits for the
 // disk with the loop held.
 //
-//   entries ─▶ OperationQueue ─▶ Preparer (decodes, looks up, reads ahead) ─▶ Executor (runs one at a time)
+//   entries ─▶ OperationQueue ─▶ Preparer (decodes, looks up, reads ahead) ─▶ PlainExecutor, or else Executor
 #pragma once
 
-#include "node/machine/apply/executor.h"
-#include "node/machine/apply/preparer.h"
+#include "node/machine/apply/plain_executor.h"
 
 namespace lockstep::machine {
 
@@ -63,6 +62,8 @@ class Applier {
   bool prepare_while_waiting(Instant deadline);  // likewise
   void begin_entry();
   void end_entry();
+  Executor::Parts parts_of_executors();
+  Executor::Progress apply_next(int& steps);  // one operation or a few, which it adds
   Executor::Progress apply_first();
   void note_wait_over();
   void note_reply(size_t bytes);
@@ -81,6 +82,7 @@ class Applier {
   OperationQueue queue_;
   Preparer preparer_;
   Executor executor_;
+  PlainExecutor plain_executor_;
 
   bool in_entry_ = false;
   bool outgrown_ = false;

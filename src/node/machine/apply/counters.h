@@ -6,6 +6,7 @@ namespace lockstep::machine {
 
 struct ApplyCounters {
   uint64_t operations = 0;
+  uint64_t plain = 0;     // of those: see PlainExecutor
   uint64_t writes = 0;    // requests that changed something
   uint64_t prepared = 0;  // times that an operation needed more of the prepare stage than a lookup of its keys
   uint64_t dry_runs = 0;

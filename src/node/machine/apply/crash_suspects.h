@@ -15,6 +15,7 @@ class CrashSuspects {
   ~CrashSuspects() { running_id() = {}; }
 
   void skip(std::set<OperationId> ids) { skipped_ = std::move(ids); }
+  bool any() const { return !skipped_.empty() || watch_trial_; }
   bool is_skipped(OperationId id) const { return skipped_.contains(id); }
 
   // Tells `watch` whenever that operation starts or stops running.

@@ -13,7 +13,6 @@
 namespace lockstep::machine {
 namespace {
 
-constexpr uint64_t kUnitsOfLongWork = 4096;  // more than any slice, so the clock need not be read to end it
 constexpr size_t kReplyBytesKept = 64 * kKiB;
 
 [[noreturn]] void die_of_unknown_operation() {
@@ -54,12 +53,15 @@ bool Executor::is_ready(QueuedOperation& first) {
   return !first.hold->waiting();
 }
 
+void Executor::announce(QueuedOperation& own) {
+  if (std::exchange(own.is_announced, true)) return;
+  if (Observer* observer = own.own->ticket ? listener_.observer() : nullptr) observer->before_apply(*own.own->ticket);
+  admission_.on_begun(*own.own);
+}
+
 void Executor::begin(QueuedOperation& first) {
-  if (first.own != nullptr) {
-    if (Observer* observer = first.own->ticket ? listener_.observer() : nullptr)
-      observer->before_apply(*first.own->ticket);
-    admission_.on_begun(*first.own);
-  }
+  if (first.own != nullptr) announce(first);
+  current_.is_long = first.is_long;
   if (first.waits_for_disk() && was_prepared_in_vain(first)) first.hold.reset();
 }
 
@@ -148,7 +150,8 @@ Executor::Progress Executor::run(QueuedOperation& first, const Operation& operat
       !runner_.load_keys(operation.request, [&]() -> cache::Hold& { return queue_.hold_of(first); })) {
     return Progress::kWaits;
   }
-  if (!current_.is_long && !is_like_last_long(first, operation.request) && !heavy && !stubborn &&
+  if (last_long_bytes_ > 0) first.kind = Depths::kind_of(operation.request);
+  if (!current_.is_long && !is_like_last_long(first) && !heavy && !stubborn &&
       !env_.chaos.sometimes("an operation seems long")) {
     const Runner::End end = run_with(runner_, first, operation);
     if (end != Runner::End::kGaveUp) return progress_after(end, first);
@@ -159,12 +162,6 @@ Executor::Progress Executor::run(QueuedOperation& first, const Operation& operat
   const Progress progress = run_a_slice(first, operation, stubborn);
   if (heavy) current_.heavy_time += env_.loop.now() - start;
   return progress;
-}
-
-// Long operations come in runs, as in a bulk load, and beginning each of them twice would double its cost.
-bool Executor::is_like_last_long(const QueuedOperation& first, const Request& request) const {
-  return first.bytes.size() < 2 * last_long_bytes_ && 2 * first.bytes.size() > last_long_bytes_ &&
-         Depths::kind_of(request) == last_long_kind_;
 }
 
 // Reads go on between the slices, and see the state before the operation.

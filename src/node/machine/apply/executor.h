@@ -23,6 +23,8 @@ class Executor {
     ApplyCounters& counters;
     Callback<size_t(View key)> followers;  // see keyspace::Context
   };
+  static constexpr uint64_t kUnitsOfLongWork = 4096;  // more than any slice, so the clock need not be read to end it
+
   enum class Progress : uint8_t {
     kDone,
     kDoneAfterLongWork,
@@ -42,6 +44,18 @@ class Executor {
   Progress advance(QueuedOperation& first);  // once it is done, the state has its version
   // Returns the size of its reply, if it is this node's own.
   std::optional<size_t> finish(QueuedOperation& first);
+
+  // These are for the PlainExecutor too.
+  bool is_at_ease() const {  // it has nothing to do before the first operation, nor anything to record of it
+    return !current_.has_begun && !members_have_changed_ && effects_ == nullptr && !local_clock_expires_;
+  }
+  void announce(QueuedOperation& own);  // to this node's clients and its admission, once, just before it is applied
+  // Long operations come in runs, as in a bulk load, and beginning each of them twice would double its cost.
+  bool is_like_last_long(const QueuedOperation& first) const {
+    return first.bytes.size() < 2 * last_long_bytes_ && 2 * first.bytes.size() > last_long_bytes_ &&
+           first.kind == last_long_kind_;
+  }
+  void count_changed_bytes(uint64_t bytes) { changed_in_entry_ += bytes; }
 
   void on_members_changed() { members_have_changed_ = true; }
   void begin_entry();
@@ -82,7 +96,6 @@ class Executor {
   const Operation* take_up(QueuedOperation& first);
 
   Progress run(QueuedOperation& first, const Operation& operation);
-  bool is_like_last_long(const QueuedOperation& first, const Request& request) const;
   Progress run_a_slice(QueuedOperation& first, const Operation& operation, bool suspends_at_misses);
   Runner::End run_with(Runner& runner, QueuedOperation& first, const Operation& operation);
   Progress progress_after(Runner::End end, const QueuedOperation& first) const;

@@ -78,6 +78,13 @@ QueuedOperation& KeyPrefetcher::listed(keyspace::Version version) {
 
 void KeyPrefetcher::list(QueuedOperation& queued) {
   queued.first_key = first_key_ + keys_.size();
+  if (const commands::Command* command = queued.plain.command) {
+    keys_.push_back({queued.plain.key_hash, catalog_.keys_of(queued.plain.database)});
+    queued.key_count = 1;
+    queued.lists_all_keys = true;
+    queued.kind = Depths::kind_of(*command);
+    return;
+  }
   const Operation* operation = queued.bytes.size() <= kOperationBytesMax ? queue_.decode(queued) : nullptr;
   if (operation == nullptr || operation->kind != Kind::kRequest) return;
   const Request& request = operation->request;

@@ -4,6 +4,7 @@
 #include "common/base/codec.h"
 #include "common/base/planted.h"
 #include "common/base/prefetch.h"
+#include "node/machine/plain_runner.h"
 
 namespace lockstep::machine {
 namespace {
@@ -11,6 +12,7 @@ namespace {
 // These bound the memory of decoded operations, which take up to 16 times their bytes.
 constexpr keyspace::Version kDecodedAheadMax = 128;
 constexpr size_t kSmallBytesMax = kKiB;
+constexpr size_t kPlainBytesMax = 64 * kKiB;
 
 }  // namespace
 
@@ -32,10 +34,20 @@ void OperationQueue::add(feed::Entry entry, Outbox* outbox) {
                              .version = ++last_version_,
                              .time = entry.time,
                              .seed = seeds()});
+      note_if_plain(operations_.back());
     }
   }
   entry_bytes_ += entry.bytes + sizeof(QueuedEntry);
   entries_.push_back({std::move(entry), last_version_});
+}
+
+void OperationQueue::note_if_plain(QueuedOperation& queued) {
+  if (queued.bytes.size() > kPlainBytesMax || !plain_.decode(queued.bytes)) return;
+  const auto& [command, args] = plain_.step;
+  if (!command->has(commands::kWrite) || !is_plain(*command) || command->keys.find != nullptr) return;
+  const int last = command->keys.last < 0 ? static_cast<int>(args.size()) + command->keys.last : command->keys.last;
+  if (command->keys.first == 1 && last >= 1 && last < 1 + command->keys.step)
+    queued.plain = {command, hash64(args[1]), plain_.database};
 }
 
 void OperationQueue::pop_entry() {

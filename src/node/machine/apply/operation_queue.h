@@ -20,6 +20,13 @@ struct QueuedOperation {
   uint64_t seed = 0;
   std::unique_ptr<Operation> decoded;  // see OperationQueue::decode
   std::unique_ptr<cache::Hold> hold;   // once it has met a cold record
+  struct {
+    const commands::Command* command = nullptr;  // null unless it is a plain write of one key
+    uint64_t key_hash = 0;
+    int database = 0;
+  } plain;
+  bool is_announced = false;  // see Executor::announce
+  bool is_long = false;       // a plain run of it has run out of patience
 
   // What the prepare stage has learned of it.
   uint64_t first_key = 0;  // in the list of KeyPrefetcher
@@ -83,6 +90,7 @@ class OperationQueue {
   };
 
   Operation* decode_anew(QueuedOperation& queued);
+  void note_if_plain(QueuedOperation& queued);
 
   cache::Cache& cache_;
   const Checkpoint& state_;
@@ -98,6 +106,7 @@ class OperationQueue {
   std::deque<QueuedOperation> operations_;
   std::vector<std::unique_ptr<Operation>> unused_;  // the last to be used is taken first, as the processor still has it
   Operation unkept_;
+  PlainOperation plain_;
 };
 
 }  // namespace lockstep::machine

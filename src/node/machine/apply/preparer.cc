@@ -2,6 +2,7 @@
 
 #include "node/machine/apply/accounting.h"
 #include "node/machine/apply/trail.h"
+#include "node/machine/backdating.h"
 
 namespace lockstep::machine {
 namespace {
@@ -61,6 +62,11 @@ bool Preparer::prepare_after(keyspace::Version passed, Instant deadline) {
 
 void Preparer::prepare(QueuedOperation& queued, bool has_keys) {
   if ((has_keys && !depths_.is_deep(queued.kind)) || !may_prepare(queued)) return;
+  if (has_keys && queued.plain.command != nullptr) {
+    ++counters_.prepared;
+    if (depths_.spend(queued.kind) && run_plain_dry(queued)) depths_.went_deep(queued.kind);
+    return;
+  }
   const Operation* operation = queue_.decode(queued);
   if (operation == nullptr || !is_to_be_run(*operation, state_)) return;
   ++counters_.prepared;
@@ -97,8 +103,34 @@ bool Preparer::run_dry(QueuedOperation& queued, const Operation& operation) {
   Outcome outcome;
   const Runner::End end = runner_.run(request_of(operation), dry_settings(queued, operation.request), unwritten,
                                       outcome, [&]() -> cache::Hold& { return queue_.hold_of(queued); });
+  return end_dry_run(queued, before, end == Runner::End::kCold);
+}
+
+bool Preparer::run_plain_dry(QueuedOperation& queued) {
+  ++counters_.dry_runs;
+  const cache::Cache::Counters before = cache_.counters();
+  plain_.decode(queued.bytes, queued.plain.command);
+  const UnixMs now = time_after_told(queued.time, state_.catalog);
+  keyspace::Context context{.txn = runner_.txn(),
+                            .catalog = state_.catalog,
+                            .now = now,
+                            .clock = now,
+                            .version = queued.version,
+                            .rng = Rng(queued.seed),
+                            .writable = true,
+                            .dry = true,
+                            .only_loads = true,
+                            .full = !state_.catalog.capacity.holds(cache_.total())};
+  suspects_.set_running(queued.id);
+  const PlainRunner::End end = plain_runner_.run_dry(settings_for(queued, plain_, {UINT64_MAX, UINT64_MAX}, state_),
+                                                     context, [&]() -> cache::Hold& { return queue_.hold_of(queued); });
+  suspects_.set_running({});
+  return end_dry_run(queued, before, end == PlainRunner::End::kCold);
+}
+
+bool Preparer::end_dry_run(QueuedOperation& queued, const cache::Cache::Counters& before, bool is_cold) {
   queued.set_lookups(cache_.counters().lookups - before.lookups);
-  if (end != Runner::End::kCold) return false;
+  if (!is_cold) return false;
   const bool found = cache_.counters().misses > before.misses;
   const bool futile = !found && !queued.hold->awaits_listing();
   queued.futile_runs = futile ? queued.futile_runs + 1 : 0;

@@ -16,6 +16,7 @@
 #include "node/machine/apply/key_prefetcher.h"
 #include "node/machine/depths.h"
 #include "node/machine/dry_run.h"
+#include "node/machine/plain_runner.h"
 
 namespace lockstep::machine {
 
@@ -46,7 +47,10 @@ class Preparer {
   bool prepare_after(keyspace::Version passed, Instant deadline);
   void prepare(QueuedOperation& queued, bool has_keys);
   bool may_prepare(const QueuedOperation& queued) const;
-  bool run_dry(QueuedOperation& queued, const Operation& operation);  // returns whether it found anything new to read
+  // Both return whether they have found anything new to read.
+  bool run_dry(QueuedOperation& queued, const Operation& operation);
+  bool run_plain_dry(QueuedOperation& queued);
+  bool end_dry_run(QueuedOperation& queued, const cache::Cache::Counters& before, bool is_cold);
   Runner::Run dry_settings(const QueuedOperation& queued, const Request& request) const;
   void revisit_nearest();
   void end_stall();
@@ -54,7 +58,9 @@ class Preparer {
   io::Loop& loop_;
   cache::Cache& cache_;
   Runner& runner_;
-  const Checkpoint& state_;
+  PlainRunner plain_runner_{runner_};
+  PlainOperation plain_;
+  Checkpoint& state_;
   OperationQueue& queue_;
   CrashSuspects& suspects_;
   ApplyCounters& counters_;
