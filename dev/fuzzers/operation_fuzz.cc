@@ -5,12 +5,19 @@
 
 using namespace lockstep;
 
-// Whatever decodes must come back the same after it is encoded again.
+// Whatever decodes must come back the same after it is encoded again, and be the same by both decoders.
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const View input(reinterpret_cast<const char*>(data), size);
   std::ignore = machine::Checkpoint::decode(input);
   machine::Operation first;
-  if (!first.decode(input) || first.kind != machine::Kind::kRequest) return 0;
+  const bool is_request = first.decode(input) && first.kind == machine::Kind::kRequest;
+  if (machine::PlainOperation plain; plain.decode(input)) {
+    CHECK(is_request);
+    const machine::Request same{
+        .steps = {&plain.step, 1}, .database = plain.database, .privilege = plain.privilege, .terms = plain.terms};
+    CHECK(machine::operation_of(same) == machine::operation_of(first.request));
+  }
+  if (!is_request) return 0;
   Bytes once;
   machine::encode_request(first.request, once);
   machine::Operation second;

@@ -149,7 +149,7 @@ class Machine final : private Applier::Listener {
   std::optional<Runner> snapshot_runner_;                                            // for short reads of those
   std::array<std::unique_ptr<ClientThread>, io::kClientThreadsMax> client_threads_;  // each makes its own
   std::array<SharedCounts, io::kClientThreadsMax> shared_counts_;
-  Publisher publisher_{cache_, state_};
+  Publisher publisher_{cache_, state_, env_.chaos};
   const bool replies_first_ = env_.chaos.planted("reply-before-publication");
   std::optional<Admission> admission_;
   std::shared_ptr<LongReads> long_reads_;

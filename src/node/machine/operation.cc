@@ -52,15 +52,17 @@ void encode_plan(const Terms::Plan& plan, Encoder& out) {
     out.fixed<uint32_t>(plan.seed >> 32).string(plan.preflight.filter).varint(plan.preflight.at).varint(plan.time);
 }
 
-[[gnu::always_inline]] inline void decode_terms(Decoder& in, bool has_links_seen, Terms& terms) {
+// Returns whether a plan follows.
+[[gnu::always_inline]] inline bool decode_terms(Decoder& in, bool has_links_seen, Terms& terms) {
   terms.connection = static_cast<uint32_t>(in.varint());
   terms.scale = in.fixed<uint8_t>();
   terms.until = in.fixed<uint16_t>();
   if (has_links_seen) terms.links_seen = in.fixed<uint16_t>();
-  if ((terms.scale & kHasRoom) != 0) terms.reply_room = in.varint();
-  if ((terms.scale & kHasPlan) != 0) terms.plan = decode_plan(in);
+  terms.reply_room = (terms.scale & kHasRoom) != 0 ? in.varint() : 0;
+  const bool has_plan = (terms.scale & kHasPlan) != 0;
   terms.scale &= ~(kHasPlan | kHasRoom);
   if (terms.scale > Terms::kUnlimitedScale) in.fail();
+  return has_plan;
 }
 
 void encode_terms(const Terms& terms, Encoder& out) {
@@ -235,7 +237,8 @@ bool Operation::decode(View bytes) {
   request.counts_receivers = (more & kCountsReceivers) != 0;
   request.is_import_source = (more & kIsImportSource) != 0;
   request.transaction = (flags & kIsTransaction) != 0;
-  if ((flags & kHasTerms) != 0) decode_terms(in, (more & kHasLinksSeen) != 0, request.terms.emplace());
+  if ((flags & kHasTerms) != 0 && decode_terms(in, (more & kHasLinksSeen) != 0, request.terms.emplace()))
+    request.terms->plan = decode_plan(in);
   if ((flags & kHasOnce) != 0) request.once = Once{in.string(), in.varint()};
   if ((more & kHasUser) != 0) {
     if (!request.once) return false;
@@ -278,11 +281,9 @@ bool PlainOperation::decode(View bytes, const commands::Command* command) {
   if (flags != kHasTerms || (who & (kHasRules | kHasMore)) != 0) return false;
   database = who & 0x0f;
   privilege = static_cast<commands::Privilege>(who >> 4);
-  terms.reply_room = 0;
-  terms.plan.reset();
-  decode_terms(in, false, terms);
+  if (decode_terms(in, false, terms)) return false;
   const size_t count = in.varint();
-  if (count > kArgsMax || terms.plan || terms.heavy() || privilege > commands::Privilege::kAdmin) return false;
+  if (count > kArgsMax || terms.heavy() || privilege > commands::Privilege::kAdmin) return false;
   for (View& arg : std::span(args_).first(count)) arg = in.string();
   if (!in.finished()) return false;
   step.args = std::span(args_).first(count);

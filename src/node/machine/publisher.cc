@@ -25,8 +25,9 @@ void Publisher::publish() {
   }
   cache_.epochs().open();
   cache::KeyLocks& locks = cache_.locks();
-  const bool keeps_versions = state_.version < keeps_versions_until_;
-  keeps_versions ? locks.close() : locks.begin_generation();
+  const bool keeps_versions = state_.version < keeps_versions_until_ || chaos_.sometimes("threads read old versions");
+  if (keeps_versions) locks.close();
+  if (own_ != nullptr && own_->time != state_.time) locks.begin_generation();
   replace(keeps_versions ? new Snapshot(cache_, state_, nullptr) : new Snapshot(cache_, state_, locks));
   cache_.on_snapshot_retired();
 }

@@ -12,7 +12,7 @@ namespace lockstep::machine {
 
 class Publisher {
  public:
-  Publisher(cache::Cache& cache, Checkpoint& state) : cache_(cache), state_(state) {}
+  Publisher(cache::Cache& cache, Checkpoint& state, io::Chaos& chaos) : cache_(cache), state_(state), chaos_(chaos) {}
   Publisher(const Publisher&) = delete;
   Publisher& operator=(const Publisher&) = delete;
   ~Publisher() { withdraw(); }
@@ -47,6 +47,7 @@ class Publisher {
 
   cache::Cache& cache_;
   Checkpoint& state_;
+  io::Chaos& chaos_;
   Snapshot* own_ = nullptr;  // `latest_`, in a cache line that no reader takes away
   keyspace::Version wanted_at_ = 0;
   keyspace::Version keeps_versions_until_ = 0;

@@ -117,6 +117,7 @@ TEST_F(Snapshots, ArePublishedOnlyWhileSomeThreadReads) {
 }
 
 TEST_F(Snapshots, CanBePublishedBeforeTheReplyToAWrite) {
+  world_.chaos().force("threads read old versions", 1);  // under locks they see a write whether it is published or not
   for (const bool planted : {false, true}) {
     if (planted) world_.chaos().plant("reply-before-publication");
     write("SET k old");

@@ -291,6 +291,7 @@ std::vector<machine::Figure> Node::figures() const {
                      {"lockstep", "audits_agreed", copy_->audits_agreed(), true},
                      {"lockstep", "applied_operations", applier.counters().operations, true},
                      {"lockstep", "applied_writes", applier.counters().writes, true},
+                     {"lockstep", "plain_operations", applier.counters().plain, true},
                      {"lockstep", "scouted_operations", applier.counters().prepared, true},
                      {"lockstep", "dry_runs", applier.counters().dry_runs, true},
                      {"lockstep", "rehearsals", applier.counters().rehearsals, true},

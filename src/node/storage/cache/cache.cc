@@ -30,6 +30,7 @@ size_t bytes_of(const Load& load) { return kBytesPerLoad + load.item->allocation
 
 Cache::Cache(io::Env& env, store::Store& store, const SpaceSizes& sizes, Callback<void(const Status&)> on_damage)
     : epochs_(env.chaos.planted("freed-an-epoch-early")),
+      locks_(epochs_, env.chaos),
       store_writes_(next_store_writes()),
       planted_{.late_reads_win = env.chaos.planted("late-prefetch-wins"),
                .probes_once = env.chaos.planted("no-second-probe"),

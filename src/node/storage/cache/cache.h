@@ -271,7 +271,7 @@ class Cache final : private store::Store::Reader {
   void evict(Item* item);
 
   Epochs epochs_;
-  KeyLocks locks_{epochs_};
+  KeyLocks locks_;
   std::atomic<uint64_t> store_writes_;
   const PlantedBugs planted_;
   io::Loop& loop_;

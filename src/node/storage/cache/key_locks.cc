@@ -1,5 +1,7 @@
 #include "node/storage/cache/key_locks.h"
 
+#include "common/base/planted.h"
+
 namespace lockstep::cache {
 namespace {
 
@@ -35,13 +37,19 @@ bool KeyLocks::Reader::lock(uint64_t hash) {
 bool KeyLocks::Reader::recheck() {
   alerts_ = locks_.alerts_.load(std::memory_order_acquire);
   const auto is_kept = [](const Held& held) { return held.lock->state.load() >> kReaderBits == held.writes; };
-  return locks_.generation_.load() == generation_ && std::ranges::all_of(held_, is_kept);
+  return locks_.generation_.load() == generation_ &&
+         (strikes(locks_.overtaken_go_on_) || std::ranges::all_of(held_, is_kept));
 }
 
 void KeyLocks::Reader::end() {
   for (const Held& held : held_) held.lock->state.fetch_sub(1, std::memory_order_release);
   held_.clear();
 }
+
+KeyLocks::KeyLocks(Epochs& epochs, io::Chaos& chaos)
+    : overtaken_go_on_(chaos.planted("overtaken-reader-goes-on")),
+      epochs_(epochs),
+      edits_under_readers_(chaos.planted("edit-under-a-reader")) {}
 
 void KeyLocks::close() {
   if (!std::exchange(is_open_, false)) return;
@@ -80,7 +88,7 @@ void KeyLocks::overtake() {
 }
 
 bool KeyLocks::have_overtaken_gone() {
-  if (epochs_.oldest_in_use() >= overtaken_before_) overtaken_before_ = 0;
+  if (epochs_.oldest_in_use() >= overtaken_before_ || strikes(edits_under_readers_)) overtaken_before_ = 0;
   return overtaken_before_ == 0;
 }
 

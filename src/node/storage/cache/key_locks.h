@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "common/base/prefetch.h"
+#include "common/io/env.h"
 #include "node/storage/cache/epochs.h"
 
 namespace lockstep::cache {
@@ -53,7 +54,7 @@ class KeyLocks {
     absl::InlinedVector<Held, 8> held_;
   };
 
-  explicit KeyLocks(Epochs& epochs) : epochs_(epochs) {}
+  KeyLocks(Epochs& epochs, io::Chaos& chaos);
 
   void fetch(uint64_t hash) const { prefetch_to_write(&locks_[hash % kLocks]); }  // on any thread
 
@@ -92,13 +93,15 @@ class KeyLocks {
   alignas(64) std::array<Lock, kLocks> locks_;
   alignas(64) std::atomic<uint64_t> alerts_ = 0;  // counts overtakings and generations
   std::atomic<uint64_t> generation_ = 0;
+  const bool overtaken_go_on_;  // a planted bug
 
   alignas(64) Epochs& epochs_;
   bool is_open_ = false;
   std::vector<uint64_t> opened_;
   size_t locked_ = 0;  // of those
   uint64_t version_ = 0;
-  uint64_t overtaken_before_ = 0;  // the first epoch with no overtaken reader, or 0 if none is left
+  uint64_t overtaken_before_ = 0;   // the first epoch with no overtaken reader, or 0 if none is left
+  const bool edits_under_readers_;  // a planted bug
 };
 
 }  // namespace lockstep::cache

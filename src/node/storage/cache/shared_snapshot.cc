@@ -22,17 +22,19 @@ void SharedSnapshot::expect(Space space, std::span<const uint64_t> hashes) const
 Snapshot::Found SharedSnapshot::open(const store::Key& key, Lookup lookup, Fetcher& fetcher) {
   if (!takes_locks_) return {.item = find(key, lookup, fetcher)};
   const RetainedSnapshot::SeenSpace* seen = retained_->find_space(key.space);
-  if (seen != nullptr && seen->has_keys) {
+  if (!was_overtaken_ && seen != nullptr && seen->has_keys) {
     seen->state()->table.fetch_cell(key.hash);
     was_overtaken_ = !locks_.lock(key.hash);
   }
   Item* item = was_overtaken_ ? nullptr : find(key, lookup, fetcher);
   was_overtaken_ = was_overtaken_ || !locks_.is_current();
-  if (was_overtaken_) fetcher.give_up();
-  return {.item = item};
+  io::interleave();
+  if (!was_overtaken_) return {.item = item};
+  fetcher.make_cold();  // which ends the run sooner than an exception would
+  return {};
 }
 
-// Only pages are peeked at, so their key is locked. With none, the caller opens the record, and so gives up.
+// Only pages are peeked at, so their key is locked. With none, the caller opens the record, and so goes cold.
 const Item* SharedSnapshot::peek(const store::Key& key) {
   const Item* item = Snapshot::peek(key);
   return !takes_locks_ || locks_.is_current() ? item : nullptr;

@@ -20,7 +20,8 @@ constexpr size_t kUndoBytesKept = 256 * kKiB;
 
 bool overlaps(View bytes, const Item& item) {
   const auto start = reinterpret_cast<uintptr_t>(&item);
-  return reinterpret_cast<uintptr_t>(bytes.data()) - start < item.allocation() && !bytes.empty();
+  return reinterpret_cast<uintptr_t>(bytes.data()) - start < sizeof(Item) + item.name_bytes + item.value_bytes &&
+         !bytes.empty();
 }
 
 }  // namespace
@@ -108,6 +109,7 @@ void Write::prepare_undo(Change& change, const Edit& edit, bool moves) {
 
 bool Write::must_move(const Change& change, size_t size) const {
   const Slot& slot = *change.slot;
+  if (size == slot.item->value_bytes) return slot.item == slot.original && (keeps_originals_ || !may_edit(change));
   const size_t allocation = slot.item->allocation_for(size);
   // No write shrinks the transaction's own copy, so that a value which hovers at a class's edge is not copied again.
   if (slot.item != slot.original) return allocation > change.allocation;
