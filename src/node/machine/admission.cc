@@ -79,7 +79,7 @@ void Admission::submit(Request request, uint64_t ticket, Outbox& outbox) {
   outbox.add(request, submission);
 }
 
-bool Admission::submit_plain(const EncodedRequest& request, uint64_t ticket, Instant now, Outbox& outbox) {
+bool Admission::submit_encoded(const EncodedRequest& request, uint64_t ticket, Instant now, Outbox& outbox) {
   outbox_ = &outbox;
   const OpenTerms terms = OpenTerms::of(request);
   if (draws_.keeps_any() || preflighter_.has_unclaimed() || must_queue(terms.connection, now) ||

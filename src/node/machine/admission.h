@@ -44,7 +44,7 @@ class Admission final : private Turns::Owner {
   Admission(const DryRun::Ground& ground, Listener& listener);
 
   void submit(Request request, uint64_t ticket, Outbox& outbox);
-  bool submit_plain(const EncodedRequest& request, uint64_t ticket, Instant now, Outbox& outbox);  // see Backend
+  bool submit_encoded(const EncodedRequest& request, uint64_t ticket, Instant now, Outbox& outbox);  // see Backend
   void abandon();  // all that waits here is lost
 
   // From the applier. The first four are about this node's own requests.

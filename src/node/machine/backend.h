@@ -142,7 +142,7 @@ class Backend {
   // node runs it, even if it only reads.
   virtual void submit(const Request& request, uint64_t ticket) = 0;
   // The same for a plain one, without decoding it. It may decline by returning false, and `submit` has to take it.
-  virtual bool submit_plain(const EncodedRequest& /*request*/, uint64_t /*ticket*/, Instant /*now*/) { return false; }
+  virtual bool submit_encoded(const EncodedRequest& /*request*/, uint64_t /*ticket*/, Instant /*now*/) { return false; }
 
   // While one operation holds up all nodes, no note gets through, but they vouch for each other (vouchers.h). This is
   // the last position that the node is known to have received while it served. At other times it is 0.

@@ -164,7 +164,7 @@ bool names_many_keys(const Request& request) {
   return keys > Allowances::kOrdinaryRecords;
 }
 
-bool is_plain(const Request& request) {
+bool is_admitted_unread(const Request& request) {
   return request.watches.empty() && !hides_keys(request) && !names_many_keys(request);
 }
 

@@ -44,7 +44,7 @@ struct OpenTerms {
 };
 uint8_t wanted_scale(const Request& request);
 bool names_many_keys(const Request& request);
-bool is_plain(const Request& request);  // so Admission needs to know nothing of its commands
+bool is_admitted_unread(const Request& request);  // so Admission needs to know nothing of its commands
 
 // Reused from one operation to the next, so that decoding allocates nothing.
 class Operation {

@@ -173,10 +173,10 @@ void Node::submit(const machine::Request& request, uint64_t ticket) {
   if (bytes > kMiB) ticker_->this_turn();
 }
 
-bool Node::submit_plain(const machine::EncodedRequest& request, uint64_t ticket, Instant now) {
+bool Node::submit_encoded(const machine::EncodedRequest& request, uint64_t ticket, Instant now) {
   if (!outbox_ || !copy_ || request.bytes.size() > kMiB / 2) return false;
   const size_t before = outbox_->bytes();
-  if (!copy_->machine().admission().submit_plain(request, ticket, now, *outbox_)) return false;
+  if (!copy_->machine().admission().submit_encoded(request, ticket, now, *outbox_)) return false;
   copy_->on_submitted(outbox_->bytes() - before);
   return true;
 }

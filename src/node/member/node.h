@@ -59,7 +59,7 @@ class Node final : public machine::Backend,
   View hindrance() const override;
   bool gives_way(size_t write_bytes) override { return copy_ && copy_->gives_way(env_.loop.now(), write_bytes); }
   size_t log_room() override;
-  bool submit_plain(const machine::EncodedRequest& request, uint64_t ticket, Instant now) override;
+  bool submit_encoded(const machine::EncodedRequest& request, uint64_t ticket, Instant now) override;
   void submit(const machine::Request& request, uint64_t ticket) override;
   Position vouched_by(feed::Incarnation node) const override {
     return copy_ && lease_.is_vouched() ? copy_->vouched_by(node) : 0;

@@ -101,7 +101,7 @@ void ClientThread::submit(Connection& connection, const machine::Request& reques
                                 .bytes = static_cast<uint32_t>(operation_.size()),
                                 .protocol = request.protocol,
                                 .follows_reads = request.follows_reads,
-                                .is_plain = machine::is_plain(request)};
+                                .is_admitted_unread = machine::is_admitted_unread(request)};
   if (connection.placement.exchange.add_request(header, operation_)) to_loop.add(Notice{connection.session().id});
   operation_.size() > kUnsentBytes ? Bytes().swap(operation_) : operation_.clear();
 }

@@ -18,7 +18,7 @@ class Exchange {
     uint32_t bytes = 0;
     resp::Protocol protocol = resp::Protocol::kResp2;
     bool follows_reads = false;
-    bool is_plain = false;  // see machine::is_plain
+    bool is_admitted_unread = false;  // see machine::is_admitted_unread
   };
   struct ForLoop {
     Bytes requests;

@@ -110,7 +110,7 @@ void WriteRelay::submit(const Batch& batch, const Exchange::Header& header, View
   // Entries leave as their writes are applied, which some never are.
   if (unannounced_.size() > kInFlightMax) unannounced_.pop_front();
   const machine::EncodedRequest encoded{request, header.protocol, header.expires};
-  if (header.is_plain && clients_.backend.submit_plain(encoded, ticket, group_at_)) return;
+  if (header.is_admitted_unread && clients_.backend.submit_encoded(encoded, ticket, group_at_)) return;
   clients_.backend.submit(operation_.restore(encoded), ticket);
 }
 
