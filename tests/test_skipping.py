@@ -283,7 +283,7 @@ def test_a_node_goes_on_once_a_dead_member_is_removed_and_its_positions_are_give
     assert first.state() == "catching_up"
     remove(dead, incident.cluster)
     positions = positions_to_give_up(first)
-    assert positions.startswith(spot.split(".")[0] + "-") and f"{dead.peer_address} left" in first.output()
+    assert positions.startswith(spot.split(".")[0] + "-") and f"a start of {dead.peer_address} left" in first.output()
     give_up("1-1000000", first)  # which names nothing
     assert positions_to_give_up(first) == positions
     give_up(positions, first)
@@ -296,6 +296,45 @@ def test_a_node_goes_on_once_a_dead_member_is_removed_and_its_positions_are_give
     dead.wipe()
     skip(spot, dead)
     incident.expect(5000, gold)
+
+
+@pytest.mark.parametrize("directory", ["kept", "emptied"])
+def test_a_survivor_that_crashes_at_its_next_start_does_not_consent_for_the_first(incident, directory):
+    nodes = survivor, victim = incident.cluster.nodes
+    incident.plant_bug(victim)
+    wait_for_audit(survivor)  # so that the next, which would leave proof, is far off
+    survivor.client()(*POISON)
+    spot = named_by(victim)
+    assert Afresh(survivor)("INCR", "gold") == 1
+    answered = survivor.client()("LOCKSTEP", "POSITION")
+    survivor.kill()
+    if directory == "emptied":
+        survivor.wipe()
+    survivor.command[:0] = with_bug(incident.backup.parent)
+    survivor.start()
+    assert named_by(survivor) == spot
+    skip(spot, *nodes)
+    wait_until(lambda: not victim.running or victim.state() == "serving")
+    assert not victim.running, "it serves without an operation that the survivor had run"
+    (positions,) = {positions_to_give_up(node) for node in nodes}
+    assert f"a start of {survivor.peer_address} left" in victim.output()
+    first, last = map(int, positions.split("-"))
+    assert first == int(spot.split(".")[0]) and last >= answered
+    for node in nodes:
+        give_up(positions, node)
+    incident.expect(5000, b"1")
+
+
+def test_every_start_that_has_crashed_consents_though_its_record_follows_a_torn_one(incident):
+    nodes = incident.cluster.nodes
+    spot = incident.crash(*nodes)
+    for node in nodes:
+        with open(node.directory / "crashes", "ab") as record:
+            record.write(b"torn")
+        node.start()
+        assert named_by(node) == spot
+    skip(spot, *nodes)
+    incident.expect(5000, None)
 
 
 def test_a_second_operation_may_be_skipped_later(incident):
@@ -339,6 +378,7 @@ def test_old_and_new_nodes_skip_together(make_cluster, tmp_path):
     set_program(PROGRAM, new)
     with Counting(lambda thread: incident.cluster.nodes[thread % 2].client()) as counting:
         skip(incident.crash(old, new), old, new)
+        give_up(positions_to_give_up(new), new)  # the old one keeps no record of its crashes
         incident.cluster.wait_until_serving()
         counting.wait_for_progress()
     counting.check(new.client(strict=True))

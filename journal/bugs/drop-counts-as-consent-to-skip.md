@@ -25,6 +25,22 @@ The nodes now refuse, name the positions from the operation to the end of that m
 
 The refusal also holds at a horizon that nobody has confirmed, for a member that came and went between two announcements. So a skip that 0.4.0 made without a member needs `--give-up` in a replay, if its log has no confirmation.
 
-**What is left.** A process that crashes on the operation speaks for all earlier ones at its address. If the only survivor is started again within 10 s of its answers, on an emptied directory or one with no checkpoint past the operation, and crashes this time, the nodes skip without asking.
+## Nor is a later crash at the same address
 
-**Tests.** `test_nor_if_it_had_no_time_to_leave_proof`, `test_a_node_goes_on_once_a_dead_member_is_removed_and_its_positions_are_given_up`, `test_an_old_node_waits_for_a_new_one_to_give_up_a_removed_member`, and two of `SkipAgreementTest`.
+At first a process that crashed on the operation spoke for all earlier ones at its address. A review showed on real processes what that costs: the only survivor answers a write, is killed before its next audit, starts again and crashes this time. The nodes skipped without asking, whether its directory was kept or emptied.
+
+So the rule is now of starts, not of addresses: each that has been a member since the operation is reported, or its positions are given up. A removed node is one case of that. But in every ordinary skip the first starts have died without a word, and the log cannot tell them from a survivor.
+
+| option | verdict |
+| --- | --- |
+| every skip needs `--give-up` | No new file, but an operator who is always asked learns nothing from the question |
+| doubt only a start that has logged a write behind the operation | Under load all have. And one that only answered reads has shown the operation's effect too |
+| keep the applied position in a mapped file | It would also clear a start that the kernel killed. But it holds only until a reboot, and the loop could wait for the page's write-back. Not built |
+| **the crash handler appends the start and the operation to a file, and a later start reports them** | Costs nothing until a crash. Whatever is lost leads to a refusal, so the file needs no sync |
+
+A trial writes its record as it joins, since it answers nothing however it ends. Otherwise each try would add a start in doubt, and the positions to give up would never stand still. To write it only before the operation runs missed the trial that finds nothing to try, as in a second skip.
+A process that applies the log a second time, in a repair, records no crash at a position that it had passed.
+
+**Cost.** `--give-up` is also asked for where nothing was answered: after a kill for lack of memory, a start that was stopped while it caught up, or any crash of 0.6.0.
+
+**Tests.** `test_nor_if_it_had_no_time_to_leave_proof`, `test_a_node_goes_on_once_a_dead_member_is_removed_and_its_positions_are_given_up`, `test_an_old_node_waits_for_a_new_one_to_give_up_a_removed_member`, `test_a_survivor_that_crashes_at_its_next_start_does_not_consent_for_the_first`, and three of `SkipAgreementTest`.

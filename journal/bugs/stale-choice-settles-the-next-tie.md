@@ -24,6 +24,8 @@ A chosen node trusts the log through the position in the file, where it had trus
 That is a file of its own, `tie`, since 0.6.0 takes a longer `node` for a newer format. Disputed nodes tie again at each audit. Only the first is saved, so that any position that the node has printed in this dispute will do, though the operator read it before the stop.
 A position that the log has not reached is refused, or one large number would settle all ties.
 
-**Left.** A file that is put into the directory of a running node stays until its next tie. If the node is killed between that audit's checkpoint and its verdict, the file counts.
+That still missed a node that is killed between a tied audit's checkpoint and the saving of its verdict, with a file that was put there while it ran. It has no `tie`, and its checkpoint is past the audit, so it logged the choice, and the disputed node gave up its copy.
+Only the other node knows of that tie, so it decides: the log now has the position too, and a disputed node keeps its copy against a choice from before its dispute. The two then tie again at the next audit, as they would have without the file.
+To delete the file before each audit would have left the time from there to the verdict. The position is a signal of its own, since 0.6.0 knows a choice by its exact bytes. That release takes the new signal for one word of strain.
 
-**Tests.** `TwoNodes.AChoiceThatWasNeverLoggedDoesNotSettleALaterTie`, `AChoiceThatDoesNotNameTheTieIsRefusedAndBothCopiesStay`, and `test_of_two_nodes_the_right_one_keeps_its_copy_until_it_is_chosen`.
+**Tests.** `TwoNodes.AChoiceThatWasNeverLoggedDoesNotSettleALaterTie`, `AChoiceThatDoesNotNameTheTieIsRefusedAndBothCopiesStay`, `AStaleChoiceDoesNotSettleATieWhoseVerdictItsNodeHadNoTimeToSave`, and `test_of_two_nodes_the_right_one_keeps_its_copy_until_it_is_chosen`.

@@ -15,6 +15,14 @@ constexpr View kAdvice =
     "take --skip off every node, and start those that cannot get past on directories that hold only an empty file "
     "`node`, so that they copy one that did. To undo a mistake, use `lockstep restore --skip`";
 
+// The start for which a place is a report, if it is one.
+std::optional<feed::Incarnation> reported_in(View detail, OperationId skipped, feed::Incarnation origin) {
+  const Bytes report = SkipAgreement::report_of(skipped);
+  if (detail == report || detail == SkipAgreement::announcement_of(skipped)) return origin;
+  const Bytes opening = report + " in ";
+  return detail.starts_with(opening) ? parse_integer(detail.substr(opening.size())) : std::nullopt;
+}
+
 }  // namespace
 
 Status SkipAgreement::check(const Checkpoint& state, const std::set<OperationId>& skipped) {
@@ -35,6 +43,10 @@ bool SkipAgreement::has_passed(const Checkpoint& state, OperationId skipped) {
 }
 
 Bytes SkipAgreement::report_of(OperationId skipped) { return fmt::format("crashed {}", skipped); }
+
+Bytes SkipAgreement::report_of(OperationId skipped, feed::Incarnation earlier) {
+  return fmt::format("{} in {}", report_of(skipped), earlier);
+}
 
 Bytes SkipAgreement::announcement_of(OperationId skipped) { return fmt::format("skip {}", skipped); }
 
@@ -89,7 +101,8 @@ void SkipAgreement::read(const feed::Entry& entry, feed::Incarnation own) {
       if (shows_past(bytes, id, skip.version) || (is_place && operation.detail == survival_of(id)))
         skip.was_survived = true;
       if (is_place && operation.detail == announcement_of(id)) skip.announcers.insert(origin);
-      if (is_place && (operation.detail == report_of(id) || !skip.awaits(origin))) skip.reporters.insert(origin);
+      if (const auto start = is_place ? reported_in(operation.detail, id, origin) : std::nullopt)
+        skip.note_report(*start);
     }
   });
   for (auto& [id, skip] : skips_) {
@@ -125,13 +138,14 @@ void SkipAgreement::follow_absences(const feed::Entry& entry) {
   }
 }
 
+void SkipAgreement::Skip::note_report(feed::Incarnation start) {
+  reporters.insert(start);
+  unreported.erase(start);
+}
+
 void SkipAgreement::follow_reports(Skip& skip) const {
   for (const auto& [member, seat] : roster_.seats()) {
-    if (skip.reporters.contains(member)) {
-      skip.unreported.erase(seat.member.peer_address);
-    } else {
-      skip.unreported[seat.member.peer_address] = read_to_;
-    }
+    if (!skip.reporters.contains(member)) skip.unreported[member] = {seat.member.peer_address, read_to_};
   }
 }
 
@@ -139,8 +153,8 @@ void SkipAgreement::follow_reports(Skip& skip) const {
 std::set<Bytes> SkipAgreement::awaited_reports(const Skip& skip) const {
   std::set<Bytes> addresses;
   if (skip.horizon != 0) return addresses;
-  for (const auto& [address, last] : skip.unreported) {
-    if (last == read_to_ || skip.absent.contains(address)) addresses.insert(address);
+  for (const auto& [incarnation, start] : skip.unreported) {
+    if (start.last == read_to_ || skip.absent.contains(start.address)) addresses.insert(start.address);
   }
   return addresses;
 }
@@ -184,18 +198,19 @@ Status SkipAgreement::obstacle() const {
 Status SkipAgreement::check_given_up(const std::set<Span>& given_up) const {
   for (const auto& [id, skip] : skips_) {
     if (skip.is_confirmed || skip.unreported.empty() || !awaited_reports(skip).empty()) continue;
-    std::vector<View> removed;
+    std::set<View> addresses;
     Position last = 0;
-    for (const auto& [address, position] : skip.unreported) {
-      removed.emplace_back(address);
-      last = std::max(last, position);
+    for (const auto& [incarnation, start] : skip.unreported) {
+      addresses.insert(start.address);
+      last = std::max(last, start.last);
     }
     if (given_up.contains({id.position, last})) continue;
     return failure(
-        "{0} left the cluster without having crashed on operation {1}, and may have answered the writes at positions "
-        "{2} to {3}, which could do something else without it. Nothing was changed: start each such node on its "
-        "directory with the same --skip or, to give up what it answered, add --give-up {2}-{3} on every node",
-        fmt::join(removed, " and "), id, id.position, last);
+        "a start of {0} left no record of a crash on operation {1}, and may have answered the writes at positions {2} "
+        "to {3}, which could do something else without it. Nothing was changed: start any such node that has been "
+        "removed on its directory with the same --skip or, to give up those answers, add --give-up {2}-{3} on every "
+        "node",
+        fmt::join(addresses, " and of "), id, id.position, last);
   }
   return {};
 }

@@ -6,8 +6,10 @@
 // horizon is in the log, so no request between the two has been answered. Each node that finds the horizon logs a
 // *confirmation*, which stops any copy that has run the operation.
 //
-// A member that was removed before it had reported may have answered all that was logged until then. So a process
-// announces only if its operator has given up those positions. That delays a horizon, and changes none that a log has.
+// Any start of a node may have got past the operation, and answered all that was logged while it was a member, even if
+// a later start crashes on it. So a process announces only if each start since the operation has been reported, by
+// itself or from the record of its crash, or if the operator has given up the positions of those that have not. That
+// delays a horizon, and changes none that a log has.
 //
 // Nodes of 0.4.0 announce any operation, and so may have answered those requests. That is why all are held to what
 // the log shows of their fates (first_run.h).
@@ -30,7 +32,8 @@ class SkipAgreement final : public FirstRun {
   static bool has_passed(const Checkpoint& state, OperationId skipped);
   // The details of places, which every release ignores.
   static Bytes report_of(OperationId skipped);
-  static Bytes announcement_of(OperationId skipped);  // which also counts as a report
+  static Bytes report_of(OperationId skipped, feed::Incarnation earlier);  // for a start that did not get past it
+  static Bytes announcement_of(OperationId skipped);                       // which also counts as a report
   static Bytes confirmation_of(OperationId skipped);
   static Bytes survival_of(OperationId skipped);  // says that it did not crash a node that tried it
   static std::vector<OperationId> confirmed_in(const feed::Entry& entry);
@@ -48,7 +51,7 @@ class SkipAgreement final : public FirstRun {
 
   // These are for when it has read up to this process's joining. They leave out what a node has skipped already.
   Status obstacle() const;  // a failure if the log shows that a node got past an operation
-  Status check_given_up(const std::set<Span>& given_up) const;  // a failure if a removed one may have, unless named
+  Status check_given_up(const std::set<Span>& given_up) const;  // a failure if one may have, unless that is named
   bool may_announce(OperationId skipped) const;                 // if neither fails
   // Gives up skipping those that have no horizon and have not `crashed` this process. Returns the first of them.
   std::optional<OperationId> drop_untried(const std::set<OperationId>& crashed);
@@ -57,6 +60,10 @@ class SkipAgreement final : public FirstRun {
   bool has_gone_on() const { return first_held_ == UINT64_MAX; }
 
  private:
+  struct Start {
+    Bytes address;
+    Position last = 0;  // at which it was a member
+  };
   struct Skip {
     Position horizon = 0;           // not found yet
     keyspace::Version version = 0;  // not read yet
@@ -65,10 +72,10 @@ class SkipAgreement final : public FirstRun {
     ScriptCalls calls;
     std::set<feed::Incarnation> reporters;
     std::set<feed::Incarnation> announcers;
-    // By peer address, the last position at which a process that had not reported was a member, if none has since.
-    std::map<Bytes, Position> unreported;
+    std::map<feed::Incarnation, Start> unreported;  // of all that have been members since the operation
     std::set<Bytes> absent;  // the peer addresses of members that were dropped before they had announced it
 
+    void note_report(feed::Incarnation start);
     bool awaits(feed::Incarnation member) const { return horizon == 0 && !announcers.contains(member); }
   };
 

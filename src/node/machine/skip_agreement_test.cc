@@ -38,6 +38,12 @@ class SkipAgreementTest : public testing::Test {
     EXPECT_EQ(first_run.fate_of({kHorizon + 1, 0}, {40, kAfter, 7}), Fate::kOpen);
   }
 
+  static Bytes report_for(feed::Incarnation earlier, OperationId skipped = kSkipped) {
+    Bytes report;
+    encode_signal(Kind::kPlace, SkipAgreement::report_of(skipped, earlier), report);
+    return report;
+  }
+
   Bytes join_, fence_, announcement_;
   std::vector<feed::Entry> log_;
   Checkpoint state_;
@@ -143,7 +149,8 @@ TEST_F(SkipAgreementTest, WhatARemovedMemberMayHaveAnsweredMustBeGivenUpUnlessIt
   Bytes report;
   encode_signal(Kind::kPlace, SkipAgreement::report_of(kSkipped), report);
   log_[2].control = other_joins;
-  log_[5].proposals[0].payload = report;
+  const Bytes reports = report_for(kBefore) + report;
+  log_[5].proposals[0].payload = reports;
   log_.back().control = removal;
   for (const bool had_crashed : {false, true}) {
     if (had_crashed) log_[3].proposals = {{3, 1, report}};
@@ -162,7 +169,27 @@ TEST_F(SkipAgreementTest, WhatARemovedMemberMayHaveAnsweredMustBeGivenUpUnlessIt
   }
 }
 
-// As nodes of 0.6.0 log it.
+TEST_F(SkipAgreementTest, AStartDoesNotSpeakForEarlierOnesAtItsAddress) {
+  constexpr feed::Incarnation kBetween = 3;
+  log_[2].control = join_;
+  log_.pop_back();
+  const auto goes_on = [&](Bytes reports, const std::set<Span>& given_up) {
+    encode_signal(Kind::kPlace, SkipAgreement::report_of(kSkipped), reports);
+    log_[5].proposals[0].payload = reports;
+    SkipAgreement agreement(state_, {kSkipped});
+    for (const feed::Entry& entry : log_) agreement.read(entry, kAfter);
+    return agreement.check_given_up(given_up).ok() && agreement.may_announce(kSkipped);
+  };
+  EXPECT_TRUE(goes_on(report_for(kBefore) + report_for(kBetween), {}));
+  for (const Bytes& reports : {Bytes(), report_for(kBefore), report_for(kBefore) + report_for(kBetween, {2, 1})}) {
+    EXPECT_FALSE(goes_on(reports, {}));
+    EXPECT_TRUE(goes_on(reports, {{2, 4}}));
+  }
+  EXPECT_FALSE(goes_on(report_for(kBetween), {}));
+  EXPECT_TRUE(goes_on(report_for(kBetween), {{2, 2}}));
+}
+
+// As nodes of 0.6.0 make it.
 TEST_F(SkipAgreementTest, AHorizonThatARemovalMadeStandsAndNeedsNoWordOnceItIsConfirmed) {
   const Bytes other_joins = serialize(raft::Control(raft::Join{.address = "b"}));
   const Bytes removal = serialize(raft::Control(raft::Remove{"b", true}));
@@ -170,6 +197,8 @@ TEST_F(SkipAgreementTest, AHorizonThatARemovalMadeStandsAndNeedsNoWordOnceItIsCo
   encode_signal(Kind::kPlace, SkipAgreement::confirmation_of(kSkipped), confirmation);
   log_[2].control = other_joins;
   log_.back().control = removal;
+  const Bytes reports = report_for(kBefore) + announcement_;
+  log_[5].proposals[0].payload = reports;
   SkipAgreement agreement(state_, {kSkipped});
   for (const feed::Entry& entry : log_) agreement.read(entry, 9);
   EXPECT_FALSE(agreement.check_given_up({}).ok());

@@ -4,7 +4,9 @@
 // copies a peer. It makes no checkpoint past that place, so it meets it again after any restart.
 //
 // A choice names the position of its tie, and a chosen node meets any later tie like any other node. If it meets only
-// another's choice it still logs its own, since the other may have been of a different copy.
+// another's choice it still logs its own, since the other may have been of a different copy. A node may
+// have missed a tie, so the log has that position too, and no disputed copy is given up for a choice from before its
+// tie.
 #include "common/base/logging.h"
 #include "node/member/node.h"
 #include "node/storage/store/inspect.h"
@@ -44,10 +46,13 @@ Status Node::prepare_choice() {
   return {};
 }
 
-void Node::on_choice(bool own) {
+void Node::on_choice(bool own, Position tie) {
   const Position position = applied() + 1;
   if (own) {
     choice_logged_at_ = position;
+  } else if (disputed() && tie < disputed_at_) {
+    log_error("another copy was chosen after position {}, which is before this node's tie, so it keeps its own", tie);
+    explain_dispute();
   } else if (disputed()) {
     log_warning("another copy has been chosen since the tie, so this node gives up its own for that");
     copy_->machine().end_checkpoints();
@@ -65,6 +70,7 @@ void Node::settle_choice() {
   if (!choice_logged_at_ && outbox_if_current() != nullptr) {
     log_warning("this copy has been chosen: nodes that start from now on will take it");
     choice_logged_at_ = UINT64_MAX;
+    outbox_->add_signal(machine::Kind::kStrain, Bytes(Copy::kChosenAfter) + serialize(tie_));
     outbox_->add_signal(machine::Kind::kStrain, Copy::kChosen);
   }
   if (choice_logged_at_ && copy_->machine().checkpointed() >= *choice_logged_at_) recovery_.save();

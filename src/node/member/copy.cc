@@ -138,8 +138,10 @@ void Copy::on_strain(feed::Incarnation origin, View detail) {
     if (own || !serves || machine_->cache().stored_bytes() >= catchup::kLargeDataBytes) return;
     slowdown_.on_request(now);
     slowdown_.advance(now, members());
+  } else if (const auto tie = machine::Voucher::number_after(kChosenAfter, detail)) {
+    chosen_after_ = *tie;
   } else if (detail == kChosen) {
-    owner_.on_choice(own);
+    owner_.on_choice(own, std::exchange(chosen_after_, UINT64_MAX));
   } else if (detail == Sweeper::kOutrun) {
     sweeper_->on_outrun(own);
   } else if (detail == Inquiry::kQuestion) {

@@ -38,9 +38,9 @@ class Copy final : private machine::Machine::Listener {
     virtual void on_drift(Identity::Health health, const Status& cause) = 0;
     // From that position on, the members' data need not be what this copy gets by applying the log.
     virtual void on_divergence(Position position) = 0;
-    virtual void on_choice(bool own) = 0;  // see kChosen
-    virtual void on_too_large() = 0;       // for this node's memory
-    virtual void on_too_much() = 0;        // for its disk
+    virtual void on_choice(bool own, Position tie) = 0;  // see kChosen
+    virtual void on_too_large() = 0;                     // for this node's memory
+    virtual void on_too_much() = 0;                      // for its disk
     // Records on disk that a size check is owed. False until that is durable, and then the applier is resumed.
     virtual bool remember_size_check() = 0;
     virtual void on_growth(size_t bytes) = 0;
@@ -56,6 +56,8 @@ class Copy final : private machine::Machine::Listener {
   };
 
   static constexpr View kChosen = "c";  // the detail of a strain: an operator has chosen its node's copy
+  // That of the strain just before it, with the position of the tie. Release 0.6.0 logs none, and so chooses for any.
+  static constexpr View kChosenAfter = "ct";
 
   static Status check(store::Store& store);  // Aborted: it holds an unfinished copy
   // `store` is built on `gate`, and has been checked.
@@ -177,6 +179,7 @@ class Copy final : private machine::Machine::Listener {
   std::unique_ptr<io::Alarm> pace_;
   uint64_t paced_operations_ = 0;
   bool audit_due_ = false;
+  Position chosen_after_ = UINT64_MAX;  // for the choice that comes next
   enum class Fit : uint8_t { kGood, kBeingChecked, kTooLarge };
   Fit fit_ = Fit::kGood;      // of the data to this node's memory, as far as is known
   Position large_entry_ = 0;  // the last that may make too large a record

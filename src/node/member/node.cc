@@ -52,7 +52,8 @@ Status Node::start() {
   files_max_ = env_.disk.reserve_files(kStoreFilesMax);
   const Result<Directory> directory = Directory::examine(env_.disk, options_.directory);
   RETURN_IF_ERROR(directory.status());
-  tie_ = directory->chosen_after.value_or(directory->identity.tie);
+  disputed_at_ = directory->identity.tie;
+  tie_ = directory->chosen_after.value_or(disputed_at_);
   if (directory->chosen_after) RETURN_IF_ERROR(accept_choice());
   if (directory->has_foundling) RETURN_IF_ERROR(store::destroy(env_, store_options()));
   cluster_ = directory->identity.cluster;
@@ -156,6 +157,7 @@ void Node::close_copy() {
   if (copy_) {
     observed_ = std::max(observed_, copy_->machine().state().version);
     owes_size_check_ = copy_->owes_size_check();
+    options_.skips.on_copy_closed(applied());
   }
   lease_.revoke(env_.loop.now());
   shared_copy_.withdraw();
@@ -190,7 +192,8 @@ void Node::on_joined(ClusterId cluster, feed::Incarnation incarnation) {
   incarnation_ = incarnation;
   recovery_.on_joined(incarnation);
   outbox_.emplace(env_.loop, *log_, incarnation);
-  if (const Status announced = skipper_.announce(*outbox_, incarnation); !announced.ok()) return on_fatal_(announced);
+  if (const Status announced = skipper_.announce(*outbox_, cluster, incarnation); !announced.ok())
+    return on_fatal_(announced);
   if (const Status prepared = prepare_choice(); !prepared.ok()) return on_fatal_(prepared);
   work_on_files(
       [&disk = env_.disk, path = fmt::format("{}/{}", options_.directory, Identity::kRestoredFileName)] {

@@ -128,7 +128,7 @@ class Node final : public machine::Backend,
   void on_damage(const Status& cause) override { on_drift(Identity::health_after(cause), cause); }
   void on_drift(Identity::Health health, const Status& cause) override;
   void on_divergence(Position position) override;
-  void on_choice(bool own) override;
+  void on_choice(bool own, Position tie) override;
   machine::Outbox* outbox() override;
   machine::Submitter* submitter() override { return submitter_; }
   machine::Outbox* outbox_if_current() override;
@@ -272,6 +272,7 @@ class Node final : public machine::Backend,
   bool has_fetched_ = false;                  // or begun to, since it last was current
   cache::SpaceSize own_copy_size_;            // when it cut a replay short
   Position tie_ = 0;                          // the last that this copy took part in, or was chosen after
+  Position disputed_at_ = 0;                  // the first tie of its last dispute
   std::optional<Position> choice_logged_at_;  // the highest of all while it is on its way
   Brake brake_;
   Instant braked_at_;

@@ -1110,6 +1110,30 @@ TEST_F(TwoNodes, AChoiceThatWasNeverLoggedDoesNotSettleALaterTie) {
   }
 }
 
+// Its checkpoint is past the audit, so it meets no tie in the log, and its directory does not yet tell of one.
+TEST_F(TwoNodes, AStaleChoiceDoesNotSettleATieWhoseVerdictItsNodeHadNoTimeToSave) {
+  sim::Member& member = cluster.node(1);
+  write_choice(member.machine.disk(), "0");
+  make_miss_a_write(1);
+  sim::DiskImage before_verdict;
+  const auto has_saved_verdict = [&] {
+    if (std::ranges::count(member.machine.disk().paths(), "data/tie") != 0) return true;
+    before_verdict = member.machine.disk().copy();
+    return false;
+  };
+  ASSERT_TRUE(world.run_until(has_saved_verdict, 10s));
+  member.lose_disk(false, before_verdict);
+  ASSERT_EQ(Directory::examine(member.machine.disk(), "data")->chosen_after, 0);
+  world.run_for(1s);
+  member.start();
+  world.run_for(10s);
+  for (sim::Member& each : cluster.nodes())
+    ASSERT_EQ(Identity::read(each.machine.disk(), "data")->health, Identity::Health::kDisputed);
+  choose(0);
+  ASSERT_TRUE(heals());
+  EXPECT_EQ(get(1, "gold"), "new");
+}
+
 TEST_F(TwoNodes, AChoiceThatDoesNotNameTheTieIsRefusedAndBothCopiesStay) {
   make_miss_a_write(1);
   world.run_for(10s);

@@ -8,7 +8,7 @@ namespace lockstep::node {
 
 void Node::save_identity() {
   if (!is_sound()) shared_copy_.withdraw();
-  const Identity identity{.cluster = cluster_, .health = recovery_.health(), .tie = tie_};
+  const Identity identity{.cluster = cluster_, .health = recovery_.health(), .tie = disputed_at_};
   auto written = std::make_shared<Status>();
   file_jobs_.run_at_once([&disk = env_.disk, written, identity,
                           directory = options_.directory] { *written = identity.write(disk, directory); },
@@ -27,7 +27,10 @@ void Node::on_drift(Identity::Health health, const Status& cause) {
   if (health != Identity::Health::kDisputed) return;
   tie_ = copy_->judged_audit();
   log_error("{}", message_of(cause));
-  if (!disputed()) recovery_.on_tie();
+  if (!disputed()) {
+    disputed_at_ = tie_;
+    recovery_.on_tie();
+  }
   explain_dispute();
   announce();
 }

@@ -21,15 +21,21 @@ Status Skipper::prepare(machine::Machine& machine) {
   return {};
 }
 
-Status Skipper::announce(machine::Outbox& outbox, feed::Incarnation incarnation) {
+Status Skipper::announce(machine::Outbox& outbox, ClusterId cluster, feed::Incarnation incarnation) {
+  options_.skips.on_joined(cluster, incarnation);
   outbox_ = &outbox;
   incarnation_ = incarnation;
   announced_.clear();
   for (const OperationId& id : options_.skips.wanted) {
     if (id.position >= incarnation_) return failure("the log has no operation {} to skip", id);
   }
-  for (const OperationId& id : options_.skips.crashed)
-    outbox.add_signal(machine::Kind::kPlace, SkipAgreement::report_of(id));
+  for (const OperationId& id : options_.skips.crashed) {
+    for (const Crash& crash : options_.skips.earlier_crashes) {
+      if (crash.cluster == cluster && crash.operation <= id)
+        outbox.add_signal(machine::Kind::kPlace, SkipAgreement::report_of(id, crash.incarnation));
+    }
+    outbox.add_signal(machine::Kind::kPlace, SkipAgreement::report_of(id));  // last, since it ends the others' wait
+  }
   return {};
 }
 

@@ -14,8 +14,9 @@ class Skipper {
  public:
   explicit Skipper(const Options& options) : options_(options) {}
 
-  Status prepare(machine::Machine& machine);                                // of a copy that has just been opened
-  Status announce(machine::Outbox& outbox, feed::Incarnation incarnation);  // at each joining. It keeps the outbox
+  Status prepare(machine::Machine& machine);  // of a copy that has just been opened
+  // At each joining. It keeps the outbox.
+  Status announce(machine::Outbox& outbox, ClusterId cluster, feed::Incarnation incarnation);
   bool is_needed() const { return skip_agreement_.has_value(); }
 
   // Whether the entry is not for the copy now, which has had all up to `received`. It will then be read again.

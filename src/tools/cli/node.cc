@@ -11,6 +11,7 @@
 #include "common/io/socket_memory.h"
 #include "node/monitor/pages.h"
 #include "node/server/server.h"
+#include "tools/cli/crash_record.h"
 #include "tools/cli/directory.h"
 #include "tools/cli/memento_file.h"
 #include "tools/cli/process.h"
@@ -59,8 +60,8 @@ class Node final : public Verb {
     // no node serves until all have crashed on it. Turn it on only for the operation that such a crash names
     // (journal/skip-only-what-crashes.md).
     declare_skip(flags, options_.skips.wanted, "Operations that crash every node. Give every node the same list.");
-    // Gains a skip although a member is lost, which has no figure. Off, as writes that the member answered may then do
-    // something else. Turn it on only with the positions that the refusal of --skip names
+    // Gains a skip although a node may have got past the operation, which has no figure. Off, as writes that it
+    // answered may then do something else. Turn it on only with the positions that the refusal of --skip names
     // (journal/skip-only-what-crashes.md).
     declare_give_up(flags, options_.skips);
     process_.declare(flags, Process::Role::kNode);
@@ -84,6 +85,7 @@ class Node final : public Verb {
     log_info("data node {} starts, release {}, for clients at {}; it serves once the log at {} has a leader",
              options_.self.peer_address, LOCKSTEP_VERSION, options_.self.client_address,
              fmt::join(options_.replicas, ","));
+    keep_crash_record(process_.env().disk, options_.directory, options_.skips);
     explain_crashes();
     io::Env& env = process_.env();
     env.disk.warn_of_lacks();

@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include "common/base/logging.h"
+#include "tools/cli/crash_record.h"
 #include "tools/cli/trial.h"
 
 namespace lockstep::cli {
@@ -53,7 +54,7 @@ void declare_give_up(Flags& flags, node::SkipOptions& skips) {
     skips.given_up.emplace(first, last);
     return Status();
   };
-  flags.custom("--give-up", "FIRST-LAST", "", "Lets --skip undo what a removed node answered at these positions.", add)
+  flags.custom("--give-up", "FIRST-LAST", "", "Lets --skip undo what a node may have answered at these positions.", add)
       .repeatable();
 }
 
@@ -63,6 +64,7 @@ void explain_crashes() {
   options.writerfn = [](const char* line) {
     const machine::OperationId operation_id = machine::Applier::running();
     if (line != nullptr || operation_id.position == 0) return;
+    record_crash(operation_id);
     std::array<char, 256> text{};
     const auto end = fmt::format_to_n(text.data(), text.size(),
                                       "This happened in operation {0}.{1}. If every node stops at it, give --skip "
@@ -81,6 +83,7 @@ Result<std::optional<int>> try_skips(node::SkipOptions& skips) {
     if (*side == Trial::Side::kChild) {
       log_info("process {} tries what is to be skipped", getpid());
       report_to_parent(skips, trial);
+      record_as_trial();
       break;
     }
     const std::optional<int> status = trial->status();
