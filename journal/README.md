@@ -24,6 +24,8 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [Hundreds of machines](hundreds-of-machines.md)
 - [Defaults at 256 GB and 3 TB](default-sizes.md)
 - [Ten minutes of one node of twelve](ten-minutes.md)
+- [Edits in place beside readers on other threads](edits-in-place.md)
+- [A path of their own for plain requests](plain-path.md)
 
 ### The log
 

@@ -17,14 +17,14 @@ struct Bound {
 };
 
 constexpr auto kBounds = std::to_array<Bound>({
-    {"get", 1, 0.1, 8},
-    {"get", 32, 0.1, 7},
+    {"get", 1, 0.1, 6},
+    {"get", 32, 0.1, 5},
     {"hgetall", 1, 0.1, 10},
     {"own-set", 1, 32, 48},
     {"own-set", 32, 6.5, 11.5},
     {"other-set", 1, 13, 20},
-    {"other-set", 32, 2, 1.5},
-    {"other-hincrby", 32, 2, 1.5},
+    {"other-set", 32, 1.2, 1.5},
+    {"other-hincrby", 32, 1.2, 1.5},
 });
 
 TEST(RequestCosts, PlainRequestsKeepTheirBoundsOnAllocationsAndClockReads) {
