@@ -36,5 +36,6 @@ The old way remains whole, since reads between writes and long reads need snapsh
 ## Wrong guesses, and what is left
 
 - **That an overtaken reader is rare enough to throw.** Each publication began a generation at first, and unwinding had 0.3% of all samples or more. Now only a new time does, and the reader ends as a cold one does.
+- **That each read could name its state by its own keys.** A tester (a model) found that `WATCH`, which opens no key, then named an earlier state than the `GET` before it had shown: 167 of 2,257 transactions were discarded for no change. A thread's version now only rises.
 - Multiplexing clients gain less or nothing, by reasoning: each read between two writes is lent a snapshot, and then every write copies again. Those snapshots could rest on their own keys.
 - Publishing still allocates a copy of the catalog, once for each entry and batch of replies.

@@ -106,6 +106,7 @@ void race(uint64_t seed, View bug, Tally& tally) {
   MachineRig rig(world, {});
   rig.play(log, 3);
   keyspace::Version acknowledged = 0;
+  std::array<keyspace::Version, 4> seen{};  // by each thread
   Rng rng(seed);
   const testing::InterleavedReaders readers(seed, 3, [&](size_t thread) {
     const size_t which = rng.below(kReads.size());
@@ -117,6 +118,10 @@ void race(uint64_t seed, View bug, Tally& tally) {
                                  outcome))
       return;
     const State& state = states.at(outcome.version);
+    // A WATCH is a read of nothing. With an earlier version, what its client has just seen would count as a change.
+    tally.wrong += outcome.version < std::exchange(seen.at(thread), outcome.version) ? 1 : 0;
+    if (Outcome watch; rig.machine->read_aside({}, {.thread = thread}, reply, watch))
+      tally.wrong += watch.version < outcome.version ? 1 : 0;
     ++tally.answers;
     tally.of_unpublished_states += outcome.version > acknowledged ? 1 : 0;
     const bool may_have_expired = which == 0 && outcome.time > state.time;

@@ -9,9 +9,10 @@ constexpr size_t kOpenedKept = 4096;
 
 }  // namespace
 
+// The version carries over, so that no read names an earlier state than the one before it on its thread has shown. A
+// connection comes to another thread only by way of the loop, which has published by then.
 bool KeyLocks::Reader::begin(uint64_t generation) {
   generation_ = generation;
-  version_ = 0;
   alerts_ = locks_.alerts_.load(std::memory_order_acquire);
   return locks_.generation_.load() == generation;
 }

@@ -24,7 +24,7 @@ class KeyLocks {
   };
 
  public:
-  // For one run of a read, on any thread, from inside an epoch.
+  // For one thread, which makes one run of a read at a time, from inside an epoch.
   class Reader {
    public:
     explicit Reader(KeyLocks& locks) : locks_(locks) {}
@@ -37,7 +37,7 @@ class KeyLocks {
     }
     void end();
 
-    uint64_t version() const { return version_; }  // of the last operation that may have changed what it has read
+    uint64_t version() const { return version_; }  // of the last operation that any of its runs may have seen
 
    private:
     struct Held {
