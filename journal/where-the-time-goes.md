@@ -1,0 +1,145 @@
+# Where the time goes
+
+The main job on 0.6.0 (cd7822db), before the work on the plain path and the tail.
+**This is one node of twelve on one machine,** not a cluster: a virtual machine with 32 AMD EPYC cores that ran nothing else.
+The node is from `make build`. It has 2 cores, 256 MB over 3 GB and the disk to itself, and applies the writes of eleven more nodes but relays no log.
+Clients are on loopback and sleep between requests. Each sync of the log takes 2 ms longer.
+**Each figure is of one run,** and none is a claim for the manual. No reply was wrong; one player in 20 was read back after Lockstep's runs.
+
+```sh
+tools/headline.py --dir DIR --cores 0-31 twelve --rows p50 --seconds 600 --explain
+tools/headline.py --dir DIR --cores 0-31 twelve --rows p40+,m60+ --warm-up 40 --step 10 --seconds 60 --explain
+tools/headline.py --dir DIR --cores 0-31 twelve --rows p50 --warm-up 40 --seconds 40 --classes --profile 6
+```
+
+## The time, beside the limit
+
+We took the limit from a prototype, which is not in this repository. It does a node's physical work (sockets, a feed of writes, a bounded cache, direct reads, checkpoints and merges) with none of its guarantees.
+It ran on the same cores and disk, in the same cgroup and sitting. That makes the limit a rate known to be possible, and not a proven bound. Its load comes from a simpler generator of its own.
+
+| system | clients | thousands a second | for | read, write p99, ms | seconds that missed | cores | µs an operation |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Lockstep | pooled | 50: **misses** | 600 s | **65, 81**; at p99.9 **221, 266** | **259** | 1.85 | 37.0 |
+| | pooled | 46.6, the highest that held | 60 s | 3.5, 11 | 11 | 1.73 | 37.0 |
+| | multiplexed | 84.8, the highest that held | 60 s | 18, 20 | 11 | 1.65 | 19.5 |
+| the prototype | pooled | 50 | 45 s | 0.34, 5.3 | 0 | 1.22 | 24.4 |
+| | pooled | 75 | 45 s | 0.34, 5.4 | 0 | 1.43 | 19.1 |
+| | pooled | 100 | 45 s | 3.1, 11 | 4, by reads | 1.71 | 17.1 |
+| Valkey 9.1, alone, in memory, unsaved¹ | pooled | 50 | 15 s | 4.4, 4.5 | 3 | 0.92 | 18.4 |
+| | pooled | 60: **misses** | 15 s | **42, 43** | 6 | 0.95 | 15.9 |
+| | multiplexed | 150 | 15 s | 1.5, 1.5 | 0 | 0.91 | 6.1 |
+| | multiplexed | 250: **misses** | 15 s | **299, 303** | 12 | 1.00 | 4.0 |
+
+¹ From a second sitting, with three generator threads. In the first it had ten, missed at 50 (25 and 27 ms) and held only 25. But the machine's cores then waited 229 s for the host's in a run of 401 s, against 23 s in Lockstep's ten minutes.
+
+So the ten minutes' 30 million operations need 300 s at the prototype's rate, and we need 644 s at the highest rate that holds: **2.1 times the limit,** or more, since that rate was held for only a minute.
+The searches missed twice each at 54 pooled and at 89 multiplexed. Pooled, 52 held for 10 s and missed over 60.
+
+## Typical and slowest
+
+At 50,000 pooled, in ms. All reads and all writes are of the ten minutes, and the classes of a run of 40 s, which missed in 21.
+
+| class | median | p99 | class | median | p99 |
+| --- | --- | --- | --- | --- | --- |
+| **all reads** | 0.50 | 65 | **all writes** | 5.1 | 81 |
+| `get_session` | 0.44 | 56 | `set_session` | 5.1 | 81 |
+| `hget` | 0.48 | 54 | `add_xp` | 5.1 | 84 |
+| `hmget` | 0.44 | 53 | `set_item` | 5.1 | 78 |
+| `get_profile` | 0.45 | 55 | `add_wallet` | 5.1 | 86 |
+| `get_inventory` | 0.49 | 53 | `add_counter` | 5.1 | 68 |
+| `get_wallet` | 0.45 | 55 | `add_score` | 5.1 | 82 |
+| `get_counter` | 0.36 | 56 | `add_guild_score` | 5.1 | 72 |
+| `get_save` | 0.58 | 54 | `set_save` | 5.1 | 79 |
+| `get_inbox` | 0.50 | 56 | `push_message` | 5.1 | 83 |
+| `is_friend` | 0.50 | 57 | `change_friend` | 5.1 | 80 |
+| `get_friends` | 0.51 | 53 | `trade_multi` | 5.1 | 94 |
+| `friend_sessions` | 0.77 | 51 | `trade_watch` | 5.7 | 88 |
+| `score`, `rank` | 0.37 | 51, 50 | `trade_script` | 5.1 | 82 |
+| `top_page`, `deep_page` | 0.37 | 57, 54 | | | |
+| `guild_page` | 0.43 | 50 | | | |
+
+A counter, which is always in memory, has the same p99 as a saved game, which often is not. So the slowest requests waited in a queue that all share, and not for their own work.
+
+## Computing, sending, disk and waiting
+
+The parts come from 3 s of `perf` in the run of 40 s, which took 36.7 µs an operation. Inlined code counts for its caller.
+
+| part | µs an operation | of the two cores |
+| --- | --- | --- |
+| **sending** and receiving, in the kernel, with waking the client | 15.2 | 38% |
+| **computing:** our own code on the serving threads | 12.7 | 32% |
+| of which the cache; copying and allocating; apply; commands; requests; the loop and the log | 4.6; 2.2; 2.0; 1.6; 1.4; 0.9 | |
+| **disk:** cold reads, in the kernel and the store | 4.0 | 10% |
+| checkpoints, merges and audits | 2.7 | 7% |
+| the scheduler, and the rest of the kernel | 2.1 | 5% |
+| **waiting:** idle | 3.3 | 8% |
+
+Over the ten minutes the loop ran for 87% of the time and waited for a core for 5%; the client thread for 89% and 4%. Apply waited for the disk for about 30% of the time, while the loop did other work.
+The node made 0.29 disk reads an operation, of 0.20 ms each at the device, and wrote 28 MB/s. Sending alone is 56% of the client thread and 23% of the loop.
+
+## Why the slowest were slowest
+
+Each of the 600 seconds, by what happened in it. A second misses if its read p99 is over 5 ms or its write p99 over 20; those are rounded up by as much as 12%.
+
+| seconds with | missed | share | mean disk read, ms |
+| --- | --- | --- | --- |
+| any | 259 of 600 | 43% | 0.20 |
+| under 1.8 cores used | 15 of 150 | 10% | 0.18 |
+| 1.8 to 1.9 | 107 of 270 | 40% | 0.19 |
+| 1.9 or more | 137 of 180 | **76%** | 0.22 |
+| a checkpoint, and with it an audit | 48 of 60 | **80%** | |
+| no checkpoint | 211 of 540 | 39% | |
+| a spill, and no checkpoint | 204 of 493 | 41% | |
+| a merge | 214 of 424 | 50% | |
+| no merge | 45 of 176 | 26% | |
+| under 10 MB written to the disk | 11 of 88 | 13% | 0.17 |
+| 10 to 25 | 56 of 147 | 38% | 0.18 |
+| 25 to 50 | 152 of 315 | 48% | 0.20 |
+| 50 or more | 40 of 50 | **80%** | 0.25 to 0.49 |
+| disk reads 1.5 times as slow as usual | 20 of 20 | **100%** | |
+| over 2% of the node's cores taken by the host | 3 of 3 | 100% | |
+| no checkpoint, spill, merge, slow disk or steal | 1 of 25 | 4% | |
+
+The misses by minute were 34, 37, 11, 33, 42, 25, 14, 15, 20 and 28. In 88 of them only the reads missed.
+
+| the worst seconds | read p99, ms | cores | disk read, ms | MB written | also |
+| --- | --- | --- | --- | --- | --- |
+| 227, 228, 229 | 360, 459, 360 | 1.93 to 1.99 | 0.44, 0.39, 0.25 | 46 to 55 | a merge and spills; the host took up to 2% |
+| 534, 535 | 492, 590 | 2.00, 1.91 | 0.22, 0.18 | 39, 16 | apply waited for 49% of the first; no steal |
+
+Writes had the same p99 as reads in all five, and none had a checkpoint.
+
+These are correlations, and a backlog itself keeps the cores full. Our reading of them:
+
+- **First, there is no processor time to spare.** Seconds that held used 1.81 cores, and those that missed 1.90. The background rose only from 0.06 to 0.09 of a core, but the serving threads' wait for a core doubled, from 3% to 6%.
+  With a tenth of a core or two idle, a backlog of 100 ms takes a second or more to clear.
+- **Background work sets most misses off,** since only 1 in 25 seconds without any missed. A checkpoint doubles the chance, but checkpoints hold under a fifth of the misses. Spills and merges hold the rest, and the deepest.
+- **The disk is second.** A slow disk always meant a miss, but in only 20 of the 259. We had expected most misses to have slow disk reads and idle cores. The prototype writes as much (30 MB/s at 50,000) and misses nothing.
+- **Multiplexed, the cores are not full** in the seconds that miss (1.72), and the disk is only a little slower (0.29 against 0.25 ms). Five of the nine seconds with a checkpoint missed, and six of the 51 others. Samples a second apart do not show what stalls there.
+
+So a request needs to cost less before pacing the background can end the tail. Then come checkpoints, and the bursts of 50 MB/s and more.
+
+## Counts
+
+From `tools/counts.py`, on a development build at the start of 0.7.0, with one request a turn. The kernel, the event loop's own code and the background are left out.
+
+| request | instructions | misses of a 32 KB code cache | allocations | clock reads |
+| --- | --- | --- | --- | --- |
+| hot `GET` | 5,900 | 560 | 0 | 7 |
+| hot `HGETALL` | 10,200 | 600 | 0 | 9 |
+| cold `GET` | 21,600 | 1,450 | 4 | 13 |
+| own `SET` | 58,600 | 2,790 | 31 | 46 |
+| another node's write, of the game's mix | 24,700 | 1,560 | 11 | 19 |
+| its `SET`; `HINCRBY`; `ZINCRBY` on 100,000 members | 19,600; 18,200; 41,300 | 1,500; 1,460; 1,700 | 12; 9; 15 | 19 |
+
+A whole process under callgrind had given 8,000 for the `GET`, with its event loop and audits, and 21,000 for the write. It had shown only 235 and 540 misses.
+We think that here the other processes' code empties the simulated cache between turns, as the kernel's does on a real core, but did not check. Compare misses only with this tool's own.
+
+## The instruments, and our mistakes with them
+
+- **Counting in one thread.** We did not use a real process under callgrind, which runs so slowly that timers and audits weigh too much, nor the simulator, whose random delays would be counted inside each turn.
+- **Our first counts left out publishing.** A node copies what it changes only while a client thread reads, so with writes alone another node's `SET` took 16,200 instructions, not 19,600. The rig now sends an uncounted read before each batch.
+- **Our first cold reads were mostly hot:** 0.22 disk reads each, in a cache of 36 MB over 60. The table now prints disk reads, and the cache is smaller.
+- **We suspected the ten generator threads** of making sends dear. With three, four and ten, a node from `make quick-build` took 37.8, 38.1 and 39.4 µs at 50,000, and missed each time. So they explain about 4% at most.
+- **The host still spoils runs.** Two more runs of that series lost 15 and 16% of the node's cores, served only 30,000 a second, and failed over half a million operations each. Distrust a line whose `steal` is over 1%, as that of four threads was (1.1%).
+  It covers only the node's cores: Valkey's first run showed at most 0.3%.
