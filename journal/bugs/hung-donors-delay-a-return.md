@@ -11,3 +11,6 @@ Found by: a tester of copies (a model), on real processes. The second form is fr
 **Cost.** A neighbour that needs over 3 s for a checkpoint can make a copy cross zones.
 
 **Tests.** Both of `TwoZones`, seen to fail.
+
+**The same neighbour was awaited twice.** If the other zones could give only a whole copy, the node asked its own zone for that first, and waited another 3 s. The test of the hung neighbour had passed by luck, on a seed where the other zone still had a difference: it failed on 30 seeds of 40.
+A zone that has timed out is now not asked alone again, and all 40 pass. `TwoZones.SoDoesOneThatCanGetOnlyAWholeCopyThere` forces the merge, and failed on 8 seeds of 8.

@@ -11,13 +11,14 @@
 #include "sim/cluster/new_node.h"
 #include "testing/known_fault.h"
 #include "testing/recorder.h"
+#include "testing/seeds.h"
 #include "testing/store_driver.h"
 
 namespace lockstep::node {
 namespace {
 
-uint64_t seed_with_a_long_log(size_t nodes) {
-  for (uint64_t seed = 1;; ++seed) {
+uint64_t seed_with_a_long_log(size_t nodes, uint64_t least = 1) {
+  for (uint64_t seed = least;; ++seed) {
     sim::World world(seed);
     sim::Cluster cluster(world);
     if (cluster.nodes().size() == nodes && cluster.replicas()[0].replica()->standing(false).retain_bytes >= 4 * kMiB)
@@ -28,6 +29,8 @@ uint64_t seed_with_a_long_log(size_t nodes) {
 template <size_t kNodes>
 class Nodes : public ::testing::Test {
  protected:
+  explicit Nodes(uint64_t least_seed = testing::seeds(1).first) : world(seed_with_a_long_log(kNodes, least_seed)) {}
+
   static void SetUpTestSuite() { set_least_severity(Severity::kFatal); }
   void SetUp() override { ASSERT_TRUE(heals()); }
   void TearDown() override { EXPECT_EQ(verdict.text(), ""); }
@@ -183,7 +186,7 @@ class Nodes : public ::testing::Test {
     }
   }
 
-  sim::World world{seed_with_a_long_log(kNodes)};
+  sim::World world;
   sim::Verdict verdict{world};
   sim::Cluster cluster{world};
 };
@@ -308,7 +311,24 @@ TEST_F(ThreeNodes, APeerGivesToOneThatFellOffTheLogWhileWritesGoOn) {
   EXPECT_GT(cluster.node(1).figure("snapshot_bytes_sent") + cluster.node(2).figure("snapshot_bytes_sent"), 2 * kMiB);
 }
 
-TEST_F(ThreeNodes, BothPeersGiveIfTheCopyIsSharedAsALargeOneIs) {
+// A simulated node may have as little as 64 KB of memory. It is then short of it, and hangs up on a peer that copies
+// it.
+class ThreeNodesWithRoomForTheirIndexes : public ThreeNodes, public ::testing::WithParamInterface<uint64_t> {
+ protected:
+  ThreeNodesWithRoomForTheirIndexes() : ThreeNodes(testing::seeds(1).first + GetParam()) {}
+
+  void SetUp() override {
+    for (sim::Member& member : cluster.nodes()) {
+      member.crash(false);
+      member.node_options.memory_bytes = std::max(member.node_options.memory_bytes, kMiB);
+      member.start();
+    }
+    ThreeNodes::SetUp();
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, ThreeNodesWithRoomForTheirIndexes, ::testing::Values(0, 100, 200, 300));
+
+TEST_P(ThreeNodesWithRoomForTheirIndexes, BothPeersGiveIfTheCopyIsSharedAsALargeOneIs) {
   world.chaos().force("a small copy is shared", 1);
   cluster.node(0).machine.disk().timing().write = {50ms, 50ms};  // so that the first to offer cannot give all at once
   cluster.node(0).lose_disk(false);
@@ -548,6 +568,14 @@ TEST_F(TwoZones, OneThatReturnsBesideANewNeighbourHardlyWaitsForAHungDonorElsewh
 TEST_F(TwoZones, OneWhoseOnlyNeighbourHangsTurnsToAnotherZoneInTime) {
   cluster.node(1).machine.disk().hang(true);
   EXPECT_TRUE(returns_within(6s));
+}
+
+TEST_F(TwoZones, SoDoesOneThatCanGetOnlyAWholeCopyThere) {
+  world.chaos().force("the store merges early", 1);
+  write_past_the_logs_start();
+  cluster.node(1).machine.disk().hang(true);
+  EXPECT_TRUE(returns_within(6s));
+  EXPECT_GT(cluster.node(2).figure("snapshot_bytes_sent"), kMiB / 10 * 9);
 }
 
 TEST_F(TwoZones, KnownFaultOneWhoseOnlyNeighbourCrawlsWaitsForIt) {

@@ -84,10 +84,13 @@ void Seeker::fetch_ranges(View zone) {
     return Status();
   };
   const auto done = [this, asks_all = zone.empty()](const Status& status) {
-    if (!asks_all) own_zone_has_whole_copy_ = absl::IsFailedPrecondition(status);
+    if (!asks_all) {
+      own_zone_has_whole_copy_ = absl::IsFailedPrecondition(status);
+      own_zone_hangs_ = absl::IsDeadlineExceeded(status);
+    }
     if (!asks_all && !fetch_->offered()) return retry_->this_turn();
     if (asks_all && absl::IsFailedPrecondition(status) && std::exchange(asks_for_difference_, false)) {
-      way_ = Way::kOwnZone;
+      way_ = own_zone_hangs_ ? Way::kAllZones : Way::kOwnZone;
       return retry_->this_turn();
     }
     const bool has_garbage = fetch_->has_garbage();

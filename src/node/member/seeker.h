@@ -64,6 +64,7 @@ class Seeker {
   // A difference from any zone is better than a whole copy from this one. So the first round takes no whole copy.
   bool asks_for_difference_ = !self_.zone.empty();
   bool own_zone_has_whole_copy_ = false;  // so a difference is worth no longer a wait than that would take
+  bool own_zone_hangs_ = false;           // so it is not waited for again, when a whole copy is needed
   store::Intake::OldCheckpoint old_;
   int64_t patience_factor_ = 1;
   uint64_t bytes_received_ = 0;
