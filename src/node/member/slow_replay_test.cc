@@ -20,6 +20,10 @@ class LongHistory : public ::testing::Test {
  protected:
   static constexpr int kWrites = 20;
 
+  explicit LongHistory(int seeds_skipped = 0)
+      : world(sim::first_seed(
+            [&](sim::Cluster& drawn) { return has_three_nodes_and_a_long_log(drawn) && seeds_skipped-- == 0; })) {}
+
   static void SetUpTestSuite() { set_least_severity(Severity::kFatal); }
   void SetUp() override {
     ASSERT_TRUE(world.run_until([&] { return cluster.healthy(); }, 15s));
@@ -49,7 +53,7 @@ class LongHistory : public ::testing::Test {
   }
   sim::Member& late() { return cluster.node(2); }
 
-  sim::World world{sim::first_seed(has_three_nodes_and_a_long_log)};
+  sim::World world;
   sim::Verdict verdict{world};
   sim::Cluster cluster{world};
   sim::Invariants invariants{cluster, verdict};
@@ -112,21 +116,31 @@ class LongHistoryOnASmallDisk : public LongHistory {
  protected:
   static constexpr uint64_t kDiskBytes = 48 * kMiB;
 
+  using LongHistory::LongHistory;
+
   void write_all() {
     for (int key = 0; key < 225; ++key)
       ASSERT_EQ(ask(0, {"SET", std::to_string(key), testing::random_bytes(world.rng(), 100 * kKiB)}), "OK") << key;
   }
   void before_the_absence() override {
     write_all();
+    world.run_for(10s);  // the merges that so much data sets off must end before the absence begins
     bool is_saved = false;
-    world.run_for(1s);
     late().node()->stop([&] { is_saved = true; });
     ASSERT_TRUE(world.run_until([&] { return is_saved; }, 10s));
     late().node_options.self.disk_bytes = kDiskBytes;
+    // A simulated node may have as little as 64 KB. Its own index then overfills its memory, whatever its disk holds.
+    late().node_options.memory_bytes = std::max(late().node_options.memory_bytes, kMiB);
   }
 };
 
-TEST_F(LongHistoryOnASmallDisk, ItStillCopiesItsOnlyRunningPeer) {
+class LongHistoriesOnASmallDisk : public LongHistoryOnASmallDisk, public ::testing::WithParamInterface<int> {
+ protected:
+  LongHistoriesOnASmallDisk() : LongHistoryOnASmallDisk(GetParam()) {}
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, LongHistoriesOnASmallDisk, ::testing::Range(0, 3));
+
+TEST_P(LongHistoriesOnASmallDisk, ItStillCopiesItsOnlyRunningPeer) {
   cluster.node(1).lose_disk(false);
   late().start();
   expect_service_within(15s, 1);
@@ -147,6 +161,17 @@ TEST_F(LongHistoryOnASmallDisk, KnownFaultItReplaysIfAllHasChanged) {
   const bool in_time = world.run_until(serves, 15s);
   expect_service_within(5min, 0);
   EXPECT_KNOWN_FAULT(!in_time, "its checkpoint must stay, and leaves no room for the new data");
+}
+
+TEST_F(LongHistoryOnASmallDisk, KnownFaultOrIfItsPeerHasMergedEverythingSince) {
+  cluster.node(1).lose_disk(false);
+  world.chaos().force("the store merges early", 1);
+  ASSERT_EQ(ask(0, {"SET", "gold", "1"}), "OK");
+  world.run_for(5s);
+  late().start();
+  const bool in_time = world.run_until([&] { return late().node()->state() == feed::NodeState::kServing; }, 15s);
+  expect_service_within(5min, 0);
+  EXPECT_KNOWN_FAULT(!in_time, "its checkpoint must stay, and the peer can give only a whole copy");
 }
 
 TEST_F(LongHistory, ItGoesOnWithItsOwnCopyIfThePeersGoMeanwhile) {
