@@ -252,6 +252,9 @@ Position MemberManager::checkpointed_by_quorum() const {
 
 void MemberManager::find_trimmable() {
   if (!core_.log().controls_settled()) return;  // the majority is one of committed members
+  // A node may be dropped while its removal waits, and that removal then waits no longer.
+  std::erase_if(removals_, [&](const auto& asked) { return core_.log().latest().find_seat(asked.first) == nullptr; });
+  if (removals_.empty()) trimming_paused_until_ = {};
   if (now() < trimming_paused_until_ || base_is_exposed_) return;
   core_.set_trimmable(checkpointed_by_quorum());
 }
@@ -353,7 +356,6 @@ Status MemberManager::prepare_removal(View address, bool force) {
     if (absl::IsUnavailable(verdict)) trimming_paused_until_ = now() + kTrimmingPause;
   }
   if (!absl::IsUnavailable(verdict)) removals_.erase(asked);
-  if (removals_.empty()) trimming_paused_until_ = {};
   return verdict;
 }
 
