@@ -16,3 +16,8 @@ So any peer that serves will do. If the two copies would not fit together, in ha
 
 **Larger data.** Data of over a quarter of `--disk` was still replayed, since the node reckoned with two whole copies. But it fetches only what has changed, and the fetch stops by itself when the disk has no room. So that guess is deleted
 (`LongHistoryOnASmallDisk.ItStillCopiesItsOnlyRunningPeer`). If most of such data has changed, the node still replays, as the known fault beside that test shows.
+
+**That test depended on luck.** It failed on 6 seeds of 20, for two reasons. A simulated node may get 64 KB of memory, where a real one has at least 64 MB; its own index then left no room for any difference, and the error still named the disk.
+And the peer's merges of the load could run into the absence, after which it can give only a whole copy. The story now excludes both, and runs on three seeds (`LongHistoriesOnASmallDisk`).
+
+**Left.** A node whose checkpoint must stay, and whose disk has no room for two copies, also replays if its peer has merged everything since it left (`KnownFaultOrIfItsPeerHasMergedEverythingSince`). A donor knows what has changed only by its runs.
