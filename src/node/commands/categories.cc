@@ -72,7 +72,7 @@ Categories categories_of(const Command& command) {
 
 const Command& redis_form_of(const Command& command) {
   constexpr std::pair<View, View> kForms[] = {{"lockstep|set", "config|set"},
-                                              {"lockstep|commit", "rpush"},
+                                              {"lockstep|commit", "lpop"},
                                               {"lockstep|extend", "restore"},
                                               {"lockstep|watch", "watch"},
                                               {"lockstep|rewatch", "watch"}};

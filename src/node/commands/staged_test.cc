@@ -72,6 +72,12 @@ TEST_P(StagedTest, HoldsEachCommandToTheUsersRules) {
   EXPECT_FALSE(Rules::parse("+lockstep|commit").ok());
 }
 
+TEST_P(StagedTest, IsOnlyForThoseWhoMayPopTheList) {
+  const auto args = std::to_array<View>({"LOCKSTEP", "COMMIT", "list", "1"});
+  EXPECT_TRUE(Rules::parse("-@all +rpush +lpush ~*")->forbidden(*lookup(args), args, redis.catalog.behaviour));
+  EXPECT_FALSE(Rules::parse("-@all +lpop ~*")->forbidden(*lookup(args), args, redis.catalog.behaviour));
+}
+
 TEST_P(StagedTest, IsUnknownInBehaviour5) {
   redis.catalog.behaviour = 5;
   stage({"SET a 1"});
