@@ -47,7 +47,9 @@ def test_sizes_just_under_and_just_over(node):
     assert client.read() == Error("ERR Protocol error: too big inline request")
 
 
-@pytest.mark.parametrize("commands", [[["SET", key, VALUE] for key in "ab"], [["DELEX", "a"]]], ids=["large", "new"])
+@pytest.mark.parametrize(
+    "commands", [[["SET", key, VALUE] for key in "abc"], [["LOCKSTEP", "COMMIT", "a", 1]]], ids=["large", "new"]
+)
 def test_a_node_that_does_not_know_the_clusters_rules_yet_rejects_no_transaction_for_them(make_cluster, commands):
     cluster = make_cluster(logs=1, nodes=1)
     cluster.logs[0].kill()

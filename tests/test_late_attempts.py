@@ -8,7 +8,7 @@ from contextlib import suppress
 import pytest
 
 from harness import free_port, wait_until
-from importing import cut_over, start_following
+from importing import start_following
 from lockstep_once import Lockstep
 from test_node_clients import run_script  # noqa: F401
 from test_skipping_and_room import Afresh, fill
@@ -82,7 +82,7 @@ def test_a_script_that_was_not_loaded_runs_once(make_cluster, request, tmp_path,
     assert node.client()("GET", "gold") == b"1"
 
 
-def test_an_import_that_has_met_a_full_cluster_applies_each_write_once(make_cluster, redis_server, tmp_path):
+def test_an_import_that_a_full_cluster_has_ended_applies_nothing_later(make_cluster, redis_server, tmp_path):
     def make_room(reply):
         if b"-OOM" in reply:
             wait_until(lambda: node.client()("DEL", *range(200)) >= 0)
@@ -93,6 +93,6 @@ def test_an_import_that_has_met_a_full_cluster_applies_each_write_once(make_clus
         wait_until(lambda: "in step" in importer.output())
         fill(Afresh(node))
         redis_server.client().pipeline([("MULTI",), ("INCR", "gold"), ("INCR", "gold"), ("EXEC",)])
-        cut_over(importer)
+        assert importer.wait() == 1 and "OOM" in importer.output()
         delayer.land()
-    assert node.client()("GET", "gold") == b"2"
+    assert node.client()("GET", "gold") is None
