@@ -7,7 +7,7 @@ import pytest
 
 from datasets import contents
 from exporting import await_output, exporter, feed, finish, lines_of, without_bookmark
-from harness import wait_until
+from harness import PROGRAM, Process, wait_until
 from importing import addresses, cut_over, held, start_following
 from test_export_faults import LOSE_REPLY, LOSE_REQUEST, PASS, Gate, write
 
@@ -151,3 +151,35 @@ def test_or_ends_if_the_limits_forbid_it(make_cluster, redis_server, tmp_path):
         redis_server.client().pipeline(transaction(MANY))
         assert importer.wait(30) == 1 and "Raise its work-limit-units" in importer.output()
     assert cluster.client()("DBSIZE") == 0
+
+
+@pytest.mark.parametrize("flags", [[], ["--replace"]], ids=["alone", "shared"])
+@pytest.mark.parametrize("size", ["transaction", "staged"])
+def test_an_import_does_not_repeat_a_write_whose_large_reply_is_lost(make_cluster, redis_server, tmp_path, size, flags):
+    """Clients use the names that the write has freed. It has also failed in one key, which must still be mended."""
+    cluster, source = make_cluster(logs=1, nodes=1, node_flags=SMALL), redis_server.client()
+    client, gate, struck = cluster.client(), Gate(cluster.nodes[0].port), threading.Event()
+    source.pipeline([("MSET", "deleted", 1, "gold", 1), *[("RPUSH", "emptied", "x" * 400_000)] * 3])
+    pages = [("SET", f"page:{number}", "x" * 100_000) for number in range(60 if size == "staged" else 0)]
+
+    def judge(requests):
+        if (b"COMMIT" if size == "staged" else b"LPOP") not in requests:
+            return PASS
+        if not struck.is_set():
+            struck.set()
+            return LOSE_REPLY
+        wait_until(lambda: client.ask("EXISTS", "last") == 1, "the first attempt")
+        write(client, "MSET", "deleted", "mine", "emptied", "mine")
+        return PASS
+
+    gate.judge = judge
+    source("CONFIG", "SET", "repl-diskless-sync-delay", 0)
+    command = [PROGRAM, "import", "--from", redis_server.address, "--to", gate.address, "--follow", *flags]
+    with Process([*command, "--scratch-dir", tmp_path], tmp_path / "import.log") as importer:
+        await_output(importer, "following")
+        client.pipeline([("DEL", "gold"), ("RPUSH", "gold", "spoilt")])
+        source.pipeline(transaction([("DEL", "deleted"), *[("LPOP", "emptied")] * 3, ("INCR", "gold"), *pages]))
+        cut_over(importer)
+    assert client("MGET", "deleted", "emptied") == [b"mine", b"mine"]
+    client("DEL", "deleted", "emptied")
+    assert held(cluster) == contents(source)

@@ -122,6 +122,9 @@ class Mirror {
     settling_due_ = errand_.now() + kBetweenSettlingsMax;
     if (std::exchange(has_touched_all_, false)) claim_.after_touching_all();
     for (const auto& [database, key] : std::exchange(gone_wrong_, {})) doubt({database, key});
+    for (const auto& [database, key] : std::exchange(unanswered_, {})) {
+      if (keys_.doubted.insert(database, key)) keys_.unconfirmed.insert(database, key);
+    }
     if (keys_.doubted.empty() && std::exchange(settled_, offset_) != offset_) link_.acknowledge(offset_);
     if (errand_.now() - claim_checked_ <= kBetweenClaimChecks) return;
     claim_.expect_unharmed(uploader_);
@@ -156,10 +159,12 @@ class Mirror {
   void replace(int database, const Source::Value& value) {
     if (!keys_.doubted.contains(database, value.key)) return;
     const bool was_left_out = keys_.left_out.contains(database, value.key);
+    const bool was_unconfirmed = keys_.unconfirmed.contains(database, value.key);
     keys_.set_exact(database, value.key);
     if (value.payload.empty()) {
       keys_.hidden.insert(database, value.key);
-      return remove(database, value.key);
+      // What removed an unconfirmed key there has run here too, and a client may have used the name since.
+      return was_unconfirmed ? keys_.release(database, value.key) : remove(database, value.key);
     }
     hold(database, value.key);
     const rdb::Key key{static_cast<uint64_t>(database), value.key, value.deadline};
@@ -348,7 +353,8 @@ class Mirror {
   // is kept apart from the doubts, until all have come.
   void judge(int database, resp::Args args, const resp::Value& reply) {
     const Command& command = *runnable(args);
-    const bool failed = reply.type == resp::Type::kError;
+    const bool is_lost = Uploader::is_lost(reply);
+    const bool failed = reply.type == resp::Type::kError && !is_lost;
     if (command.name == "type") return judge_emptied(KeySet::Name(database, args[1]), reply.text == "none");
     if (command.name == "zrange") {
       const Bytes score(reply.items.empty() ? View() : reply.items.back().text);
@@ -356,14 +362,22 @@ class Mirror {
       probed_score_ = score;
       return;
     }
-    if (command.name == "swapdb" && !failed) return gone_wrong_.swap(to_database(args[1]), to_database(args[2]));
+    if (command.name == "swapdb" && !failed) {
+      for (KeySet* set : {&gone_wrong_, &unanswered_}) set->swap(to_database(args[1]), to_database(args[2]));
+      return;
+    }
     const Effect effect(command, database, args);
-    if (failed && effect.keys.empty()) return judge_keyless(command, args, reply.text);
-    const auto is_wrong = [&](const Effect::Key& key) { return gone_wrong_.contains(key.database, key.name); };
-    const bool has_dropped_entry = command.name == "xclaim" && reply.items.empty();
-    if (!failed && !has_dropped_entry && std::ranges::none_of(effect.keys, is_wrong)) return;
+    if ((failed && effect.keys.empty()) || (is_lost && command.name.starts_with("function")))
+      return judge_keyless(command, args, reply.text);
+    if (effect.blind && !failed) return;  // it builds on nothing, and cannot fail unless its transaction does
+    const auto has_key_in = [&](const KeySet& set) {
+      return std::ranges::any_of(effect.keys, [&](const auto& key) { return set.contains(key.database, key.name); });
+    };
+    const bool has_dropped_entry = command.name == "xclaim" && !is_lost && reply.items.empty();
+    const bool is_wrong = failed || has_dropped_entry || has_key_in(gone_wrong_);
+    if (!is_wrong && !is_lost && !has_key_in(unanswered_)) return;
     for (const Effect::Key& key : effect.keys) {
-      if (key.written) gone_wrong_.insert(key.database, key.name);
+      if (key.written) (is_wrong ? gone_wrong_ : unanswered_).insert(key.database, key.name);
     }
   }
 
@@ -386,6 +400,7 @@ class Mirror {
   void doubt(const Effect::Key& key) {
     if (!exists(key.database)) return;
     keys_.doubted.insert(key.database, key.name);
+    keys_.unconfirmed.erase(key.database, key.name);
     if (key.written) hold(key.database, key.name);
   }
 
@@ -429,6 +444,7 @@ class Mirror {
 
   std::map<KeySet::Name, Emptying> emptying_;
   KeySet gone_wrong_;  // by a command that has failed here, or what was made from its keys
+  KeySet unanswered_;  // likewise, by a command whose reply was lost
   std::deque<Source::Values> fetched_;
 };
 

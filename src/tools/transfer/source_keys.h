@@ -54,19 +54,21 @@ class SourceKeys {
     return !doubted.contains(database, key) && !left_out.contains(database, key) && !hidden.contains(database, key);
   }
   void set_exact(int database, View key) {
-    for (KeySet* set : {&doubted, &left_out, &hidden}) set->erase(database, key);
+    for (KeySet* set : {&doubted, &unconfirmed, &left_out, &hidden}) set->erase(database, key);
   }
 
   void clear(int database) {
     held_[database] = {};
-    for (KeySet* set : {&doubted, &left_out, &hidden}) set->clear(database);
+    for (KeySet* set : {&doubted, &unconfirmed, &left_out, &hidden}) set->clear(database);
   }
   void swap(int one, int other) {
     std::swap(held_[one], held_[other]);
-    for (KeySet* set : {&doubted, &left_out, &hidden}) set->swap(one, other);
+    for (KeySet* set : {&doubted, &unconfirmed, &left_out, &hidden}) set->swap(one, other);
   }
 
   KeySet doubted;   // have to be fetched: see mirror.cc
+  // Those of the doubted that have had all their commands here, and of which only a reply is missing.
+  KeySet unconfirmed;
   KeySet left_out;  // the cluster cannot take their values
   // The source has shown no value, but may have one: it hides a key that is overdue, and a hash can be empty.
   KeySet hidden;

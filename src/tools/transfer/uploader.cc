@@ -431,7 +431,8 @@ void Uploader::settle(Commands commands, Attempt attempt) {
 }
 
 void Uploader::report(const Command& command, const resp::Value& reply) {
-  const bool is_excused = command.may_miss_key && reply.text == commands::kNoSuchKey;
+  const bool is_excused =
+      (command.may_miss_key && reply.text == commands::kNoSuchKey) || (!command.is_reported && is_lost(reply));
   if (!is_excused && (reply.type == resp::Type::kError || command.watched)) {
     const std::vector<View> args = arguments_of(command.encoded);
     if (!report_ || !command.is_reported) {

@@ -23,6 +23,11 @@ class Uploader {
  public:
   // Told of each command that fails, and of the reply to each that is watched. It must not call the uploader.
   using Report = Callback<void(int database, resp::Args args, const resp::Value& reply)>;
+  // Such a report is no failure: the command has run, but its reply was lost, and too large to be kept for the resend.
+  // Every command of that transaction gets one.
+  static bool is_lost(const resp::Value& reply) {
+    return reply.type == resp::Type::kError && reply.text.starts_with("STALESEQ");
+  }
 
   static constexpr View kOvertaken =
       "another import of the same name or slots has begun, so this one ends. To run side by side, each needs its own "
