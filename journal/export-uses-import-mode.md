@@ -19,6 +19,11 @@ That costs a walk through the expiry index at each resumption, and sends keys of
 **A killed export** leaves the mode on, which is what makes its next run right. That run cannot know since when the mode has been on, so it takes its own start, and may send a key again needlessly. Readers see no wrong value by that.
 The bookmark could hold the time, but it would have to be written before each change of the mode, and a Valkey that restarts loses the mode without asking.
 
+**A run that is stopped as it puts back** also leaves the mode on. At first only a run that had turned the mode on put anything back, so the next one skipped the rest: readers saw `[d]` for the list `[a b c d]`, for 1.7 s with 60,000 lists.
+Putting back at every start would mend that, but a full standby would then need room for a second copy of a key that it still has. So the bookmark says that the put-back is owed, from before the mode is turned on until it is done.
+
+**Only one error means that the mode is off.** At first any error to `CLIENT IMPORT-SOURCE ON` did, so a user who lacked that command but had `CONFIG SET` turned the mode on, failed, and left it on.
+
 **An operator who ends the mode** has cut over, so the export exits. A standby refuses its next transaction. Valkey does not, so each transaction is followed by `CLIENT IMPORT-SOURCE ON`, which fails then. A new `run_id` tells a restart from that.
 
 **Redis** has no such mode, and is now a little worse off: a small key that the hold would have mended in the same transaction is wrong until the next repair. Keeping the hold for Redis alone would have kept all its code for a guarantee with holes.

@@ -37,6 +37,10 @@ Before a flush or swap, the rest of the list is taken into memory, since it woul
 - With 250,000 keys, each of 12 tries got `TRYAGAIN`. We guessed that the reply had no room, but it had 42 MB. The write bounced for its units, ran again as a heavy one with no preflight, strayed near its end, and was refused before its preflight could begin. Nothing was remembered for the next try.
   A commit is now known to be large, and is preflighted at once.
 
+**A lost reply lost a write.** `ONCE` keeps no reply of over 1 MB, which 300,000 `DEL`s pass, so a resend gets `STALESEQ`. A busy core is enough to cause one, by `INDOUBT`. The import took that for a failure of each command and fetched every key.
+It then deleted those that the source lacked, with what a client had since stored under a freed name. But a refusal of the whole is short, and is kept as the id's latest reply. So `STALESEQ` proves that the transaction ran.
+Commands that cannot fail alone now need nothing more. The keys of the others are fetched, and one that the source lacks is not deleted again. A commit that answered only with its errors would spare those fetches, but not for an ordinary transaction, nor give the replies that an import watches.
+
 **What is left.** A commit that reaches the work limit after more than 1.8 s is answered `INDOUBT` each time, so the export gives up only after a minute, and can only suggest the cause.
 Redis and Valkey take any transaction that fits their query buffer, but undo nothing, so a command that fails at `proto-max-bulk-len` leaves the others.
 

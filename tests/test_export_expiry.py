@@ -2,6 +2,7 @@
 
 import random
 import signal
+import threading
 import time
 
 import pytest
@@ -9,7 +10,7 @@ import pytest
 from exporting import await_output, exporter, feed, finish, lines_of, without_bookmark
 from harness import RedisServer, wait_until
 from importing import addresses, field_deadlines, held
-from test_export_faults import IS_VALKEY, PASS, Gate, await_target, write
+from test_export_faults import IS_VALKEY, LOSE_REQUEST, PASS, Gate, await_target, write
 
 needs_valkey = pytest.mark.skipif(not IS_VALKEY, reason="REDIS_SERVER must name Valkey 9")
 LIFE_MS = 2000
@@ -46,7 +47,23 @@ def write_late(client):
         pytest.skip("the machine is too slow: the key has expired here too")
 
 
-@pytest.mark.parametrize("delay", ["paused", "killed", "stopped"])
+def stop_as_it_puts_back(export, gate):
+    struck = threading.Event()
+
+    def judge(transaction):
+        if b"cart" not in transaction:
+            return PASS
+        struck.set()
+        return LOSE_REQUEST
+
+    gate.judge = judge
+    export.start()
+    assert struck.wait(30)
+    export.signal(signal.SIGTERM)
+    assert export.wait() != 0 and "interrupted" in export.output()
+
+
+@pytest.mark.parametrize("delay", ["paused", "killed", "stopped", "stopped twice"])
 def test_a_late_write_finds_what_it_builds_on(make_cluster, server, tmp_path, delay):
     cluster, gate, seen = make_cluster(logs=1, nodes=1), Gate(server.port), set()
     client, target = cluster.client(), server.client()
@@ -61,11 +78,13 @@ def test_a_late_write_finds_what_it_builds_on(make_cluster, server, tmp_path, de
         await_output(export, "following")
         client.pipeline(EARLY)
         await_target(client, target)
-        {"paused": export.pause, "killed": export.kill, "stopped": lambda: finish(export)}[delay]()
-        assert is_in_import_mode(target) == (delay != "stopped")
+        {"paused": export.pause, "killed": export.kill}.get(delay, lambda: finish(export))()
+        assert is_in_import_mode(target) == (delay in ("paused", "killed"))
         write_late(client)
         wait_until(lambda: not target("EXISTS", "cart", "login") and target("HGET", "pass", "day") is None)
         time.sleep(0.5)  # for a sweep
+        if delay == "stopped twice":
+            stop_as_it_puts_back(export, gate)
         gate.judge = look
         export.resume() if delay == "paused" else export.start()
         await_target(client, target)
@@ -158,10 +177,11 @@ def test_a_valkey_that_restarts_gets_the_mode_again_and_what_it_expired(make_clu
         assert without_bookmark(server.client()) == held(cluster)
 
 
-def test_a_target_that_refuses_the_mode_gets_its_keys_again(make_cluster, redis_server, tmp_path):
+@pytest.mark.parametrize("rule", ["-config", "-client"])
+def test_a_target_that_refuses_the_mode_gets_its_keys_again(make_cluster, redis_server, tmp_path, rule):
     cluster, target = make_cluster(logs=1, nodes=1), redis_server.client()
     client = cluster.client()
-    target("ACL", "SETUSER", "default", "-config")
+    target("ACL", "SETUSER", "default", rule)
     with exporter(cluster, redis_server.address, tmp_path) as export:
         await_output(export, "following")
         assert "by its own clock" in export.output()
@@ -172,3 +192,5 @@ def test_a_target_that_refuses_the_mode_gets_its_keys_again(make_cluster, redis_
         wait_until(lambda: not target("EXISTS", "cart"))
         export.resume()
         wait_until(lambda: target("LRANGE", "cart", 0, -1) == [b"old", b"new"])
+    if rule == "-client":
+        assert b"yes" not in target("CONFIG", "GET", "import-mode")

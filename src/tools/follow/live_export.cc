@@ -44,13 +44,14 @@ struct Progress {
   Vitals vitals;                  // the target's, from before any write past `exact` was sent
   size_t skips = SIZE_MAX;        // how many operations up to `entry` were left out, if that is known
   OtherWriters others;
+  bool lacks_expired = false;  // import mode has been off, and what expired then is not yet back
 
   Bytes note() const {
     const Bytes part = commands_of_next > 0 ? fmt::format("{}{}", kPartMark, commands_of_next) : "0";
-    return fmt::format("{} {} {} {} {} {} {} {} {} {} {} {} {} {} {} {}", exact, entry.position, entry.term.epoch,
+    return fmt::format("{} {} {} {} {} {} {} {} {} {} {} {} {} {} {} {} {}", exact, entry.position, entry.term.epoch,
                        entry.term.round, version, part, staged_in, vitals.evicted_keys, vitals.run,
                        int{vitals.may_evict}, vitals.sets, vitals.failed_writes, skips, others.run, others.writes,
-                       static_cast<int>(others.sign));
+                       static_cast<int>(others.sign), int{lacks_expired});
   }
   static std::optional<Progress> parse(const Bytes& note) {
     Progress read;
@@ -64,6 +65,7 @@ struct Progress {
     if (!in.eof()) in >> read.skips;
     int sign = 0;
     if (!in.eof()) in >> read.others.run >> read.others.writes >> sign;
+    if (!in.eof()) in >> read.lacks_expired;
     read.others.sign = static_cast<OtherWriters::Sign>(sign);
     if (is_of_first_format && read.commands_of_next > 0)  // it counted a write's commands another way
       fail("an export of release 0.5.0 stopped in the middle of a write. Let that release send the rest of it first");
@@ -165,7 +167,12 @@ class LiveExport {
       send_gathered();
     }
     const bool is_at_start = sent_->exact == start && sent_->entry.position <= start;
-    if (target_.enter_import_mode() && is_at_start) send_expired_again();
+    const bool is_source = target_.enter_import_mode([&] {
+      sent_->lacks_expired = true;
+      send_gathered();  // for a later run, which will find the mode on
+    });
+    if (is_source && sent_->lacks_expired && is_at_start) send_expired_again();
+    sent_->lacks_expired = false;
   }
 
   // The target has expired keys and fields since the last run ended, and the writes to come may build on them. They go
@@ -193,7 +200,7 @@ class LiveExport {
       watch_for_loop();
       if (take_over()) fail("another export has begun to follow into {}. To end it, run this again", target_.address());
     }
-    target_.enter_import_mode();
+    target_.enter_import_mode([] {});
     target_.take_expired();  // it gets every key
     const Copy copy = follower_.copy();
     others_ = target_.other_writers();

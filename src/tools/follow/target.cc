@@ -82,6 +82,8 @@ void encode_watch(View key, Bytes& out) {
 
 bool is_error(const Bytes& reply) { return reply.starts_with('-'); }
 
+bool is_mode_off(const Bytes& reply) { return reply.starts_with("-ERR Server is not in import mode"); }
+
 Bytes note_in(const Bytes& bookmark) { return bookmark.substr(bookmark.find(' ') + 1); }
 
 int highest_database(Batch batch) {
@@ -125,11 +127,15 @@ Bytes Target::import_source_requests() const {
   return requests;
 }
 
-bool Target::enter_import_mode() {
+bool Target::enter_import_mode(Visitor<void()> before_turning_on) {
   std::optional<std::vector<Bytes>> replies;
   while (!replies) replies = exchange(import_source_requests(), 2);
-  const bool was_off = is_error(replies->back());
-  if (const Bytes reply = was_off ? ask({"CONFIG", "SET", "import-mode", "yes"}) : Bytes(); is_error(reply)) {
+  Bytes reply = replies->back();
+  if (is_mode_off(reply)) {  // any other error would come in the mode too
+    before_turning_on();
+    reply = ask({"CONFIG", "SET", "import-mode", "yes"});
+  }
+  if (is_error(reply)) {
     log_warning("{} will expire keys by its own clock, since it refuses import mode: {}", address(),
                 quoted(parse(reply).text));
     return false;
@@ -139,7 +145,7 @@ bool Target::enter_import_mode() {
   expired_until_ = keyspace::kNever;
   disconnect();
   if (const Bytes time = ask({"TIME"}); !is_error(time)) note_time(parse(time).items);
-  return was_off;
+  return true;
 }
 
 void Target::leave_import_mode() {
@@ -502,7 +508,7 @@ std::optional<std::vector<Bytes>> Target::exchange(View requests, size_t count) 
     if (!reply.ok() && errand_.now() - start > node_silence_max_)  // a large command may take so long on a slow link
       node_silence_max_ = std::min(kPatience, 2 * node_silence_max_);
     if (!reply.ok()) return reconnect(reply.status());
-    if (is_import_source_ && reply->starts_with("-ERR Server is not in import mode"))
+    if (is_import_source_ && is_mode_off(*reply))
       fail(
           "the import mode of {} has been turned off, by an operator or since another export has taken over and ended. "
           "Unless the application has moved there, run this again",

@@ -36,9 +36,9 @@ class Target {
   void drop_staged(View note) { run_for_staged({"DEL", staged_list()}, note); }
   [[noreturn]] void give_up_staged(const Status& cause, View note);
   void condemn(View note);  // leaves a last note, or else no bookmark
-  // In import mode a server removes nothing for its deadline, and this export's commands find what is overdue. Returns
-  // whether it has just turned the mode on. Redis has none.
-  bool enter_import_mode();
+  // In import mode a server removes nothing for its deadline, and this export's commands find what is overdue. Redis
+  // has none. `before_turning_on` is called if the mode is off. Returns whether the export is now an import source.
+  bool enter_import_mode(Visitor<void()> before_turning_on);
   void leave_import_mode();
   // The target may have removed keys and fields with deadlines up to this time.
   UnixMs expired_until() const { return is_import_source_ ? expired_until_ : time_; }

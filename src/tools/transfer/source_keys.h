@@ -66,7 +66,7 @@ class SourceKeys {
     for (KeySet* set : {&doubted, &unconfirmed, &left_out, &hidden}) set->swap(one, other);
   }
 
-  KeySet doubted;   // have to be fetched: see mirror.cc
+  KeySet doubted;  // have to be fetched: see mirror.cc
   // Those of the doubted that have had all their commands here, and of which only a reply is missing.
   KeySet unconfirmed;
   KeySet left_out;  // the cluster cannot take their values
