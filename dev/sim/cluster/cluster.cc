@@ -207,6 +207,7 @@ Cluster::Cluster(World& world, bool with_relays)
     member->machine.loop().set_drift((rng.fraction() - 0.5) / 1000);
     member->machine.disk().timing() = disk_timing_;
   }
+  second_admin_.emplace(clients_.loop, *endpoint_, log_options.replicas);
   admin_.emplace(clients_.loop, *endpoint_, log_options.replicas).init([](const Result<ClusterId>& formed) {
     CHECK(formed.ok());
   });

@@ -78,6 +78,7 @@ class Cluster {
   Bytes client_address(size_t node, server::Port port = server::Port::kPlain) const;
   static Bytes peer_address(View machine);
   log::Admin& admin() { return *admin_; }
+  log::Admin& second_admin() { return *second_admin_; }  // each runs one command at a time
 
   const Disk::Timing& disk_timing() const { return disk_timing_; }
 
@@ -94,6 +95,7 @@ class Cluster {
   io::Env& clients_;
   std::unique_ptr<wire::Endpoint> endpoint_;
   std::optional<log::Admin> admin_;
+  std::optional<log::Admin> second_admin_;
   Disk::Timing disk_timing_;
   log::Options log_options_;
   std::deque<Member> replicas_;

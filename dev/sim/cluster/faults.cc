@@ -363,17 +363,22 @@ void Faults::remove_node() {
   reshuffle_.remove_node(*member);
 }
 
-// It restarts on its directory at a new address. The old one counts as a lost node until it is removed, and may hold
-// up another change of members. So the operator must be free.
+// It restarts on its directory at new addresses. The operator removes each old one.
 void Faults::move_node() {
   Member& member = cluster_.node(rng_.below(cluster_.nodes().size()));
-  if (std::ranges::count(forgetful_, &member) > 0 || may_stop(member) || !over()) return;
-  if (member.node() == nullptr || member.node()->state() != feed::NodeState::kServing) return;
-  Bytes former_address = member.node_options.self.peer_address;
-  member.crash(rng_.chance(0.5));
-  member.move();
-  member.start();
-  reshuffle_.remove_former_address(member, std::move(former_address));
+  if (std::ranges::count(forgetful_, &member) > 0 || may_stop(member)) return;
+  const auto may_move = [&] {
+    return member.node() != nullptr && member.node()->state() == feed::NodeState::kServing &&
+           reshuffle_.may_move_a_node();
+  };
+  for (uint64_t moves = 1 + rng_.below(3); moves > 0 && may_move(); --moves) {
+    Bytes former_address = member.node_options.self.peer_address;
+    member.crash(rng_.chance(0.5));
+    member.move();
+    member.start();
+    reshuffle_.remove_former_address(member, std::move(former_address));
+    world_.run_until(may_move, a_while());
+  }
 }
 
 // One after the other, nodes stop or die for long enough to be dropped. It may be most of them.

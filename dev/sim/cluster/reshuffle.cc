@@ -4,8 +4,12 @@ namespace lockstep::sim {
 
 Reshuffle::Reshuffle(Cluster& cluster) : cluster_(cluster), rng_(cluster.world().rng()()) {}
 
+bool Reshuffle::has_one_node() const { return std::ranges::count(cluster_.nodes(), false, &Member::spare) == 1; }
+
+bool Reshuffle::may_move_a_node() const { return !has_former_address() && (subject_ == nullptr || !has_one_node()); }
+
 void Reshuffle::change_replicas() {
-  if (subject_ != nullptr || has_former_address()) return;
+  if (subject_ != nullptr || (has_former_address() && has_one_node())) return;
   std::deque<Member>& replicas = cluster_.replicas();
   const auto spare = std::ranges::find_if(replicas, &Member::spare);
   if (spare == replicas.end()) return command(replicas[rng_.below(replicas.size())], false);
@@ -16,7 +20,7 @@ void Reshuffle::change_replicas() {
 }
 
 void Reshuffle::remove_node(const Member& node) {
-  if (subject_ != nullptr || has_former_address()) return;
+  if (subject_ != nullptr) return;
   subject_ = &node;
   cluster_.admin().command(
       log::RemoveNode{node.node_options.self.peer_address}, [](View) {},
@@ -29,9 +33,8 @@ void Reshuffle::remove_former_address(const Member& node, Bytes address) {
     cluster_.world().after(100ms, [this, &node] { remove_former_address(node, former_address_); });
   };
   if (node.node() == nullptr || node.node()->state() != feed::NodeState::kServing) return again();
-  const bool is_alone = std::ranges::count(cluster_.nodes(), false, &Member::spare) == 1;
-  cluster_.admin().command(
-      log::RemoveNode{former_address_, is_alone}, [](View) {},
+  cluster_.second_admin().command(
+      log::RemoveNode{former_address_, has_one_node()}, [](View) {},
       [this, again](const Status& status) {
         // A removal that was given up on may have gone through since.
         const bool done = status.ok() || status.message().find("no member has") != View::npos;
