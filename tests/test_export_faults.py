@@ -14,6 +14,7 @@ from datasets import contents, fill
 from exporting import await_output, exporter, feed, finish, without_bookmark
 from harness import Error, RedisServer, free_port, wait_until
 from harness.certificates import make_certificate
+from harness.releases import PREVIOUS, release, set_program
 from importing import addresses, held
 from test_skipping import incident_on, skip
 
@@ -683,3 +684,27 @@ def test_and_after_a_reset_and_runs_that_were_killed(make_cluster, redis_server,
         await_output(export, "following")
         finish(export)
     assert target("STRLEN", "save") == 2_000_001
+
+
+@pytest.mark.parametrize("first", ["this release", "previous release"])
+def test_either_release_takes_over_in_the_middle_of_a_write(make_cluster, tmp_path, first):
+    """One that counted a write's commands another way would add the rest of a staged value to the old one."""
+    cluster, standby = make_cluster(form=False, logs=1, nodes=1), make_cluster(logs=1, nodes=1)
+    set_program(release(PREVIOUS), *cluster.nodes)  # or that release could not follow it
+    cluster.form()
+    client, target, gate = cluster.client(), standby.client(), Gate(standby.nodes[0].port)
+    write(client, "SADD", "crowd", *range(20_000))
+    killed, heir = exporter(cluster, gate.address, tmp_path), exporter(cluster, addresses(standby), tmp_path, "heir")
+    (heir if first == "this release" else killed).command[0] = release(PREVIOUS)
+    with killed:
+        await_output(killed, "following")
+        target("CONFIG", "SET", "work-limit-units", 5000)
+        gate.judge = lambda _: LOSE_REQUEST if standby.client()("KEYS", "*:staged") else PASS
+        write(client, "SUNIONSTORE", "crowd", "crowd")
+        wait_until(lambda: target("KEYS", "*:staged"))
+        killed.kill()
+    with heir:
+        await_output(heir, "following")
+        target("CONFIG", "SET", "work-limit-units", 1_000_000)
+        finish(heir)
+    assert without_bookmark(target) == held(cluster)

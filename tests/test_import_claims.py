@@ -108,6 +108,21 @@ def test_a_sources_flush_spares_the_keys_of_a_later_import(cluster, redis_server
     assert set(cluster.client()("KEYS", "*")) == ({b"gold"} if flag else {b"gold", b"page"})
 
 
+def test_nor_those_of_an_earlier_one_that_had_none_yet(cluster, redis_server, tmp_path):
+    with RedisServer(tmp_path / "shop", ["--repl-diskless-sync-delay", 600]) as shop:
+        shop.client()("SET", "gold", 1)
+        command = [PROGRAM, "import", "--from", shop.address, "--to", addresses(cluster), "--name", "shop"]
+        with Process([*command, "--scratch-dir", shop.directory], tmp_path / "first.log") as first:
+            wait_until(lambda: b"wait_bgsave" in shop.client()("INFO", "replication"))
+            with start_following(redis_server, cluster, tmp_path) as second:
+                wait_until(lambda: "following" in second.output())
+                shop.client()("CONFIG", "SET", "repl-diskless-sync-delay", 0)
+                assert first.wait() == 0, first.output()
+                redis_server.client()("FLUSHALL")
+                assert second.wait() == 1 and "keys of another import" in second.output()
+    assert cluster.client()("KEYS", "*") == [b"gold"]
+
+
 def test_quick_imports_do_not_use_up_their_numbers(cluster, imported):
     assert [number for number in range(50) if imported([f"key:{number}"], "--replace").returncode != 0] == []
 

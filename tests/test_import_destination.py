@@ -68,10 +68,11 @@ def test_a_nodes_wrong_clock_expires_no_key_of_an_import(make_cluster, redis_ser
     assert cluster.client()("EXISTS", "session")
 
 
-def test_nor_does_its_own_if_the_source_tells_only_lifetimes(shared_cluster, client, tmp_path):
+@pytest.mark.parametrize("error_s", [-7200, 7200])
+def test_nor_does_its_own_if_the_source_tells_only_lifetimes(shared_cluster, client, tmp_path, error_s):
     clocks = WrongClocks(tmp_path)
     wrapper = clocks.wrapper(tmp_path / "import")
-    clocks.set_error(tmp_path / "import", 7200)  # set back, the boot clock of a young machine would be negative
+    clocks.set_error(tmp_path / "import", error_s)
     with RedisServer(tmp_path / "redis", ["--rename-command", "PEXPIRETIME", "HIDDEN"]) as server:  # as before Redis 7
         source = server.client()
         source.pipeline([("CONFIG", "SET", "repl-diskless-sync-delay", 0), ("RPUSH", "list", 1)])

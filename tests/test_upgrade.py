@@ -215,6 +215,22 @@ def test_a_node_of_the_previous_release_that_needs_a_copy_says_that_it_must_be_u
     assert client("INCR", "gold") == 1
 
 
+def test_so_does_one_that_was_a_member_before(make_cluster, old):
+    cluster = make_cluster(form=False, logs=1, log_flags=["--retain", "4mb"])
+    node = cluster.nodes[2]
+    set_program(old, node)
+    form_with_old_node_first(cluster, node)
+    assert node.stop() == 0
+    wait_until(lambda: lockstep("remove-node", node.peer_address, *cluster.admin_flags).returncode == 0)
+    client = cluster.client()
+    await_newest_behaviour(client)
+    for _ in range(500):
+        wait_until(lambda: client.ask("SET", "save", os.urandom(100_000)) == "OK")
+    node.start()
+    wait_until(lambda: not node.running, "its end", 30)
+    assert node.wait() != 0 and "upgrade" in node.output()
+
+
 def test_a_new_command_does_not_reach_the_log_while_an_old_node_is_a_member(make_cluster, old):
     cluster = make_cluster(form=False, logs=1, nodes=2)
     old_node, new_node = cluster.nodes

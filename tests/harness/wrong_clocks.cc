@@ -4,6 +4,7 @@
 #include <sys/timerfd.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <cstdlib>
 #include <map>
@@ -17,15 +18,22 @@ static long error_s() {
   return link != nullptr && readlink(link, target.data(), target.size() - 1) > 0 ? atol(target.data()) : 0;
 }
 
+// A step back from before the process began spares the boot clock, which could otherwise be negative.
+static long boot_error_s() {
+  static const long spared = std::min(error_s(), 0L);
+  return error_s() - spared;
+}
+
 extern "C" int clock_gettime(clockid_t clock, timespec* time) {
   const long result = syscall(SYS_clock_gettime, clock, time);
-  if (clock == CLOCK_REALTIME || clock == CLOCK_BOOTTIME) time->tv_sec += error_s();
+  if (clock == CLOCK_REALTIME) time->tv_sec += error_s();
+  if (clock == CLOCK_BOOTTIME) time->tv_sec += boot_error_s();
   return static_cast<int>(result);
 }
 
 // The loop sets its timer only to absolute times.
 static int set_timer(int timer, itimerspec wanted, itimerspec* before) {
-  wanted.it_value.tv_sec -= error_s();
+  wanted.it_value.tv_sec -= boot_error_s();
   if (wanted.it_value.tv_sec < 1) wanted.it_value.tv_sec = 1;
   return static_cast<int>(syscall(SYS_timerfd_settime, timer, TFD_TIMER_ABSTIME, &wanted, before));
 }

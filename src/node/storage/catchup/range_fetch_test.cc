@@ -385,6 +385,19 @@ TEST_F(CatchUp, NoCopyIsFinishedOnTablesThatMissedTheDisk) {
   EXPECT_NE(outcome, Status());
 }
 
+TEST_F(CatchUp, NorIfSyncsWorkAgainAfterItsProgressMissedIt) {
+  world.chaos().force("a small copy saves its progress", 1);
+  sim::Disk& disk = receiver.machine.disk();
+  donors_apply();
+  start();
+  ASSERT_TRUE(run_until_received(kDataBytes / 4));
+  disk.fail_syncs(true);
+  run_until_received(kDataBytes / 4 * 3);
+  disk.fail_syncs(false);
+  world.run_for(10s);
+  EXPECT_NE(outcome, Status());
+}
+
 TEST_F(CatchUp, TheTablesOfASpaceThatWasDroppedMeanwhileLeaveTheDisk) {
   write(10, 1, 10, 2);
   all_apply();
