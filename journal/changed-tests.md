@@ -160,3 +160,73 @@ It covers every removed or altered line from c79f91bf to 4f967e9d, where `dev/` 
 | `digests_test.cc` | The same node, keys, disk and expected error, in a fixture. It must now end within 60 s, and its writer may connect again |
 | `importing.py`, `test_import_claims.py`, `open_bugs/test_regions.py` | Helpers were moved. The distance is still 0.15 s, unless a test asks for another |
 | `node_test.cc`, `small_disk_test.cc`, `budget_test.cc`, `pipeline_test.cc`, `refusals_test.cc`, `range_fetch_test.cc`, `open_bugs/test_shard_files.py` | Only additions |
+
+## 0.7.0
+
+By: a review (a model), which wrote none of the changes.
+
+It covers every removed or altered line of the tests, the simulator, the models and the `Makefile` from cd7822db to 65023e74. The tests that it put back were run, on a busy machine. The others were only read, unless it says otherwise.
+
+### Weaker, and put back
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| The simulator's operator | No node moved during a change of members, no change began while an old address counted, and a node moved once, not up to three times | The overlap and the series are back, with a second admin client. Seeds 1 to 500 pass, and each planted bug is found. Two limits stay, below |
+| `test_nor_does_its_own_if_the_source_tells_only_lifetimes` | The importer's clock was 2 h ahead, not behind, since the shim made a young machine's boot clock negative | Only a clock that is behind expires keys early. The shim is fixed, and both cases pass |
+| `test_the_previous_release_does_not_go_on_in_the_middle_of_a_write` | Deleted, as 0.5.0 is refused | 0.6.0 is not, and the export changed again. It is back as `test_either_release_takes_over_in_the_middle_of_a_write`, in both directions, and passes |
+| `test_nor_those_of_an_earlier_one_that_had_none_yet` | Deleted, as `--follow` takes no `--name` | An import that does not follow still has a name. It is back with one, and its keys are spared. The follower ends at the flush, as it does beside a later import |
+| `test_so_does_one_that_was_a_member_before` in `test_upgrade.py` | Deleted with 0.4.0 | The same holds for 0.6.0. It is back with its 30 s, and passes |
+| `CatchUp.WithoutDirectIoNoCopyIsFinished...` | Split into a passing failure with no sync in it, and a lasting one | A passing failure that a sync meets was left out. It is `NorIfSyncsWorkAgainAfterItsProgressMissedIt`, and passes |
+
+### Weaker, and not put back
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| The simulator's operator, with one node | That node does not move during a change of replicas | **With the overlap, seed 114 fails.** A replica is removed before any node has seen that, so the moved node, a new member now, is not admitted though every replica runs. Nothing is lost, and `status` points to `recover`. But it also says that every replica would do |
+| The simulator's moves | One old address at a time | More could be most of the members, which is outside the promises. `Reach.TheAddressesThatANodeHasLeft...` has five |
+| `test_an_old_node_says_that_it_must_be_upgraded` | Its successor, with 0.6.0, no longer checks that the node is no member afterwards | **That check fails.** The node joins, ends at the copy's format, and is listed until `remove-node`. A cluster of 0.6.0 does the same with a node of 0.5.0; only 0.4.0 was turned away first |
+| `LongHistoryOnASmallDisk.ItStillCopiesItsOnlyRunningPeer` | When it failed, its pause became 10 s, not 1, and its node got at least 1 MB | **Its timing was eased,** around [a limit that is real](bugs/one-of-two-replays-all-history.md). The strict form is `KnownFaultOrIfItsPeerHasMergedEverythingSince`, and fails. The bounds are the same, on three seeds. No real node has under 64 MB |
+| `Storage.ALongLogKeepsFewFilesOpen` | 9 files, not 3 | A limit was raised. The guard against failed syncs needs a descriptor for each lane, and 9 is exactly that count. It is still constant, beside over 40 files |
+| `Costs.OfEveryCommandAndOption...` | Leaves out the new `LOCKSTEP COMMIT` | No older command is spared. But no test compares this one's cost with its charge |
+| `test_client_limits_follow_the_memory`; a late reply in `open_bugs/` | Skipped in a cgroup below their `--memory`, which a node now refuses | The first is not skipped here. Under a limit below 256 GB it would always be, and no unit test stands in for it |
+
+### Known faults whose stories changed
+
+A known fault fails once it no longer shows. So a harder story asks more of a fix, and excuses nothing.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `SlowCores.KnownFaultOneSlowNodeGetsTheCostlyWrites...` | A speed of 0.25, not 0.3 | Not eased, but **marginal**. We confirmed that 0.3 no longer shows it. Nor did 0.25 when it came after a run at 0.3. Why is not traced, so its end would be no proof of a fix |
+| `Digests.KnownFaultOneIsRefused...`, `Reach.KnownFaultItStaysIfOnlyOneNode...` | Up to ten tries; each node as the sender | Stricter. The first story is still the first try, and a fix must pass them all |
+| `test_a_full_standby_has_room_for_a_key_that_is_sent_again` | Kills the export, where it paused it | The pause is fixed, and an ordinary test has it |
+| `Simulation.KnownFaultANodeEndsAfterJoining...` | Deleted | Fixed, and its seed has another story now. `Promises.*` and the model tell it on purpose |
+
+### Changed with the interface, or gone with a mechanism
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `history/testbed.py` | A jump of any size beside an absent replica may stop writes, not only one under 600 s | The interface demands it: "however far it is off". The jumps, the other conditions and the checks of expiry are the same |
+| `log_clock_test.cc`, `time_test.cc`, `test_clocks.py`, `open_bugs/test_outages.py` | A long jump is a dispute | The same rule. The tests of disputes gained 1 h and 100 h, and a known limit became a case that passes |
+| `crew_test.cc`, `lost_zone_test.cc`, `reach_test.cc`, `disks_test.cc`, `test_members.py`, the labels in `node_test.cc` | A new address is a new member, so some stories need `remove-node` or `recover` | The interface demands it. Those that are gone tested trails and labels. The test that a directory counts once is unchanged |
+| `replica_test.cc`, `orders_test.cc`, `given_up_test.cc`, `upheaval_test.cc`, `test_log.py`, `test_members.py`, `test_operations.py`, the simulator | A node stops serving before it is removed | The interface demands it. The assertions are the same, but that a stopped node exits with 0 |
+| `refusals_test.cc`, `pipeline_test.cc`, `locator_test.cc`, four system tests | A writer gets `NOTRUN`, and is moved after 10 s. A stop cuts a pipeline that is still arriving | The interface says each. The new test has 36 cases with both bounds, and stops have less time |
+| `test_import_*.py`, `test_following.py`, `test_migration.py`, `open_bugs/test_shard_files.py` | No `--flush` with a file, and no `--name` with `--follow` | Refused by the interface, which two new tests check. The others take a live server or `--replace`, with the same assertions |
+| `test_an_import_that_has_met_a_full_cluster...` | The import ends with `OOM`, where it went on once there was room | It went on only by parting the transaction, and the manual has always said that it stops. The late attempt must still have no effect |
+| `for_redis_test.cc`, the tests of rewritten libraries | Deleted | An export changes no library's text |
+| `test_change_feed.py`, `test_following.py`, `open_bugs/test_split_writes.py` | A large write arrives whole or not at all | Stricter. Under the first stories' work limit of 5,000 the write does not arrive: the tool ends, and names the limit |
+| Three tests of evictions in `test_export_faults.py` | Skipped on Valkey, which evicts nothing in import mode | `make test` runs that file on Redis, as before |
+| `test_upgrade.py`, `test_log.py`, `test_ports.py`, `test_watches_in_upgrade.py`, `test_rescue_*.py`, `open_bugs/test_unguarded_resends.py`, `receipt_test.cc`, `rules_test.cc`, `watch_keeper_test.cc` | Run beside 0.6.0, or deleted with the code for older releases | Upgrades roll only from 0.6.0. `test_outdated_releases.py` has the stories of a stop, for more releases. Watches beside 0.6.0 are tested on the strict port alone |
+| `legacy_test.cc`, `same_state_test.cc` | The protocol is deleted | The five tests of a donor's pace are in `transfer_test.cc` |
+| `test_skipping.py`, `test_drift.py`, `test_inspect.py`, `node_test.cc`, `recovery_test.cc` | `--give-up`; a position in `chosen` | The interface says nothing. They check more refusals, and the same data |
+
+### As strict, or stricter
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `harness/failed_sync.cc` | Tells each descriptor of the error, not one in the process | As Linux does. The program passes with the earlier mock too |
+| `history/connection_checks.py`, the simulator's connections and disk, the model of recovery | New checks, faults and states | Stricter. A simulated node's memento outlasts a power cut, as a real one does not |
+| `test_following.py` | Its two waits of 0.5 s are gone | That undoes the easing which the third reading found |
+| `ThreeNodes.BothPeersGiveIfTheCopyIsShared...` | When it failed, its nodes got at least 1 MB | The test was wrong: a donor with 64 KB rightly hangs up. The assertions are the same, on four seeds |
+| `test_a_node_that_does_not_know_the_clusters_rules_yet...` | 30 MB, not 20; a command of behaviour 6 | A node no longer begins with an older behaviour's limit, so 20 MB fit. The assertions are the same |
+| `Snapshots.CanBePublishedBeforeTheReplyToAWrite` | Forces readers onto old versions | Its planted bug has no effect under locks. The assertions are the same |
+| `Gate` in `test_export_faults.py`, `tests/chart/`, `request_rig_test.cc` | Helpers and bounds | No assertion is looser |
