@@ -42,6 +42,7 @@ It then deleted those that the source lacked, with what a client had since store
 Commands that cannot fail alone now need nothing more. The keys of the others are fetched, and one that the source lacks is not deleted again. A commit that answered only with its errors would spare those fetches, but not for an ordinary transaction, nor give the replies that an import watches.
 
 **What is left.** A commit that reaches the work limit after more than 1.8 s is answered `INDOUBT` each time, so the export gives up only after a minute, and can only suggest the cause.
+A source's flush under `--replace` passes with 300,000 keys and fails with 340,000, at the default memory. With 32 keys in each `DEL`, 340,000 passed and 400,000 still failed, so that was not kept.
 Redis and Valkey take any transaction that fits their query buffer, but undo nothing, so a command that fails at `proto-max-bulk-len` leaves the others.
 
 **Tests.** `tests/test_large_writes.py` and `StagedTest.*`.
