@@ -50,6 +50,11 @@ Instructions, and misses of a 32 KB instruction cache, for each request in batch
 - **That the wrapping was most of the cost, so the path would halve a write.** It takes off 1,800 instructions, and two thirds of the misses of a simple one. The goal of half the instructions is far off.
 - **That decoding twice would be nearly free.** It was 635 instructions at first, since a call to the plan's decoder kept the decoder out of registers.
 
+## What the single exit costs
+
+Whatever takes the exit is run twice. A tester found that `SRANDMEMBER key 100` had fallen to 9,000 a second from 16,000, since a draw was noticed only at the end; the plain path now keeps a draw, as the Runner does.
+A reply of over 256 KB still takes the exit: a `GET` of 300 KB ran 5,400 times a second against 6,200, and such an `LRANGE` 2,200 against 2,850 (one run each, on a busy machine).
+
 ## What is left, largest first
 
 | | instructions |

@@ -49,7 +49,13 @@ inline PlainRunner::End PlainRunner::try_read(const Run& how, keyspace::Context&
   const resp::Reply::Mark start = reply.mark();
   begin(how, context, work_limit_of(context));
   choose_accounting(context, true);
-  if (run_command(how, context, reply) && !context.needs_time && !txn_.streams() && context.rng == undrawn) {
+  if (run_command(how, context, reply) && !context.needs_time && !txn_.streams()) {
+    has_drawn_ = context.rng != undrawn;
+    if (has_drawn_ && txn_.kind() == cache::Txn::Kind::kShared) {  // a client thread keeps no draw: see Runner
+      reply.rewind(start);
+      txn_.abort();
+      return End::kGaveUp;
+    }
     txn_.commit();
     return End::kDone;
   }
@@ -70,6 +76,7 @@ Runner::End PlainRunner::read(const Request& request, const Runner::Run& how, re
     switch (try_read(plain, context, reply, make_hold)) {
       case End::kDone:
         report(plain, context, outcome = {});
+        if (has_drawn_) outcome.drawn_with = how.seed;
         if (!request.trial) runner_.counts().add(context.counts);
         return Runner::End::kDone;
       case End::kCold:

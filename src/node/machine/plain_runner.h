@@ -56,6 +56,7 @@ class PlainRunner {
   cache::Txn& txn_;
   resp::Reply::Growing too_long_ = [](size_t /*bytes*/) { throw resp::Reply::TooHeavy{}; };
   bool has_failed_ = false;
+  bool has_drawn_ = false;  // of reads only
   uint64_t reply_weight_ = 0;
   uint64_t changed_bytes_ = 0;
 };
