@@ -144,6 +144,15 @@ def test_redis_py_has_one_master_after_its_node_returns(make_cluster: Any) -> No
     assert list(library.scan_iter()) == [b"gold"]
 
 
+def test_role_names_another_master_once_its_node_has_died(make_cluster: Any) -> None:
+    nodes = make_cluster(logs=1, nodes=2).nodes
+    own, other = sorted(nodes, key=lambda node: node.strict_port != named(nodes[0]))
+    client = Client(other.cluster_port)
+    assert client("ROLE")[0] == b"slave"
+    own.kill()
+    wait_until(lambda: client("ROLE")[0] == b"master", "the survivor to be the master")
+
+
 def test_redis_py_finds_each_node_by_a_numbered_name(cluster: Cluster) -> None:
     sentinel = Sentinel([("127.0.0.1", node.sentinel_port) for node in cluster.nodes], min_other_sentinels=2)
     ports = [sentinel.master_for(f"lockstep-{number}").info()["tcp_port"] for number in range(3)]

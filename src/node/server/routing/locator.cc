@@ -73,6 +73,7 @@ std::optional<io::Address> Locator::master_elsewhere(View host) {
   const std::optional<feed::Incarnation> master = node_for(host, Port::kCluster);
   if (!master || master == backend_.incarnation()) return std::nullopt;
   if (!liveness_.is_up(*master)) return io::Address{};
+  liveness_.check(*master);  // a node is found dead only if somebody asks
   return io::Address::parse(liveness_.ports_of(*master).cluster).value_or(io::Address{});
 }
 
