@@ -26,6 +26,7 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [Ten minutes of one node of twelve](ten-minutes.md)
 - [Edits in place beside readers on other threads](edits-in-place.md)
 - [A path of their own for plain requests](plain-path.md)
+- [Where the time goes](where-the-time-goes.md)
 
 ### The log
 

@@ -32,6 +32,9 @@ With a full cache in 256 MB and 1,500 clients that read nothing, the peak of res
 | 400 times 1 KB | 604 MB | 226 MB |
 
 **Left.**
+- **The fix uncovered an older fault, so it is a step back for some.** Of 300 clients that read two replies of 200 KB after a pause, 106 to 181 are closed, and none on 0.6.0, whose kernel buffers took it all. The spool has room, but `Connection::shed` evicts for three reasons, found by logging each eviction:
+  the last reply of a reader is left in the socket's own buffer, which cannot be spooled; a piece with under 16 KB left to send keeps its whole 200 KB, and `PushQueue::move_to` passes it over; and `shed_stalled` goes on while spooled bytes are still being written, and then closes connections that hold 3 KB.
+  Queueing every long reply unless the budget is idle, and spooling all before shedding any, was tried and did not cure it. The cure is probably one buffer in place of two, so that whatever is unsent can be spooled. The test is in `open_bugs/test_late_replies.py`.
 - Input is counted and not bounded, since a window cannot be taken back. Thousands of clients that all send more than the node takes can each hold 128 KB, or more if they were fast before.
 - What is in flight is not counted, nor are the members' sockets.
 - The sends of one turn may be made together, and pass the limit by what the client buffers hold. The first unit test showed that, with 12.8 MB against a limit of 2.
