@@ -67,3 +67,8 @@ A reply of over 256 KB still takes the exit: a `GET` of 300 KB ran 5,400 times a
 | what each entry costs however small it is | 8,500, and 18 clock reads |
 
 Transactions, writes of several keys, `ONCE` and users with rules still take the general path.
+
+## What a batch must not assume
+
+A batch asked for its observer once. A node that has been dropped and joins again has none until it has applied what its earlier copy had, and that moment can fall inside a batch: a subscriber that had stayed connected missed 2 to 7 keyspace events, in 11 runs of 12. A tester found it by pausing a node under writes; the test that compares both paths could not, as its observer changed only between entries.
+Whatever a batch reads once must be something that no operation's mere passing can change.

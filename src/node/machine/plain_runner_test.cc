@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 
+#include "common/io/interleave.h"
 #include "node/resp/reply_parser.h"
 #include "testing/large_commands.h"
 #include "testing/machine_rig.h"
@@ -17,8 +18,8 @@ using testing::Words;
 
 // A machine, and all that its node would learn from it.
 struct Copy final : Observer {
-  Copy(sim::World& world, MachineRig::Options options) : rig(world, options) {
-    rig.restart_as_sender();
+  Copy(sim::World& world, MachineRig::Options options, bool is_sender = true) : rig(world, options) {
+    if (is_sender) rig.restart_as_sender();
     rig.observed_by = this;
     rig.on_outcome = [this](const Outcome& outcome) {
       heard.push_back(fmt::format("{} at {}: {} units, weight {}, database {}, failed {}, bounced {}", outcome.version,
@@ -124,6 +125,40 @@ TEST_P(BothPaths, GiveTheSameRecordsChargesRepliesAndEvents) {
 INSTANTIATE_TEST_SUITE_P(Seeds, BothPaths,
                          ::testing::Range(testing::seeds(12).first,
                                           testing::seeds(12).first + testing::seeds(12).second));
+
+// A node that joins again has no observer until it has applied what its earlier copy had, which may be in any batch.
+TEST(PlainBatch, GivesItsLaterEventsToAnObserverThatComesMeanwhile) {
+  sim::World world(1);
+  testing::WrittenLog log(10 * kGiB);
+  log.upgrade();
+  log.write({testing::split("LOCKSTEP SET notify-keyspace-events E$")});
+  Copy copy(world, {}, false);  // only other nodes' writes go in batches
+  copy.rig.play(log);
+  copy.listens = true;
+  copy.heard.clear();
+  copy.rig.observed_by = nullptr;
+  testing::Parsed set({testing::split("SET gold 1")});
+  set.request.terms = Terms{.connection = 1,
+                            .scale = Terms::kOrdinaryScale,
+                            .until = static_cast<uint16_t>(copy.rig.machine->state().allowances.mark() + 100)};
+  Bytes payload;
+  for (int count = 0; count < 5; ++count) encode_request(set.request, payload);
+  log.propose(std::move(payload));
+
+  struct AfterTwoWrites final : io::Interleaver {
+    explicit AfterTwoWrites(Copy& observer) : copy(observer) { current = this; }
+    ~AfterTwoWrites() override { current = nullptr; }
+    void interleave() override {
+      if (copy.rig.machine->applier().counters().writes >= until) copy.rig.observed_by = &copy;
+    }
+    void wait_for_others() override {}
+    Copy& copy;
+    const uint64_t until = copy.rig.machine->applier().counters().writes + 2;
+  } arrival(copy);
+  copy.rig.play(log);
+  EXPECT_EQ(copy.heard.size(), 3);
+  EXPECT_EQ(copy.rig.machine->applier().counters().plain, 5);
+}
 
 }  // namespace
 }  // namespace lockstep::machine

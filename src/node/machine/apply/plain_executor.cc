@@ -41,13 +41,17 @@ PlainExecutor::Batch PlainExecutor::apply(int count_max, Preparer& preparer) {
   if (queue.front().plain.command == nullptr || !may_begin()) return batch;
   parts_.listener.before_operation();
   const UnixMs now = time_after_told(queue.front().time, state_.catalog);
-  Observer* observer = parts_.listener.observer();
-  Observer* listening = observer != nullptr && observer->wants_events() ? observer : nullptr;
+  Observer* observer = nullptr;
+  Observer* listening = nullptr;
   uint64_t changed_bytes = 0;
   do {
     QueuedOperation& first = queue.front();
     preparer.prefetch();
     if (!may_take(first)) break;
+    if (observer == nullptr) {  // a node that joins again gets one in the middle of a batch
+      observer = parts_.listener.observer();
+      if (observer != nullptr && observer->wants_events()) listening = observer;
+    }
     if (first.own != nullptr) general_.announce(first);
     if (const End end = run(first, now, listening); end != End::kDone) {
       batch.stalled = end == End::kCold;
