@@ -37,7 +37,9 @@ Snapshot::Found SharedSnapshot::open(const store::Key& key, Lookup lookup, Fetch
 // Only pages are peeked at, so their key is locked. With none, the caller opens the record, and so goes cold.
 const Item* SharedSnapshot::peek(const store::Key& key) {
   const Item* item = Snapshot::peek(key);
-  return !takes_locks_ || locks_.is_current() ? item : nullptr;
+  if (!takes_locks_) return item;
+  was_overtaken_ = was_overtaken_ || !locks_.is_current();
+  return was_overtaken_ ? nullptr : item;
 }
 
 // A change since the snapshot would have left an old version. So after a miss the snapshot sees the latest version,
