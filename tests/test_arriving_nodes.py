@@ -9,10 +9,16 @@ from open_bugs.clients import ask, figure, fill, insist
 
 def test_a_node_fetches_only_what_it_missed_beside_a_new_neighbour(make_cluster):
     cluster = make_cluster(form=False, logs=1, nodes=0, log_flags=["--retain", "4mb"], node_flags=["--memory", "64mb"])
-    writer, _, neighbour, returning = (cluster.add_node(["--zone", zone]) for zone in "aabb")
+    writer, other, neighbour, returning = (cluster.add_node(["--zone", zone]) for zone in "aabb")
     cluster.form()
     fill(writer, 150)
-    time.sleep(8)  # for the merges
+    # A copy is one run, which small changes are not merged into. The fill's own runs might be merged with them.
+    for node in (writer, other):
+        insist(neighbour, "STRICT", "DBSIZE")
+        node.kill()
+        node.wipe()
+        node.start()
+        node.wait_for()
     insist(returning, "STRICT", "DBSIZE")
     returning.stop()
     for _ in range(60):  # more than the log retains
@@ -25,7 +31,7 @@ def test_a_node_fetches_only_what_it_missed_beside_a_new_neighbour(make_cluster)
         node.start()
         node.wait_for()
     megabytes = figure(returning.client(), "snapshot_bytes_received") >> 20
-    assert megabytes < 50
+    assert megabytes < 5
 
 
 def test_small_nodes_are_refused_after_a_restore(make_cluster):
