@@ -33,6 +33,22 @@ The old way remains whole, since reads between writes and long reads need snapsh
 
 [The table of counts](plain-path.md#what-it-gains-by-itself) has it beside snapshots, with and without the plain path. A write of the game takes 1,850 instructions fewer and half the allocations, and misses the data cache 124 times for 162. A read takes 180 more, and touches one more cache line that the other core may have.
 
+## What the clock shows
+
+**At 50,000 a second from pooled clients, locks are no faster than snapshots.** The runs are those of [the plain path](plain-path.md#what-the-clock-shows), which gives the method: three of 30 s each, by turns.
+*Snapshots* is c929b6b9 with `keeps_versions` in `publisher.cc` always true. It had its own `make build`, and so its own profile.
+
+| | limits held | µs an operation | cores of the two serving threads | seconds that missed | read/write p99, ms | MB/s written |
+| --- | --- | --- | --- | --- | --- | --- |
+| locks | yes, no, yes | 36.7, 37.5, 36.6 | 1.76, 1.76, 1.76 | 5, 11, 3 | 3.3/10, 24/60, 3.1/11 | 21, 47, 18 |
+| snapshots | yes, no, no | 36.6, 35.9, 36.6 | 1.76, 1.70, 1.73 | 1, 10, 9 | 3.2/11, 16/25, 16/28 | 20, 38, 36 |
+| 0.6.0 | no, no, yes | 38.0, 35.6, 36.5 | 1.83, 1.68, 1.76 | 16, 9, 6 | 557/721, 6.0/15, 4.5/14 | 25, 45, 18 |
+
+Locks took less processor time than snapshots in no round, but all six figures lie within 0.6.0's range. That range is wider than the 1.5 µs we hoped for, so the runs neither show that gain nor rule out a smaller one.
+For these two programs, the limits held in just the runs that wrote about 20 MB/s.
+
+We did not count for how much of these runs the publisher had gone back to snapshots by itself, nor time snapshots with multiplexing clients.
+
 ## Wrong guesses, and what is left
 
 - **That an overtaken reader is rare enough to throw.** Each publication began a generation at first, and unwinding had 0.3% of all samples or more. Now only a new time does, and the reader ends as a cold one does.

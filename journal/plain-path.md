@@ -45,9 +45,49 @@ Instructions, and misses of a 32 KB instruction cache, for each request in batch
 
 "Neither" is not 0.6.0: it has the new checks, and its reader always asks for snapshots, which the rig's seldom made 0.6.0 keep. Before either change the same rig counted 13,724 and 537 for the game's writes, and 5,795 and 412 for `GET`.
 
+## What the clock shows
+
+**With pooled clients, no gain can be told from the scatter of 0.6.0's own runs.** With multiplexing ones at 85,000, an operation takes 2 to 6% less. Nothing is slower beyond that scatter, and no reply was wrong.
+
+*Old* is cd7822db (0.6.0). *New* is c929b6b9, which has the plain path, edits in place and that day's bug fixes; the plain path was not timed alone.
+Each is from its own `make build`, with its own data, as [one node of twelve](where-the-time-goes.md) in one sitting. They ran by turns, in changing order, under the new program's load generator.
+Each row drew a new seed, and read back one player in 20. Every run is below, in the order of the rounds; the host took 0.0% of the node's cores in each.
+
+```sh
+twelve="tools/headline.py --binary PROGRAM --generator NEW --dir DIR --cores 0-31 twelve --verify-sample 20"
+$twelve --rows p50 --warm-up 20 --seconds 30
+$twelve --rows p36+ --warm-up 15 --step 4 --seconds 30
+$twelve --rows m85,m100 --warm-up 15 --seconds 15
+```
+
+| clients, thousands a second | | limits held | µs an operation | seconds that missed | read/write p99, ms | MB/s written |
+| --- | --- | --- | --- | --- | --- | --- |
+| pooled, 50, for 30 s | old | no, no, yes | 38.0, 35.6, 36.5 | 16, 9, 6 | 557/721, 6.0/15, 4.5/14 | 25, 45, 18 |
+| | new | yes, no, yes | 36.7, 37.5, 36.6 | 5, 11, 3 | 3.3/10, 24/60, 3.1/11 | 21, 47, 18 |
+| pooled, the highest that held for 30 s | old | at 43.9, 48.7, 45.0 | 40.6, 36.0, 40.7 | 2, 5, 7 | 2.5/9.2, 3.7/11, 4.7/16 | 20, 30, 39 |
+| | new | at 43.9, 48.7, 47.8 | 37.4, 36.3, 37.2 | 0, 2, 3 | 1.8/7.3, 2.8/10, 2.6/9.6 | 26, 20, 29 |
+| multiplexed, 85, for 15 s | old | yes, no, no | 20.1, 20.2, 20.1 | 3, 6, 3 | 19/20, 58/60, 20/21 | 74, 40, 64 |
+| | new | yes, yes, yes | 19.8, 18.9, 18.9 | 5, 1, 0 | 16/17, 12/13, 9.9/11 | 71, 31, 42 |
+| multiplexed, 100, for 15 s | old | no, no, no | 18.2, 18.2, 17.4 | 13, 15, 6 | 61/63, 541/590, 29/31 | 73, 43, 94 |
+| | new | no, no, no | 18.4, 17.5, 17.4 | 15, 10, 8 | 80/82, 143/160, 76/78 | 89, 46, 57 |
+
+The searches tried these rates, with ! for a miss. Each began 36, 72!, 72!, and the trials after the semicolon took 30 s.
+
+| round | old | new |
+| --- | --- | --- |
+| 1 | 51! 51! 43 47 49! 49; 49! 44 | 51! 51! 43 47 49; 49! 44 |
+| 2 | 51! 51! 43 47 49; 49 | 51! 51! 43 47 49; 49 |
+| 3 | 51 61! 61! 56! 56 58! 58!; 56! 50! 45 | 51 61! 61! 56! 56! 53! 53; 53! 48 |
+
+- **Part of the gain at 85,000 may be luck of the background.** The new program wrote less in all three runs. Its two serving threads used 1.52, 1.52 and 1.49 cores, against 1.53, 1.59 and 1.55.
+- **These runs could not have shown a small gain.** The old program's pooled runs span 2.4 µs, or 7%. A search steps back by 10% when a trial misses.
+- **The runs are short, and so are their warm-ups.** A [longer run](where-the-time-goes.md#after-the-plain-path-and-edits-in-place) missed four times as often in its first minute as later, and all the rows at set rates lie in that minute.
+  Next time we would make fewer rows, each of some minutes, after a full minute's warm-up.
+
 ## Wrong guesses
 
 - **That the wrapping was most of the cost, so the path would halve a write.** It takes off 1,800 instructions, and two thirds of the misses of a simple one. The goal of half the instructions is far off.
+- **That fewer instructions would show as a higher rate.** Against 0.6.0, a write of the game lost a tenth of its instructions and a `GET` 4%. But our own code is only a third of a pooled operation, so that comes to about 1 µs in 37 at best.
 - **That decoding twice would be nearly free.** It was 635 instructions at first, since a call to the plan's decoder kept the decoder out of registers.
 
 ## What the single exit costs

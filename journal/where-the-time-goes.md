@@ -35,6 +35,54 @@ It ran on the same cores and disk, in the same cgroup and sitting. That makes th
 So the ten minutes' 30 million operations need 300 s at the prototype's rate, and we need 644 s at the highest rate that holds: **2.1 times the limit,** or more, since that rate was held for only a minute.
 The searches missed twice each at 54 pooled and at 89 multiplexed. Pooled, 52 held for 10 s and missed over 60.
 
+## After the plain path and edits in place
+
+c929b6b9 beside 0.6.0, in a later sitting. A range is of three runs; [the plain path](plain-path.md#what-the-clock-shows) has the method and each run. The other sections are of 0.6.0.
+
+| program | clients | thousands a second | for | read; write p99, ms | seconds that missed | cores | µs an operation |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 0.6.0 | pooled | 43.9 to 48.7, the highest that held | 30 s | 2.5 to 4.7; 9.2 to 16 | 2 to 7 | 1.75 to 1.83 | 36.0 to 40.7 |
+| c929b6b9 | | 43.9 to 48.7, the highest that held | 30 s | 1.8 to 2.8; 7.3 to 10 | 0 to 3 | 1.64 to 1.78 | 36.3 to 37.4 |
+| 0.6.0 | pooled | 50: held once | 30 s | 4.5 to 557; 14 to 721 | 6 to 16 | 1.78 to 1.91 | 35.6 to 38.0 |
+| c929b6b9 | | 50: held twice | 30 s | 3.1 to 24; 10 to 60 | 3 to 11 | 1.83 to 1.87 | 36.6 to 37.5 |
+| c929b6b9, one run | | 50: **misses** | 394 s | **5.5**; 15. At p99.9 39; 52 | 65 | 1.79 | 35.9 |
+| 0.6.0 | multiplexed | 85: held once | 15 s | 19 to 58; 20 to 60 | 3 to 6 | 1.71 to 1.72 | 20.1 to 20.2 |
+| c929b6b9 | | 85: held each time | 15 s | 9.9 to 16; 11 to 17 | 0 to 5 | 1.60 to 1.68 | 18.9 to 19.8 |
+| 0.6.0 | multiplexed | 100: **misses** | 15 s | 29 to 541; 31 to 590 | 6 to 15 | 1.75 to 1.83 | 17.4 to 18.2 |
+| c929b6b9 | | 100: **misses** | 15 s | 76 to 143; 78 to 160 | 8 to 15 | 1.74 to 1.85 | 17.4 to 18.4 |
+
+So the highest pooled rate has not moved, and nor has the distance to the limit.
+
+**The long run** (`--rows p50 --warm-up 25 --seconds 394 --explain`) was to take ten minutes, but the machine's time ran out. It missed in 16% of its seconds, where 0.6.0's had missed in 43%.
+We claim no gain from that: each is one run, and they are of different sittings. Its misses by minute were 29, 6, 4, 4, 8 and 8, and 6 in the last 34 s. We think that the warm-up was too short.
+
+| seconds with | missed | share |
+| --- | --- | --- |
+| under 1.8 cores used; 1.8 to 1.9; more | 11 of 196; 35 of 151; 19 of 47 | 6%; 23%; 40% |
+| a checkpoint, and with it an audit; none | 19 of 39; 46 of 355 | **49%**; 13% |
+| a merge; none | 63 of 294; 2 of 100 | 21%; **2%** |
+| under 10 MB written; 10 to 25; 25 to 50; more | 0 of 47; 4 of 83; 45 of 233; 16 of 31 | 0%; 5%; 19%; **52%** |
+| no checkpoint, spill, merge, slow disk or steal | 0 of 21 | 0% |
+
+The worst second had a read p99 of 115 ms, with a checkpoint, a merge and 50 MB written. In 22 of the 65, only the reads missed.
+
+**A profile** of 3 s comes from a run of its own (`--rows p50 --warm-up 25 --seconds 8 --profile 8`). That run was behind: it missed in 5 seconds, with p99s of 299 and 315 ms, at 38.6 µs an operation.
+
+| µs an operation | 0.6.0, in the first sitting | c929b6b9 |
+| --- | --- | --- |
+| sending and receiving | 15.2 | 18.3 |
+| our own code on the serving threads | 12.7 | 12.4 |
+| of which the cache; copying and allocating; apply; commands; requests; the loop and the log | 4.6; 2.2; 2.0; 1.6; 1.4; 0.9 | 4.0; 2.1; 1.8; 1.8; 1.7; 1.0 |
+| cold reads | 4.0 | 4.0 |
+| checkpoints, merges and audits | 2.7 | 1.9 |
+| the scheduler, and the rest of the kernel | 2.1 | 2.0 |
+
+Sending is 60% of the client thread and 29% of the loop. We have no profile of 0.6.0 from this sitting, so we cannot say whether the machine or the program made it dearer.
+The kernel's `_raw_spin_unlock_irqrestore` has 17% of all samples. We take that for waking the sleeping clients, but did not look at its callers; the row `s50` would show it.
+Our largest are `LiveSnapshot::open` with 3.0%, `SharedSnapshot::open` 1.8%, `store::locate` 1.5%, `Connection::go_on` 1.4% and `store::pass_filters` 1.2%.
+
+By our reading, the next things to try are pacing merges and checkpoints, since 63 of the 65 missed seconds had a merge, and then the cost of sending. Halving all our own code would save a sixth.
+
 ## Typical and slowest
 
 At 50,000 pooled, in ms. All reads and all writes are of the ten minutes, and the classes of a run of 40 s, which missed in 21.
