@@ -254,12 +254,23 @@ void EventLoop::turn() {
     events_ = events_.subspan(1);
     if (event.data.ptr != nullptr) static_cast<Watch*>(event.data.ptr)->ready_(event.events);
   }
+  look_at_watches();
   run_posted();
   schedule_.run_timers();
   schedule_.run_deferred();
   send(senders_, SIZE_MAX);
   share_sends();
   send(crowd_of_senders_, kCrowdSendsPerTurn);
+}
+
+void EventLoop::look_at_watches() {
+  Chain<Watch> due;
+  due.swap(to_look_at_);
+  while (!due.empty()) {
+    Watch& watch = due.front();
+    due.pop_front();
+    watch.ready_(0);
+  }
 }
 
 // A thread that helps may lose its core in the middle of a send, so it takes a spare core to be worth that.

@@ -21,7 +21,7 @@ class EventLoop final : public Loop, SharedSends::Helper {
  public:
   // Calls `ready` with epoll's event bits in every turn in which the descriptor is ready. It may be destroyed there,
   // and must be destroyed before the descriptor is closed.
-  class Watch {
+  class Watch : public ChainLink {
    public:
     // One of a crowd may have to wait some turns, while the others that are ready have theirs.
     enum class Rank : uint8_t { kPrompt, kCrowd };
@@ -30,6 +30,10 @@ class EventLoop final : public Loop, SharedSends::Helper {
     Watch(const Watch&) = delete;
     ~Watch();
     void set(uint32_t events);  // errors and hang-ups are reported even with no bits set
+    // Calls `ready` once with no bits, after the events of the next turn. That does not keep the loop awake.
+    void look_next_turn() {
+      if (!is_linked()) loop_.to_look_at_.push_back(*this);
+    }
 
    private:
     friend EventLoop;
@@ -103,6 +107,7 @@ class EventLoop final : public Loop, SharedSends::Helper {
   static constexpr size_t kCrowdSendsPerTurn = 2 * kEventsPerTurn;
 
   void turn();
+  void look_at_watches();
   static void send(Chain<Sender>& senders, size_t count_max);
   void share_sends();
   void help_with_sends();
@@ -125,6 +130,7 @@ class EventLoop final : public Loop, SharedSends::Helper {
   Descriptor doorbell_;
   std::array<epoll_event, 2 * kEventsPerTurn> event_space_{};
   std::span<epoll_event> events_;  // of this turn, and not yet handled
+  Chain<Watch> to_look_at_;
   Watch timer_watch_;
   Watch doorbell_watch_;
   Schedule schedule_{*this};

@@ -28,5 +28,23 @@ TEST(EventLoop, LoopsThatPollMissNoPostAndSleepOnceThereIsNoWork) {
   EXPECT_LT(processor_time() - before, 300ms);
 }
 
+TEST(EventLoop, AWatchIsLookedAtOnceWithoutAnEventUnlessItHasEnded) {
+  EventLoop loop;
+  std::vector<uint32_t> calls;
+  std::optional<EventLoop::Watch> second(std::in_place, loop, -1, [](uint32_t) { ADD_FAILURE(); });
+  EventLoop::Watch first(loop, -1, [&](uint32_t events) {
+    calls.push_back(events);
+    second.reset();
+  });
+  first.look_next_turn();
+  first.look_next_turn();
+  second->look_next_turn();
+  const std::unique_ptr<Alarm> end = loop.alarm([&] { loop.stop(0); });
+  end->after(5ms);
+  loop.post([] {});
+  loop.run();
+  EXPECT_EQ(calls, std::vector<uint32_t>{0});
+}
+
 }  // namespace
 }  // namespace lockstep::io

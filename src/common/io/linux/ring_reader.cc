@@ -124,7 +124,11 @@ class RingReader final : public AsyncReader, EventLoop::Sender {
     io_uring_sqe_set_data(request, &read);
   }
 
-  void set_under_way(size_t reads) { device_.note_change(std::exchange(under_way_, reads), reads); }
+  // The kernel posts finished reads as epoll returns, too late for it to report them. They would wait for a whole turn.
+  void set_under_way(size_t reads) {
+    device_.note_change(std::exchange(under_way_, reads), reads);
+    if (reads > 0) watch_->look_next_turn();
+  }
 
   void send_gathered() override {
     if (!waiting_.empty() && holds_batch()) return;
