@@ -13,6 +13,10 @@ using Progress = Executor::Progress;
 // turns grow long, and every write on every node would then wait in the backlog.
 constexpr Duration kSliceMin = 200us;
 constexpr Duration kSliceMax = 4ms;
+// Each slice ends with a snapshot, after which every busy record is copied again. So when clients are on other threads
+// and leave it only short slices, a backlog has to lengthen them, or it would drain slowly.
+constexpr Duration kSlicePerQueuedOperation = 20us;
+constexpr Duration kSliceForBacklogMax = 2ms;  // reads on the loop wait for it
 constexpr Duration kSliceOfLongOperation = 1ms;
 constexpr Duration kMemoryPollPeriod = 2ms;
 constexpr Duration kSpoolPollPeriod = 200us;
@@ -73,13 +77,16 @@ void Applier::pump() {
   const Duration slice = is_behind ? kSliceMax : std::clamp(2 * (start - rested_at_), kSliceMin, kSliceMax);
   executor_.set_slice_deadline(start + std::min(slice, kSliceOfLongOperation));
   late_replies_ = 0;
-  if (apply_until(start + slice, is_behind)) pump_->next_turn();
+  const Duration for_backlog =
+      std::min(kSlicePerQueuedOperation * static_cast<int64_t>(queue_.size()), kSliceForBacklogMax);
+  const int64_t late_replies_max = is_behind ? INT64_MAX : slice / kSlicePerLateReply;
+  if (apply_until(start + std::max(slice, for_backlog), late_replies_max)) pump_->next_turn();
   rested_at_ = env_.loop.now();
   counters_.busy += rested_at_ - start;
   listener_.on_rest();
 }
 
-bool Applier::apply_until(Instant deadline, bool is_behind) {
+bool Applier::apply_until(Instant deadline, int64_t late_replies_max) {
   for (int steps = 0; may_go_on();) {
     if (!in_entry_) begin_entry();
     if (steps == 0 && !suspended()) preparer_.prepare_arrivals(deadline, executor_.has_begun());
@@ -90,7 +97,7 @@ bool Applier::apply_until(Instant deadline, bool is_behind) {
     if (const Observer* observer = listener_.observer(); observer != nullptr && observer->needs_turn()) return true;
     if (steps % kOperationsPerClockReading != 0) continue;
     const Instant now = env_.loop.now();
-    if (now + (is_behind ? 0 : late_replies_) * kSlicePerLateReply > deadline || env_.chaos.sometimes("slice ends")) {
+    if (now > deadline || late_replies_ > late_replies_max || env_.chaos.sometimes("slice ends")) {
       if (late_replies_ > 0 && now < deadline) preparer_.prepare_ahead(deadline);
       return true;
     }

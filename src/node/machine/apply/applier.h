@@ -57,7 +57,8 @@ class Applier {
  private:
   void pump_soon();
   void pump();
-  bool apply_until(Instant deadline, bool is_behind);  // returns whether it should go on in the loop's next turn
+  // Returns whether it should go on in the loop's next turn.
+  bool apply_until(Instant deadline, int64_t late_replies_max);
   bool may_go_on();
   bool prepare_while_waiting(Instant deadline);  // likewise
   void begin_entry();
