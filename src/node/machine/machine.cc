@@ -6,9 +6,6 @@
 namespace lockstep::machine {
 namespace {
 
-// These bound what a restart has to apply again.
-constexpr keyspace::Version kOperationsPerCheckpointMax = 1'500'000;
-constexpr Duration kWorkPerCheckpointMax = 5s;
 constexpr int kReadWaitsMax = 16;
 constexpr int kOvertakenRunsMax = 4;
 constexpr cache::WorkLimit kBriefPatience{.units = 2048, .bytes = kMiB};  // about what a round of the log takes
@@ -35,8 +32,7 @@ Machine::Machine(io::Env& env, std::unique_ptr<store::Store> store, Checkpoint s
       runner_(cache_, state_.catalog),
       long_reads_(std::move(long_reads)),
       rng_(env.loop.entropy()),
-      checkpointed_(state_.position),
-      checkpoint_version_(state_.version) {
+      checkpointed_(state_.position) {
   cache_.on_growth([this](size_t bytes) { listener_.on_growth(bytes); });
   cache_.recent_changes().note_all(state_.version);
   runner_.set_fingerprint(state_.fingerprint);
@@ -303,9 +299,8 @@ void Machine::write_if_due() {
   lender_.end_returned();
   if (cache_.write_is_late()) store_->hurry();
   if (cache_.writes_under_way() > 0) return;
-  const bool checkpoint_due = checkpoint_wanted_ || store_->wants_checkpoint() ||
-                              state_.version - checkpoint_version_ > kOperationsPerCheckpointMax ||
-                              applier_->counters().busy - checkpoint_busy_ > kWorkPerCheckpointMax;
+  const bool checkpoint_due =
+      checkpoint_wanted_ || store_->wants_checkpoint() || replay_limit_.is_passed(applier_->counters());
   if (checkpoint_due && applier_->between_entries()) {
     write_checkpoint();
   } else if (cache_.wants_write()) {
@@ -317,8 +312,7 @@ void Machine::write_if_due() {
 void Machine::write_checkpoint() {
   if (checkpoints_ended_) return;
   checkpoint_wanted_ = false;
-  checkpoint_version_ = state_.version;
-  checkpoint_busy_ = applier_->counters().busy;
+  replay_limit_.on_checkpoint(applier_->counters());
   state_.fingerprint = runner_.fingerprint();
   state_.sizes = cache_.sizes();
   cache_.write(state_.encode(),

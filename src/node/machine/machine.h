@@ -8,6 +8,7 @@
 #include "node/machine/backend.h"
 #include "node/machine/long_reads.h"
 #include "node/machine/publisher.h"
+#include "node/machine/replay_limit.h"
 #include "node/storage/cache/shared_snapshot.h"
 
 namespace lockstep::machine {
@@ -166,8 +167,7 @@ class Machine final : private Applier::Listener {
   bool checkpoint_wanted_ = false;
   bool checkpoints_ended_ = false;
   Position checkpointed_;
-  keyspace::Version checkpoint_version_;  // of the last one begun
-  Duration checkpoint_busy_{0};           // likewise
+  ReplayLimit replay_limit_;
   uint64_t checkpoints_ = 0;
 };
 
