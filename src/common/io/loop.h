@@ -12,7 +12,8 @@ class Worker {
  public:
   virtual ~Worker() = default;
   virtual void run(Task job, Task done) = 0;  // `done` runs on the loop, where both tasks are destroyed
-  virtual void hurry() {}                     // the jobs given so far stop giving way
+  // The jobs given so far give way the less, the later they are: as usual at 0, and not at all at 1.
+  virtual void hurry(double /*lateness*/) {}
 };
 
 enum class Urgency : uint8_t {
@@ -25,6 +26,8 @@ enum class Urgency : uint8_t {
 // not prompt rest for most of the time, in short turns: a burst of work that takes a whole core would make clients
 // queue.
 void give_way();
+// Whether such a job now also reads and writes in short turns, for the sake of cold reads.
+bool rations_disk();
 
 // A task that can be scheduled again and again. Destroying it cancels it, also from inside its own task.
 class Alarm {

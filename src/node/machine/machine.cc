@@ -297,8 +297,7 @@ void Machine::on_rest() {
 
 void Machine::write_if_due() {
   lender_.end_returned();
-  if (cache_.write_is_late()) store_->hurry();
-  if (cache_.writes_under_way() > 0) return;
+  if (cache_.writes_under_way() > 0) return store_->hurry(cache_.write_lateness());
   const bool checkpoint_due =
       checkpoint_wanted_ || store_->wants_checkpoint() || replay_limit_.is_passed(applier_->counters());
   if (checkpoint_due && applier_->between_entries()) {

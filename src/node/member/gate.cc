@@ -27,7 +27,7 @@ class Gate::Worker final : public io::Worker {
           if (gate_.passes(1) && done) done();
         });
   }
-  void hurry() override { inner_->hurry(); }
+  void hurry(double lateness) override { inner_->hurry(lateness); }
 
  private:
   Gate& gate_;
@@ -62,7 +62,7 @@ class Gate::Reader final : public io::AsyncReader {
 
 void Gate::shut(Task on_still) {
   shut_ = true;
-  for (Worker* worker : workers_) worker->hurry();
+  for (Worker* worker : workers_) worker->hurry(1);
   still_ = outer_.loop.alarm(std::move(on_still));
   passes(0);
 }

@@ -10,6 +10,7 @@
 #include <span>
 #include <vector>
 
+#include "common/io/linux/background_budget.h"
 #include "common/io/linux/core_claims.h"
 #include "common/io/linux/descriptor.h"
 #include "common/io/linux/shared_sends.h"
@@ -61,6 +62,7 @@ class EventLoop final : public Loop, SharedSends::Helper {
   struct Group {
     SharedSends sends;
     CoreClaims cores;
+    BackgroundBudget background;
     std::atomic<Instant> busy_until;  // any of them
     std::atomic<Instant> short_of_cores_until;
     std::atomic<bool> polls = false;  // for a moment, before each sleep
@@ -99,6 +101,7 @@ class EventLoop final : public Loop, SharedSends::Helper {
   bool is_short_of_cores(Instant now) const {
     return now < group_->short_of_cores_until.load(std::memory_order_relaxed);
   }
+  BackgroundBudget& background_budget() const { return group_->background; }
   void free_new_thread();  // on one that this loop has started, from what it has inherited of the loop's scheduling
 
  private:
@@ -141,6 +144,7 @@ class EventLoop final : public Loop, SharedSends::Helper {
   std::vector<Sender*> sending_;  // whose they are
   Bytes input_;
   Instant weighed_at_ = now();
+  Instant last_sleep_;
   Duration idle_then_{0};
   Duration usual_wait_{0};  // for events, of late
   std::atomic<Instant> busy_until_{};

@@ -17,6 +17,7 @@
 #include "common/base/size.h"
 #include "common/io/linux/async_reader.h"
 #include "common/io/linux/descriptor_limit.h"
+#include "common/io/linux/paced_job.h"
 
 namespace lockstep::io {
 namespace {
@@ -77,14 +78,22 @@ class LocalFile final : public SystemFile {
       : SystemFile(std::move(descriptor), path), alignment_(alignment) {}
 
   Result<size_t> read(uint64_t offset, std::span<char> into) override {
-    const ssize_t length = read_fully(number(), offset, into);
-    if (length < 0) return system_error("read", path(), static_cast<int>(-length));
-    return length;
+    size_t filled = 0;
+    while (filled < into.size()) {
+      const DiskTurn turn;
+      const size_t wanted = std::min(into.size() - filled, turn.bytes_max());
+      const ssize_t length = read_fully(number(), offset + filled, into.subspan(filled, wanted));
+      if (length < 0) return system_error("read", path(), static_cast<int>(-length));
+      filled += length;
+      if (static_cast<size_t>(length) < wanted) break;
+    }
+    return filled;
   }
   Status write(uint64_t offset, View bytes) override {
     while (!bytes.empty()) {
-      const ssize_t length =
-          TEMP_FAILURE_RETRY(pwrite(number(), bytes.data(), bytes.size(), static_cast<off_t>(offset)));
+      const DiskTurn turn;
+      const size_t wanted = std::min(bytes.size(), turn.bytes_max());
+      const ssize_t length = TEMP_FAILURE_RETRY(pwrite(number(), bytes.data(), wanted, static_cast<off_t>(offset)));
       if (length < 0) return system_error("write", path());
       bytes.remove_prefix(length);
       offset += length;

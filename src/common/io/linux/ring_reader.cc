@@ -83,6 +83,7 @@ class RingReader final : public AsyncReader, EventLoop::Sender {
   // Reads that follow one from another are never held, since nothing would join them.
   bool holds_batch() {
     const Instant now = loop_.now();
+    loop_.background_budget().on_cold_read(now);
     if (under_way_ > 0) crowded_until_ = now + kCrowdedFor;
     if (now < next_batch_ && now < crowded_until_ && waiting_.size() < kFullBatch && loop_.busy(now)) {
       if (!batch_due_->pending()) batch_due_->after(next_batch_ - now);

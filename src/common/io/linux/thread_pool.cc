@@ -2,39 +2,21 @@
 
 #include <sys/resource.h>
 
+#include "common/io/linux/paced_job.h"
+
 namespace lockstep::io {
 namespace {
 
 constexpr size_t kThreadNameBytesMax = 15;
 constexpr int kBackgroundNiceness = 4;
-constexpr Duration kStint = 250us;
-constexpr Duration kRest = 500us;
-constexpr Duration kRestWhenShortOfCores = 1500us;
-
-// What the job on this thread needs in order to give way.
-struct Running {
-  const ThreadPool* pool = nullptr;
-  uint64_t job = 0;
-  Instant rested_at;
-};
-thread_local Running running;
 
 }  // namespace
-
-void give_way() {
-  const ThreadPool* pool = running.pool;
-  if (pool == nullptr || running.job < pool->hurried_jobs_) return;
-  const Instant now = pool->loop_.now();
-  if (now - running.rested_at < kStint || !pool->loop_.any_busy(now)) return;
-  std::this_thread::sleep_for(pool->loop_.is_short_of_cores(now) ? kRestWhenShortOfCores : kRest);
-  running.rested_at = pool->loop_.now();
-}
 
 ThreadPool::ThreadPool(EventLoop& loop, View name, Urgency urgency, size_t threads_max)
     : loop_(loop), name_(name.substr(0, kThreadNameBytesMax)), urgency_(urgency), threads_max_(threads_max) {}
 
 ThreadPool::~ThreadPool() {
-  hurried_jobs_ = given_jobs_;
+  hurry(1);
   {
     const std::lock_guard lock(mutex_);
     closing_ = true;
@@ -52,12 +34,20 @@ void ThreadPool::run(Task job, Task done) {
   wake_.notify_one();
 }
 
+void ThreadPool::hurry(double lateness) {
+  lateness_ = hurried_jobs_ == given_jobs_ ? std::max(lateness_.load(), lateness) : lateness;
+  hurried_jobs_ = given_jobs_;
+}
+
 void ThreadPool::serve() {
   pthread_setname_np(pthread_self(), name_.c_str());
   loop_.free_new_thread();
   if (urgency_ == Urgency::kBackground) {
     setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, gettid()) + kBackgroundNiceness);
   }
+  uint64_t number = 0;
+  std::optional<PacedJob> paced;
+  if (urgency_ != Urgency::kPrompt) paced.emplace(loop_, [&] { return number < hurried_jobs_ ? lateness_.load() : 0; });
   std::unique_lock lock(mutex_);
   while (true) {
     wake_.wait(lock, [this] { return closing_ || !waiting_.empty(); });
@@ -65,7 +55,7 @@ void ThreadPool::serve() {
     Job job = std::move(waiting_.front());
     waiting_.pop_front();
     lock.unlock();
-    if (urgency_ != Urgency::kPrompt) running = {this, job.number, loop_.now()};
+    number = job.number;
     if (job.work) job.work();
     lock.lock();
     finished_.push_back(std::move(job));

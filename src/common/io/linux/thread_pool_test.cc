@@ -41,7 +41,7 @@ int64_t sleeps(Urgency urgency, bool loop_is_busy, bool hurried, bool spins_on_t
         }
       },
       [&] { loop.stop(0); });
-  if (hurried) worker->hurry();
+  if (hurried) worker->hurry(1);
   started = true;
   loop.run();
   return count;

@@ -12,9 +12,10 @@ constexpr size_t kThreadsMax = 32;
 
 class ThreadReader final : public AsyncReader {
  public:
-  explicit ThreadReader(EventLoop& loop) : pool_(loop, "disk-read", Urgency::kPrompt, kThreadsMax) {}
+  explicit ThreadReader(EventLoop& loop) : loop_(loop), pool_(loop, "disk-read", Urgency::kPrompt, kThreadsMax) {}
 
   void read(File& file, uint64_t offset, size_t bytes, Done done) override {
+    loop_.background_budget().on_cold_read(loop_.now());
     auto read = std::make_unique<Read>(static_cast<SystemFile&>(file), AlignedBuffer(bytes));
     Task job = [&read = *read, offset, bytes] {
       read.returned = read_fully(read.file.number(), offset, read.buffer.first(bytes));
@@ -31,6 +32,7 @@ class ThreadReader final : public AsyncReader {
     ssize_t returned = 0;
   };
 
+  EventLoop& loop_;
   ThreadPool pool_;
 };
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/io/loop.h"
+
 namespace lockstep::store {
 namespace {
 
@@ -20,6 +22,7 @@ uint64_t estimate_live_bytes(const Run& run, RunSpan newer) {
   uint64_t part_start = 0;
   const Run::Part* part = run.parts().data();
   for (uint64_t index = 0; index < kSamplesPerRun; ++index) {
+    io::give_way();
     const uint64_t byte = total_bytes * ((2 * index) + 1) / (2 * kSamplesPerRun);
     for (; byte - part_start >= part->segment->extent().bytes; ++part) part_start += part->segment->extent().bytes;
     const Segment& segment = *part->segment;

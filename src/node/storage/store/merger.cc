@@ -152,20 +152,22 @@ void Merger::plan() {
   planning_ = true;
   auto survey =
       std::make_shared<Survey>(Survey{stack_.runs(), stack_.spilled(), stack_.checkpointed(), recent_count()});
-  hurried_workers_.front()->run(
-      [survey] {
-        survey->spilled_weights = weigh(survey->spilled);
-        survey->checkpointed_weights = weigh(survey->checkpointed);
-        if (survey->recent_count > 0) survey->older_weights = weigh(survey->checkpointed.subspan(survey->recent_count));
-      },
-      [this, survey] {
-        planning_ = false;
-        on_surveyed(*survey);
-        survey->runs.reset();
-        if (plan_is_stale_) plan();
-        resume();
-        owner_.on_progress();
-      });
+  (hurries() ? *hurried_workers_.front() : *worker_)
+      .run(
+          [survey] {
+            survey->spilled_weights = weigh(survey->spilled);
+            survey->checkpointed_weights = weigh(survey->checkpointed);
+            if (survey->recent_count > 0)
+              survey->older_weights = weigh(survey->checkpointed.subspan(survey->recent_count));
+          },
+          [this, survey] {
+            planning_ = false;
+            on_surveyed(*survey);
+            survey->runs.reset();
+            if (plan_is_stale_) plan();
+            resume();
+            owner_.on_progress();
+          });
 }
 
 void Merger::on_surveyed(const Survey& survey) {
@@ -304,14 +306,13 @@ Merger::Merge* Merger::most_urgent() const {
 
 // Wide merges that have to hurry run side by side, each on a core of its own.
 void Merger::step() {
-  const bool hurries = behind() || waiting_write_bytes_;
-  while (!failed_ && steps_ < (hurries ? width() : 1)) {
+  while (!failed_ && steps_ < (hurries() ? width() : 1)) {
     Merge* const next = most_urgent();
     if (next == nullptr) break;
     const auto is_free = [&](const auto& worker) {
       return std::ranges::none_of(merges_, [&](const auto& merge) { return merge->stepper == worker.get(); });
     };
-    begin_step(*next, hurries ? **std::ranges::find_if(hurried_workers_, is_free) : *worker_);
+    begin_step(*next, hurries() ? **std::ranges::find_if(hurried_workers_, is_free) : *worker_);
   }
   const auto waits = [&](const auto& merge) { return waits_for_snapshot(*merge); };
   if (steps_ == 0 && std::ranges::any_of(merges_, waits)) next_step_->after(kSnapshotPoll);
@@ -337,6 +338,7 @@ void Merger::begin_step(Merge& merge, io::Worker& worker) {
         runs.reset();  // `older` was a part of them
         on_step(merge, *status, merge.leg->bytes_read() - read_before, started);
       });
+  worker.hurry(pressure());
 }
 
 void Merger::on_step(Merge& merge, const Status& status, uint64_t bytes_read, Instant started) {

@@ -75,6 +75,7 @@ class Merger {
   bool waits_for_snapshot(const Merge& merge) const;
   double pressure() const;  // of garbage and runs, from 0 to 1
   bool behind() const { return pressure() >= 1 || short_of_memory(); }
+  bool hurries() const { return behind() || waiting_write_bytes_; }
   uint64_t debt_for(uint64_t written_bytes) const;
   bool any_overdue() const;
 

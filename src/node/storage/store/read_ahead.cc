@@ -2,6 +2,8 @@
 
 #include <cstring>
 
+#include "common/io/loop.h"
+
 namespace lockstep::store {
 namespace {
 
@@ -67,11 +69,14 @@ void ReadAhead::fill(Visitor<void()> beside) {
   std::vector<Piece*> pieces;
   for (Stream& stream : streams_) stream.plan(divisor_, pieces);
   divisor_ = std::max<size_t>(divisor_ / 2, 1);
-  disk_.overlap(pieces.size() + 1, [&](size_t index) {
+  const auto read = [&](size_t index) {
     if (index == pieces.size()) return beside();
     auto& [table, extent, bytes] = *pieces[index];
     extent.bytes = align_down(table->file().read(extent.offset, {bytes, extent.bytes}).value_or(0), io::kBlockBytes);
-  });
+  };
+  if (!io::rations_disk()) return disk_.overlap(pieces.size() + 1, read);
+  // Cold reads would wait behind all of them.
+  for (size_t index = 0; index <= pieces.size(); ++index) read(index);
 }
 
 void ReadAhead::Stream::follow(const Run& run) {

@@ -83,8 +83,8 @@ class RunStore final : public Store, PointReads::Owner, Merger::Owner {
 
   uint64_t batch_bytes_max() const override { return options_.disk_bytes / 16; }
 
-  void hurry() override {
-    if (write_ && !std::exchange(write_->hurried, true)) writer_->hurry();
+  void hurry(double lateness) override {
+    if (write_ && lateness > write_->lateness) writer_->hurry(write_->lateness = lateness);
   }
 
   void leave_room(uint64_t bytes) override {
@@ -141,7 +141,7 @@ class RunStore final : public Store, PointReads::Owner, Merger::Owner {
     Instant issued;
     Instant admitted;
     std::optional<uint64_t> waiting_bytes;
-    bool hurried = false;
+    double lateness = 0;
     bool held = false;
   };
 
@@ -195,7 +195,7 @@ class RunStore final : public Store, PointReads::Owner, Merger::Owner {
           *tables = write_batch(factory_, *batch, *older, table_bytes);
         },
         [this, tables] { tables->ok() ? on_tables_written(std::move(**tables)) : halt(tables->status()); });
-    if (write_->hurried) writer_->hurry();
+    writer_->hurry(write_->lateness);
   }
 
   void on_tables_written(Tables tables) {
