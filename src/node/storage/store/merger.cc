@@ -17,9 +17,14 @@ constexpr std::pair<double, double> kRunCounts{40, 56};
 constexpr Duration kPatienceMin = 60ms;
 constexpr Duration kPatienceMax = 240ms;
 constexpr size_t kRunsMax = 160;
-constexpr uint64_t kDebtPerWrittenByteMin = 4;  // a merge of everything needs 3 to free garbage as fast as it comes
+// A merge reads so many bytes for each that is written. One of everything may need 3 to free garbage as fast as it
+// comes.
+constexpr double kDebtPerWrittenByteMin = 1;
+constexpr uint64_t kDebtPerWrittenByteEnough = 4;
 constexpr double kDebtPerWrittenByteMax = 12;
+constexpr double kPaceMargin = 1.5;  // over the pace at which a merge would end just as the next is due
 constexpr uint64_t kBytesPerSecondMin = 32 * kMiB;
+constexpr uint64_t kSpreadBytesPerSecondMin = 8 * kMiB;
 constexpr uint64_t kMergeSecondsMax = 3600;
 // A checkpoint brings ten seconds' debt at once, and paying that quickly would crowd out reads.
 constexpr double kSecondsToPayMax = 10;
@@ -36,6 +41,14 @@ uint64_t garbage_in(std::span<const RunWeight> weights) {
   uint64_t bytes = 0;
   for (const RunWeight& weight : weights) bytes += weight.data_bytes - weight.live_bytes;
   return bytes;
+}
+
+// As much will be written again before a like merge is due as was written after the oldest of these inputs.
+double even_debt_per_byte(RunSpan inputs, uint64_t input_bytes) {
+  const uint64_t written = inputs.front()->contents().written_bytes - inputs.back()->contents().written_bytes;
+  const uint64_t kept = input_bytes - std::min(input_bytes, inputs.back()->data_bytes());  // it outlasts a restart
+  return std::clamp(kPaceMargin * static_cast<double>(input_bytes) / static_cast<double>(std::max(written, kept) + 1),
+                    kDebtPerWrittenByteMin, double{kDebtPerWrittenByteEnough});
 }
 
 }  // namespace
@@ -86,9 +99,9 @@ void Merger::on_write(uint64_t stored_bytes, uint64_t index_bytes) {
   const uint64_t room = std::max({memory_left, options_.memory_bytes / 16, index_bytes});
   for (const auto& merge : merges_) {
     const uint64_t debt_for_memory = __uint128_t{merge->input_bytes} * index_bytes / room;
-    merge->debt_bytes += std::max(debt_for(counted_bytes), debt_for_memory);
+    merge->debt_bytes += std::max(debt_for(*merge, counted_bytes), debt_for_memory);
     // Merges run flat out by now. A write waits only for so much as keeps things from getting worse.
-    merge->overdue_bytes = behind() ? std::max(counted_bytes * kDebtPerWrittenByteMin, debt_for_memory) : 0;
+    merge->overdue_bytes = behind() ? std::max(counted_bytes * kDebtPerWrittenByteEnough, debt_for_memory) : 0;
   }
   plan();
 }
@@ -223,8 +236,10 @@ void Merger::add_merge(uint64_t output_id, std::span<const RunWeight> inputs) {
     merge.input_bytes += weight.data_bytes;
     merge.output_bytes += weight.live_bytes + weight.erasure_bytes;
   }
+  merge.debt_per_byte =
+      even_debt_per_byte(RunSpan(runs).subspan(stack_.index_of(output_id) + 1, inputs.size()), merge.input_bytes);
   // So that a long one starts at the pace which the writes will set.
-  merge.debt_bytes = std::min(debt_for(recent_write_bytes_), merge.input_bytes);
+  merge.debt_bytes = std::min(debt_for(merge, recent_write_bytes_), merge.input_bytes);
   merges_.push_back(std::make_unique<Merge>(std::move(merge)));
 }
 
@@ -279,9 +294,15 @@ double Merger::pressure() const {
                   way_through(static_cast<double>(stack_.runs()->size()) / static_cast<double>(width()), kRunCounts));
 }
 
-uint64_t Merger::debt_for(uint64_t written_bytes) const {
+// A slow merge keeps its inputs for longer. That takes a disk with room to spare.
+bool Merger::spreads_merges() const {
+  return garbage_room() > 2 * live_bytes_ && !short_of_disk() && !is_quiet(recent_write_bytes_, garbage_bytes_);
+}
+
+uint64_t Merger::debt_for(const Merge& merge, uint64_t written_bytes) const {
+  const double least = spreads_merges() ? merge.debt_per_byte : kDebtPerWrittenByteEnough;
   return static_cast<uint64_t>(static_cast<double>(written_bytes) *
-                               std::lerp(double{kDebtPerWrittenByteMin}, kDebtPerWrittenByteMax, pressure()));
+                               std::lerp(least, kDebtPerWrittenByteMax, pressure()));
 }
 
 bool Merger::any_overdue() const {
@@ -374,7 +395,7 @@ void Merger::end_leg(Merge& merge) {
 
 Duration Merger::time_for(uint64_t bytes) const {
   if (any_overdue() || !options_.paces_merges) return Duration(0);
-  uint64_t bytes_per_second = kBytesPerSecondMin;
+  uint64_t bytes_per_second = spreads_merges() ? kSpreadBytesPerSecondMin : kBytesPerSecondMin;
   uint64_t debt_bytes = 0;
   for (const auto& merge : merges_) {
     bytes_per_second = std::max(bytes_per_second, merge->input_bytes / kMergeSecondsMax);

@@ -2,8 +2,10 @@
 // that they move competes with reads. For the loop only.
 //
 // A long merge of old runs does not hold up short ones above it. Each write puts every merge under way in debt by a
-// multiple of its own size, and the debt sets the pace. Only if that has not been enough does a write wait, and then
-// just for the share of the one before it, so that writes slow down evenly and never stop for long.
+// multiple of its own size, and the debt sets the pace. The multiple is such that a merge takes most of the time until
+// the next of its kind is due, so the disk has about the same work in every second. Only if that has not been enough
+// does a write wait, and then just for the share of the one before it, so that writes slow down evenly and never stop
+// for long.
 //
 // The newest of the checkpoint's runs, the *recent* ones, are merged only with each other while there is room for that.
 // So a peer that has been away for a short while can be given its changes without a read of the large runs.
@@ -53,6 +55,7 @@ class Merger {
     bool forgets = false;  // the erasures that hide nothing in this store, though they may at a peer
     uint64_t input_bytes = 0;
     uint64_t output_bytes = 0;  // still to come, as estimated
+    double debt_per_byte = 0;   // that is written, while merges are spread
     uint64_t debt_bytes = 0;
     uint64_t overdue_bytes = 0;     // to be read before the next write
     io::Worker* stepper = nullptr;  // while a step is under way
@@ -76,7 +79,8 @@ class Merger {
   double pressure() const;  // of garbage and runs, from 0 to 1
   bool behind() const { return pressure() >= 1 || short_of_memory(); }
   bool hurries() const { return behind() || waiting_write_bytes_; }
-  uint64_t debt_for(uint64_t written_bytes) const;
+  bool spreads_merges() const;
+  uint64_t debt_for(const Merge& merge, uint64_t written_bytes) const;
   bool any_overdue() const;
 
   Merge* most_urgent() const;

@@ -20,6 +20,7 @@ class Run {
     Point floor;                 // a merge has taken over what lies below
     std::vector<Space> dropped;  // void in this run
     Interval interval;
+    uint64_t written_bytes = 0;  // by the store since it was opened, up to this run's newest batch
   };
   struct Part {
     const Table* table;

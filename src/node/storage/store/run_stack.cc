@@ -56,10 +56,13 @@ void RunStack::spill(Tables tables, std::span<const Space> dropped) {
   append(spilled_drops_, dropped);
   if (tables.empty()) return;
   adopt(tables);
+  for (const auto& table : tables) written_bytes_ += table->data_bytes();
   Runs runs = *runs_;
   const Interval interval{history_.mark.position, Interval::kOpen};
-  runs.insert(runs.begin(), std::make_shared<Run>(Run::Contents{
-                                .id = next_run_id_++, .tables = std::move(tables), .interval = interval}));
+  runs.insert(
+      runs.begin(),
+      std::make_shared<Run>(Run::Contents{
+          .id = next_run_id_++, .tables = std::move(tables), .interval = interval, .written_bytes = written_bytes_}));
   if (spilled_count_ == 0 || !join_newest(runs)) ++spilled_count_;
   replace(std::move(runs));
 }
@@ -92,6 +95,7 @@ bool RunStack::join_newest(Runs& runs) const {
   edit(runs[1], [&](Run::Contents& contents) {
     append(contents.tables, runs[0]->contents().tables);
     contents.interval.widen(runs[0]->interval());
+    contents.written_bytes = written_bytes_;
   });
   runs.erase(runs.begin());
   return true;
@@ -102,7 +106,9 @@ uint64_t RunStack::begin_merge(uint64_t newest_input_id) {
   if (index < spilled_count_) ++spilled_count_;
   Runs runs = *runs_;
   runs.insert(runs.begin() + static_cast<ptrdiff_t>(index),
-              std::make_shared<Run>(Run::Contents{.id = next_run_id_, .interval = runs[index]->interval()}));
+              std::make_shared<Run>(Run::Contents{.id = next_run_id_,
+                                                  .interval = runs[index]->interval(),
+                                                  .written_bytes = runs[index]->contents().written_bytes}));
   replace(std::move(runs));
   merge_drops_.try_emplace(next_run_id_);
   return next_run_id_++;

@@ -66,6 +66,7 @@ class RunStack {
   // By the output's id: spaces dropped since the merge began, whose records its next table may still bring along.
   std::map<uint64_t, std::vector<Space>> merge_drops_;
   uint64_t next_run_id_;
+  uint64_t written_bytes_ = 0;  // of all spills
   const size_t joined_tables_max_;
 
   Tables tables_;

@@ -287,6 +287,31 @@ TEST(RunStore, CopiesLessOfValuesThatAreAllRewrittenWithinASecond) {
   EXPECT_LT(node.machine.disk().used_bytes(), kValues * kValueBytes * 5 / 4) << "and the space comes back";
 }
 
+TEST(RunStore, SpreadsItsMergesEvenlyOverTheWrites) {
+  constexpr uint64_t kValues = 8000;
+  constexpr uint64_t kValueBytes = 20'000;
+  constexpr uint64_t kHot = 200;
+  constexpr uint64_t kCold = 100;
+  constexpr uint64_t kSeconds = 160;
+  Node node(1, 5 * kValues * kValueBytes, 64 * kMiB);
+  node.put(1, 0, kValues, kValueBytes);
+  const uint64_t loaded = node.store().usage().bytes_written;
+  uint64_t busiest = 0;
+  for (uint64_t second = 0; second < kSeconds;) {
+    const uint64_t before = node.store().usage().bytes_written;
+    for (const uint64_t end = second + 2; second < end; ++second) {
+      const auto began = node.world.now();
+      node.put(1, 0, kHot, kValueBytes, false);
+      node.put(1, second * kCold % kValues, kCold, kValueBytes);
+      node.world.run_for(began + 1s - node.world.now());
+    }
+    busiest = std::max(busiest, (node.store().usage().bytes_written - before) / 2);
+    ASSERT_LT(node.machine.disk().used_bytes(), kValues * kValueBytes / 2 * 5) << "second " << second;
+  }
+  const uint64_t mean = (node.store().usage().bytes_written - loaded) / kSeconds;
+  EXPECT_LT(busiest, 2 * mean);
+}
+
 TEST(RunStore, WritesOverItsOldFilesWhileBusy) {
   Node node(1);
   const auto rewrite = [&](int rounds) {
