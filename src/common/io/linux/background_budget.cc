@@ -10,17 +10,8 @@ constexpr int kPartsOfSpareCore = 3;
 constexpr int kPartsOfDisk = 3;
 constexpr Duration kCountedUseMax = 2ms;  // or one stall would be followed by a longer rest
 constexpr Duration kColdReadsLast = 50ms;
-constexpr Duration kQueueMin = 2ms;
-constexpr Duration kQueueMax = 200ms;  // a longer one is an overload, during which jobs have to keep up
-constexpr Duration kQueueLasts = 1ms;  // about a turn
-constexpr int kExtraRestsMax = 3;      // so that one queue after another cannot stop a job
 
 Duration scaled(Duration length, double factor) { return std::chrono::duration_cast<Duration>(length * factor); }
-
-// Most calls only read, so the loops do not fight over the cache line.
-void renew(std::atomic<Instant>& until, Instant now, Duration lasts) {
-  if (until.load(std::memory_order_relaxed) < now + (lasts / 2)) until.store(now + lasts, std::memory_order_relaxed);
-}
 
 }  // namespace
 
@@ -41,14 +32,10 @@ Instant BackgroundBudget::charge_processor(const Use& use, size_t cores, bool sh
 
 Instant BackgroundBudget::charge_disk(const Use& use) { return charge(disk_spent_until_, use, kPartsOfDisk, 1); }
 
-void BackgroundBudget::on_cold_read(Instant now) { renew(cold_reads_until_, now, kColdReadsLast); }
-
-void BackgroundBudget::on_turn(Instant now, Instant last_sleep) {
-  if (now - last_sleep > kQueueMin && now - last_sleep < kQueueMax) renew(queue_until_, now, kQueueLasts);
-}
-
-bool BackgroundBudget::extends_rest(Instant now, Instant began, Instant end) const {
-  return now < queue_until_.load(std::memory_order_relaxed) && now < end + ((end - began) * kExtraRestsMax);
+// Most calls only read, so the loops do not fight over the cache line.
+void BackgroundBudget::on_cold_read(Instant now) {
+  if (!has_cold_reads(now + (kColdReadsLast / 2)))
+    cold_reads_until_.store(now + kColdReadsLast, std::memory_order_relaxed);
 }
 
 }  // namespace lockstep::io

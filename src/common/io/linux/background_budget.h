@@ -29,17 +29,11 @@ class BackgroundBudget {
   void on_cold_read(Instant now);
   bool has_cold_reads(Instant now) const { return now < cold_reads_until_.load(std::memory_order_relaxed); }
 
-  // From a loop, in each turn. One that has not slept for a while has a queue of requests, and jobs wait for its end.
-  void on_turn(Instant now, Instant last_sleep);
-  // Whether a job that was to rest from `began` until `end` should rest on.
-  bool extends_rest(Instant now, Instant began, Instant end) const;
-
  private:
   // One job gets one of so many `parts` of the time, and all jobs together `lanes` times that.
   Instant charge(Instant& spent_until, const Use& use, int parts, size_t lanes);
 
   std::atomic<Instant> cold_reads_until_{};
-  std::atomic<Instant> queue_until_{};
   std::mutex mutex_;
   Instant processor_spent_until_;
   Instant disk_spent_until_;

@@ -66,29 +66,5 @@ TEST(BackgroundBudget, ALateJobTakesItsTimeFromTheOthersButDoesNotStopThem) {
   EXPECT_GT(taken[1], 0.01);
 }
 
-// The share of a core that one job takes while a loop sleeps once in each `period`.
-double share_between_sleeps(Duration period) {
-  BackgroundBudget budget;
-  Duration worked{0};
-  Instant last_sleep;
-  Instant began;
-  Instant end;
-  for (Instant now; now < Instant(kLength); now += kStint) {
-    if (now.time_since_epoch() % period == 0us) last_sleep = now;
-    budget.on_turn(now, last_sleep);
-    if (now < end || budget.extends_rest(now, began, end)) continue;
-    worked += kStint;
-    began = now + kStint;
-    end = budget.charge_processor({now, kStint}, 2, true);
-  }
-  return std::chrono::duration<double>(worked) / kLength;
-}
-
-TEST(BackgroundBudget, JobsKeepTheirShareWhileTheLoopsKeepUp) { EXPECT_NEAR(share_between_sleeps(1ms), kSixth, 0.01); }
-
-TEST(BackgroundBudget, QueuesSlowAJobButDoNotStopIt) { EXPECT_NEAR(share_between_sleeps(100ms), kSixth / 4, 0.015); }
-
-TEST(BackgroundBudget, JobsKeepTheirShareInALastingOverload) { EXPECT_NEAR(share_between_sleeps(10s), kSixth, 0.01); }
-
 }  // namespace
 }  // namespace lockstep::io

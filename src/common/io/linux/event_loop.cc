@@ -15,7 +15,6 @@ namespace lockstep::io {
 namespace {
 
 constexpr Duration kTimeSlice = 300us;  // about one turn
-constexpr Duration kSleepMin = 60us;    // epoll may take so long to report a turn's events without sleeping
 
 std::atomic<Duration> clock_steps_back;  // in all
 
@@ -157,12 +156,7 @@ bool EventLoop::leave_turn(std::optional<Instant> asleep_since) {
 bool EventLoop::enter_turn() {
   std::unique_lock lock(mutex_);
   needs_doorbell_ = false;
-  if (asleep_since_) {
-    const Instant woken = now();
-    const Duration slept = woken - *std::exchange(asleep_since_, std::nullopt);
-    idle_ += slept;
-    if (slept > kSleepMin) last_sleep_ = woken;
-  }
+  if (asleep_since_) idle_ += now() - *std::exchange(asleep_since_, std::nullopt);
   turning_changed_.wait(lock, [this] { return turning_ || !held_; });
   turning_ = true;
   return std::exchange(was_held_, false);
@@ -195,7 +189,6 @@ int EventLoop::look_for_events() {
   if (free) arm_timer();
   const Instant began = now();
   weigh_load(began);
-  group_->background.on_turn(began, last_sleep_);
   const bool may_sleep = leave_turn(free && !group_->sends.wants_help() ? std::optional(began) : std::nullopt);
   int count = may_sleep ? await_events(began) : ask_epoll(false);
   if (enter_turn()) {  // the holder may have destroyed watches, so those events are void, the timer's too

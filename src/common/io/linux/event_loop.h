@@ -144,7 +144,6 @@ class EventLoop final : public Loop, SharedSends::Helper {
   std::vector<Sender*> sending_;  // whose they are
   Bytes input_;
   Instant weighed_at_ = now();
-  Instant last_sleep_;
   Duration idle_then_{0};
   Duration usual_wait_{0};  // for events, of late
   std::atomic<Instant> busy_until_{};

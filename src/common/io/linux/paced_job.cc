@@ -9,7 +9,6 @@ namespace {
 
 constexpr Duration kStint = 250us;
 constexpr size_t kDiskTurnBytes = 256 * kKiB;  // about a stint, at a gigabyte a second
-constexpr Duration kFurtherRest = 1ms;
 
 thread_local PacedJob* own_job = nullptr;
 
@@ -42,8 +41,6 @@ void PacedJob::end_stint(Instant now) {
     const bool shares_core = loop_.cores() == 1 || loop_.is_short_of_cores(now);
     const Instant end = budget.charge_processor({stint_began_, worked, lateness}, loop_.cores(), shares_core);
     std::this_thread::sleep_for(end - now);
-    while (shares_core && lateness_() < 1 && budget.extends_rest(loop_.now(), now, end))
-      std::this_thread::sleep_for(kFurtherRest);
   }
   stint_began_ = loop_.now();
 }
