@@ -28,6 +28,7 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [A path of their own for plain requests](plain-path.md)
 - [Where the time goes](where-the-time-goes.md)
 - [From 47,000 towards 100,000 pooled requests a second](towards-the-prototype.md)
+- [One budget for the background](one-budget-for-the-background.md)
 
 ### The log
 

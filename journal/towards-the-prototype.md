@@ -1,7 +1,7 @@
 # From 47,000 towards 100,000 pooled requests a second
 
 **Eight work packages should give 60,000 to 78,000. They will not give 100,000,** which needs the redesign at the end. Nothing was run for this plan, and **every saving is an estimate.**
-The plain path, edits in place and the background's budget have no timing yet. Time them first: the budget below starts from 0.6.0.
+The budget below starts from 0.6.0, and was drawn up before the plain path, edits in place and the background's budget were timed. **None of them showed a gain with pooled clients, so the 1.8 µs under "already built" is not there,** and both rates are too high by that much.
 
 Measurements are marked by source. **[T]** is `where-the-time-goes.md`, and **[D]** the design study of 0.6.0. **[C]** is instructions by `tools/counts.py`, before the plain path.
 **[P]** is shares of one `perf` profile of 0.6.0 at 50,000, on a shared machine, at 31 µs a request. So 1% is about 0.3 µs.
