@@ -2,10 +2,13 @@
 
 #include "common/base/check.h"
 #include "common/base/planted.h"
+#include "common/base/trace.h"
 
 namespace lockstep::machine {
 namespace {
 
+bool checkpointing = false;
+Duration busy_then{0};
 constexpr int kReadWaitsMax = 16;
 constexpr int kOvertakenRunsMax = 4;
 constexpr cache::WorkLimit kBriefPatience{.units = 2048, .bytes = kMiB};  // about what a round of the log takes
@@ -297,9 +300,15 @@ void Machine::on_rest() {
 
 void Machine::write_if_due() {
   lender_.end_returned();
-  if (cache_.writes_under_way() > 0) return store_->hurry(cache_.write_lateness());
+  if (cache_.nearly_congested()) trace::top(trace::kHeld, 1);
+  if (cache_.writes_under_way() > 0) {
+    if (checkpointing) trace::top(trace::kCheckpoint, 1);
+    const double late = cache_.write_lateness();
+    return store_->hurry(trace::knob(trace::kSmooth) ? late : late >= 0.625);
+  }
+  checkpointing = false;
   const bool checkpoint_due =
-      checkpoint_wanted_ || store_->wants_checkpoint() || replay_limit_.is_passed(applier_->counters());
+      (!trace::knob(trace::kReplay) && applier_->counters().busy - busy_then > 5s) || checkpoint_wanted_ || store_->wants_checkpoint() || replay_limit_.is_passed(applier_->counters());
   if (checkpoint_due && applier_->between_entries()) {
     write_checkpoint();
   } else if (cache_.wants_write()) {
@@ -311,6 +320,8 @@ void Machine::write_if_due() {
 void Machine::write_checkpoint() {
   if (checkpoints_ended_) return;
   checkpoint_wanted_ = false;
+  checkpointing = true;
+  busy_then = applier_->counters().busy;
   replay_limit_.on_checkpoint(applier_->counters());
   state_.fingerprint = runner_.fingerprint();
   state_.sizes = cache_.sizes();

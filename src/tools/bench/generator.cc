@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "tools/bench/reads.h"
+#include "common/base/trace.h"
 
 namespace lockstep::bench {
 namespace {
@@ -274,6 +275,12 @@ void Generator::finish(const Op& op, uint32_t node, Outcome outcome, Instant now
   if (op.due >= phase_.measured_from()) stats_.nodes[node].add(write, outcome, latency);
   if (is_background(node) && succeeded(outcome)) return;
   second_.add(write, outcome, latency);
+  if (op.due >= phase_.measured_from()) {
+    constexpr int kReadEdges[] = {500, 750, 1000, 1500, 2000, 2500, 3000, 4000, 5000, 7000, 10000, 20000, 50000};
+    constexpr int kWriteEdges[] = {6000, 7000, 8000, 9000, 10000, 12000, 15000, 20000, 50000};
+    const auto band = [&](const auto& edges) { return std::ranges::lower_bound(edges, latency.count()) - std::begin(edges); };
+    trace::add(write ? trace::kWrites + band(kWriteEdges) : trace::kReads + band(kReadEdges), 1, op.due.time_since_epoch().count());
+  }
   if (succeeded(outcome) && now >= phase_.measured_from() && now < phase_.end()) {
     ++stats_.finished_in_time;
     stats_.busy_us = (now - phase_.measured_from()).count();

@@ -1,6 +1,7 @@
 #include "common/io/linux/background_budget.h"
 
 #include <algorithm>
+#include "common/base/trace.h"
 
 namespace lockstep::io {
 namespace {
@@ -10,7 +11,6 @@ constexpr int kPartsOfSpareCore = 3;
 constexpr int kPartsOfDisk = 3;
 constexpr Duration kCountedUseMax = 2ms;  // or one stall would be followed by a longer rest
 constexpr Duration kColdReadsLast = 50ms;
-constexpr Duration kQueueMin = 2ms;
 constexpr Duration kQueueMax = 200ms;  // a longer one is an overload, during which jobs have to keep up
 constexpr Duration kQueueLasts = 1ms;  // about a turn
 constexpr int kExtraRestsMax = 3;      // so that one queue after another cannot stop a job
@@ -44,7 +44,7 @@ Instant BackgroundBudget::charge_disk(const Use& use) { return charge(disk_spent
 void BackgroundBudget::on_cold_read(Instant now) { renew(cold_reads_until_, now, kColdReadsLast); }
 
 void BackgroundBudget::on_turn(Instant now, Instant last_sleep) {
-  if (now - last_sleep > kQueueMin && now - last_sleep < kQueueMax) renew(queue_until_, now, kQueueLasts);
+  if (now - last_sleep > Duration(trace::knob(trace::kQueueUs)) && trace::knob(trace::kQueueUs) && now - last_sleep < kQueueMax) renew(queue_until_, now, kQueueLasts);
 }
 
 bool BackgroundBudget::extends_rest(Instant now, Instant began, Instant end) const {

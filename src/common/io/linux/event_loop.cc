@@ -10,6 +10,7 @@
 #include "common/base/check.h"
 #include "common/io/linux/thread_pool.h"
 #include "common/io/linux/time_slice.h"
+#include "common/base/trace.h"
 
 namespace lockstep::io {
 namespace {
@@ -255,6 +256,21 @@ void EventLoop::turn() {
   const int count = look_for_events();
   if (count < 0) return;  // interrupted, as after a pause, and then the sockets must be seen before the timers
 
+  struct Timed {
+    bool main;
+    int64_t began = trace::us();
+    ~Timed() {
+      const int64_t end = trace::us();
+      trace::top(main ? trace::kMainTurn : trace::kClientTurn, end - began, began);
+      // Time off the core is sampled about every 2 ms: the clock, less processor time and sleep.
+      thread_local int64_t last = 0, last_cpu = 0, last_idle = 0;
+      if (end - last < 2000 || !trace::file()) return;
+      const int64_t cpu = trace::us(CLOCK_THREAD_CPUTIME_ID);
+      if (last) trace::top(trace::kOffCore, (end - last) - (cpu - last_cpu) - (idle - last_idle), began);
+      last = end, last_cpu = cpu, last_idle = idle;
+    }
+    int64_t idle;
+  } timed{.main = cores_ > 1, .idle = idle_.count()};
   schedule_.begin_turn();
   for (events_ = std::span(event_space_).first(count); !events_.empty();) {
     const epoll_event event = events_.front();

@@ -18,6 +18,7 @@
 #include "common/io/linux/async_reader.h"
 #include "common/io/linux/descriptor_limit.h"
 #include "common/io/linux/paced_job.h"
+#include "common/base/trace.h"
 
 namespace lockstep::io {
 namespace {
@@ -81,6 +82,7 @@ class LocalFile final : public SystemFile {
     size_t filled = 0;
     while (filled < into.size()) {
       const DiskTurn turn;
+      trace::Span span{trace::kDisk + trace::job()};
       const size_t wanted = std::min(into.size() - filled, turn.bytes_max());
       const ssize_t length = read_fully(number(), offset + filled, into.subspan(filled, wanted));
       if (length < 0) return system_error("read", path(), static_cast<int>(-length));
@@ -92,6 +94,7 @@ class LocalFile final : public SystemFile {
   Status write(uint64_t offset, View bytes) override {
     while (!bytes.empty()) {
       const DiskTurn turn;
+      trace::Span span{trace::kDisk + trace::job()};
       const size_t wanted = std::min(bytes.size(), turn.bytes_max());
       const ssize_t length = TEMP_FAILURE_RETRY(pwrite(number(), bytes.data(), wanted, static_cast<off_t>(offset)));
       if (length < 0) return system_error("write", path());
@@ -103,6 +106,7 @@ class LocalFile final : public SystemFile {
   // Linux tells only one sync of a descriptor that a cached page could not be written, whoever wrote that page.
   Status sync() override {
     const std::lock_guard turn(sync_mutex_);
+    trace::Span span{trace::kSync};
     if (sync_error_ == 0 && fdatasync(number()) != 0) sync_error_ = errno;
     return sync_error_ == 0 ? Status() : system_error("sync", path(), sync_error_);
   }
@@ -140,7 +144,7 @@ class LocalDisk final : public Disk {
   Status rename(View from, View to) override {
     return outcome(::rename(Bytes(from).c_str(), Bytes(to).c_str()), "rename", from);
   }
-  Status remove(View path) override { return outcome(::remove(Bytes(path).c_str()), "remove", path); }
+  Status remove(View path) override { trace::Span span{trace::kRemove}; return outcome(::remove(Bytes(path).c_str()), "remove", path); }
 
   Result<std::vector<Bytes>> list(View directory) override {
     std::vector<Bytes> names;
@@ -169,6 +173,7 @@ class LocalDisk final : public Disk {
   }
 
   Status sync_directory(View path) override {
+    trace::Span span{trace::kSync};
     const Descriptor directory = open_directory(path);
     return outcome(directory ? fsync(*directory) : -1, "sync", path);
   }

@@ -3,12 +3,13 @@
 #include <thread>
 
 #include "common/base/size.h"
+#include "common/base/trace.h"
 
 namespace lockstep::io {
 namespace {
 
 constexpr Duration kStint = 250us;
-constexpr size_t kDiskTurnBytes = 256 * kKiB;  // about a stint, at a gigabyte a second
+[[maybe_unused]] constexpr size_t kDiskTurnBytes = 256 * kKiB;  // about a stint, at a gigabyte a second
 constexpr Duration kFurtherRest = 1ms;
 
 thread_local PacedJob* own_job = nullptr;
@@ -37,10 +38,18 @@ void give_way() {
 void PacedJob::end_stint(Instant now) {
   const Duration worked = time_worked() - worked_before_stint_;
   worked_before_stint_ += worked;
+  trace::add(trace::kCpu + trace::job(), worked.count());
+  trace::top(trace::kLate, lateness_() * 100);
+  thread_local bool is_idle = false;
+  if (const bool idle = trace::knob(trace::kIdle) && lateness_() < 0.3; std::exchange(is_idle, idle) != idle) {
+    const sched_param none{};
+    sched_setscheduler(0, idle ? SCHED_IDLE : SCHED_OTHER, &none);
+  }
   if (const double lateness = lateness_(); lateness < 1 && loop_.any_busy(now)) {
     BackgroundBudget& budget = loop_.background_budget();
     const bool shares_core = loop_.cores() == 1 || loop_.is_short_of_cores(now);
-    const Instant end = budget.charge_processor({stint_began_, worked, lateness}, loop_.cores(), shares_core);
+    const Instant end = trace::knob(trace::kBudget) ? budget.charge_processor({stint_began_, worked, lateness}, loop_.cores(), shares_core)
+        : now + Duration(int64_t((shares_core ? 1500 : 500) * (1 - lateness)));
     std::this_thread::sleep_for(end - now);
     while (shares_core && lateness_() < 1 && budget.extends_rest(loop_.now(), now, end))
       std::this_thread::sleep_for(kFurtherRest);
@@ -49,7 +58,7 @@ void PacedJob::end_stint(Instant now) {
 }
 
 bool rations_disk() {
-  if (own_job == nullptr || own_job->lateness_() >= 1) return false;
+  if (own_job == nullptr || own_job->lateness_() >= 1 || !trace::knob(trace::kDiskKb)) return false;
   const Instant now = own_job->loop_.now();
   return own_job->loop_.any_busy(now) && own_job->loop_.background_budget().has_cold_reads(now);
 }
@@ -67,6 +76,6 @@ DiskTurn::~DiskTurn() {
       job_->loop_.background_budget().charge_disk({began_, job_->loop_.now() - began_, job_->lateness_()});
 }
 
-size_t DiskTurn::bytes_max() const { return job_ != nullptr ? kDiskTurnBytes : SIZE_MAX; }
+size_t DiskTurn::bytes_max() const { return job_ != nullptr ? std::max(trace::knob(trace::kDiskKb), 64u) * kKiB : SIZE_MAX; }
 
 }  // namespace lockstep::io

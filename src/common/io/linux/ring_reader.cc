@@ -9,6 +9,7 @@
 
 #include "common/io/aligned_buffer.h"
 #include "common/io/linux/async_reader.h"
+#include "common/base/trace.h"
 
 namespace lockstep::io {
 namespace {
@@ -76,6 +77,7 @@ class RingReader final : public AsyncReader, EventLoop::Sender {
     size_t bytes = 0;
     Done done;
     int retries = 0;
+    int64_t sent = 0;
     char* into = nullptr;  // a pinned buffer, unless it has its own
     AlignedBuffer own;
   };
@@ -115,6 +117,7 @@ class RingReader final : public AsyncReader, EventLoop::Sender {
   }
 
   void prepare(Read& read) {
+    read.sent = batch_at_;
     if (read.into == nullptr) give_buffer(read);
     io_uring_sqe* request = io_uring_get_sqe(&ring_);
     if (read.into == read.own.data()) {
@@ -128,11 +131,12 @@ class RingReader final : public AsyncReader, EventLoop::Sender {
   // The kernel posts finished reads as epoll returns, too late for it to report them. They would wait for a whole turn.
   void set_under_way(size_t reads) {
     device_.note_change(std::exchange(under_way_, reads), reads);
-    if (reads > 0) watch_->look_next_turn();
+    if (reads > 0 && trace::knob(trace::kCompletions)) watch_->look_next_turn();
   }
 
   void send_gathered() override {
     if (!waiting_.empty() && holds_batch()) return;
+    batch_at_ = trace::us();
     const size_t allowed = std::min(waiting_.size(), device_.room(under_way_));
     const size_t count = std::min<size_t>(allowed, io_uring_sq_space_left(&ring_));
     for (size_t left = count; left > 0; --left, waiting_.pop_front()) prepare(*waiting_.front());
@@ -145,10 +149,15 @@ class RingReader final : public AsyncReader, EventLoop::Sender {
   void deliver() {
     io_uring_cqe* completion = nullptr;
     size_t count = 0;
+    int64_t at = 0;
     for (; count < kBatchMax && io_uring_peek_cqe(&ring_, &completion) == 0; ++count) {
       Read& read = *static_cast<Read*>(io_uring_cqe_get_data(completion));
       const int returned = completion->res;
       io_uring_cqe_seen(&ring_, completion);
+      if (at == 0) at = trace::us();
+      trace::top(trace::kColdMax, at - read.sent, read.sent);
+      trace::add(trace::kColdCount, 1, at);
+      trace::add(trace::kColdSum, at - read.sent, at);
       finish(read, returned);
     }
     set_under_way(under_way_ - count);
@@ -180,6 +189,7 @@ class RingReader final : public AsyncReader, EventLoop::Sender {
   std::unique_ptr<Alarm> retry_;
   Instant next_batch_;
   Instant crowded_until_;
+  int64_t batch_at_ = 0;
   bool tried_pinning_ = false;
   AlignedBuffer pinned_;
   std::vector<char*> free_pinned_;

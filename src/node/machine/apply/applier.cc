@@ -3,6 +3,7 @@
 #include "common/io/interleave.h"
 #include "node/machine/backdating.h"
 #include "node/machine/capacity.h"
+#include "common/base/trace.h"
 
 namespace lockstep::machine {
 namespace {
@@ -80,7 +81,7 @@ void Applier::pump() {
   const Duration for_backlog =
       std::min(kSlicePerQueuedOperation * static_cast<int64_t>(queue_.size()), kSliceForBacklogMax);
   const int64_t late_replies_max = is_behind ? INT64_MAX : slice / kSlicePerLateReply;
-  if (apply_until(start + std::max(slice, for_backlog), late_replies_max)) pump_->next_turn();
+  if (apply_until(start + std::max(slice, trace::knob(trace::kSlices) ? for_backlog : 0us), late_replies_max)) pump_->next_turn();
   rested_at_ = env_.loop.now();
   counters_.busy += rested_at_ - start;
   listener_.on_rest();

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include "common/base/trace.h"
 
 namespace lockstep::store {
 namespace {
@@ -165,7 +166,7 @@ void Merger::plan() {
   planning_ = true;
   auto survey =
       std::make_shared<Survey>(Survey{stack_.runs(), stack_.spilled(), stack_.checkpointed(), recent_count()});
-  (hurries() ? *hurried_workers_.front() : *worker_)
+  (hurries() || !trace::knob(trace::kBudget) ? *hurried_workers_.front() : *worker_)
       .run(
           [survey] {
             survey->spilled_weights = weigh(survey->spilled);
@@ -296,7 +297,7 @@ double Merger::pressure() const {
 
 // A slow merge keeps its inputs for longer. That takes a disk with room to spare.
 bool Merger::spreads_merges() const {
-  return garbage_room() > 2 * live_bytes_ && !short_of_disk() && !is_quiet(recent_write_bytes_, garbage_bytes_);
+  return trace::knob(trace::kEven) && garbage_room() > 2 * live_bytes_ && !short_of_disk() && !is_quiet(recent_write_bytes_, garbage_bytes_);
 }
 
 uint64_t Merger::debt_for(const Merge& merge, uint64_t written_bytes) const {
