@@ -12,7 +12,7 @@ enum class Port : uint8_t { kPlain, kStrict, kSentinel, kCluster };
 constexpr std::array kPorts{Port::kPlain, Port::kStrict, Port::kSentinel, Port::kCluster};
 
 // Sentinels and the cluster map send clients to these ports, and may later send them to another node's. So reads are
-// strict there, and a watch goes on guarding when its client has moved.
+// strict there by default, and a watch goes on guarding when its client has moved.
 constexpr bool is_routed(Port port) { return port == Port::kStrict || port == Port::kCluster; }
 
 // A node's address for each kind of port, which is empty if it has no such port.

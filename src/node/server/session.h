@@ -26,6 +26,7 @@ struct Session {
   bool logged_in = false;
   bool strict = false;
   bool chose_consistency = false;
+  bool has_local_reads = false;  // its user has that rule, so `strict` lasts for one read
   ReplyMode reply_mode = ReplyMode::kOn;
   bool subscribed = false;
   bool monitoring = false;
@@ -55,6 +56,10 @@ struct Session {
   // The NOPERM error, unless its user may run that now.
   std::optional<Bytes> denial(const commands::Command& command, resp::Args args) const {
     return rules != nullptr ? rules->forbidden(command, args) : commands::forbidden(command, privilege);
+  }
+  // The node now has all that this client wrote before it logged in, through whichever node.
+  void on_strict_read() {
+    if (has_local_reads && !chose_consistency) strict = false;
   }
   bool is_watching() const { return transaction && transaction->bound; }
   // After each request, for CLIENT REPLY SKIP.

@@ -58,6 +58,8 @@ Status add_word(View word, Users::User& user, bool& enabled) {
       return failure("a hash is 64 hexadecimal digits");
     }
     std::ranges::copy(absl::HexStringToBytes(to_absl(hex)), hash.begin());
+  } else if (commands::is_word(word, Users::kLocalReads)) {
+    user.has_local_reads = true;
   } else if (word == "nopass") {
     return failure("every user needs a password");
   } else if (word != "sanitize-payload" &&
@@ -190,6 +192,8 @@ const Users::User* Users::find(View user) const {
 void Users::User::give_rights_to(Session& session) const {
   session.privilege = privilege;
   session.rules = rules ? &*rules : nullptr;
+  session.has_local_reads = has_local_reads;
+  if (!session.chose_consistency) session.strict = is_routed(session.port);
 }
 
 }  // namespace lockstep::server

@@ -27,11 +27,16 @@ Result<std::vector<Credential>> parse_credentials(View text);  // an error never
 class Users {
  public:
   static constexpr View kDefault = "default";
+  static constexpr View kLocalReads = "local-reads";
 
   struct User {
     commands::Privilege privilege = commands::Privilege::kReadOnly;
     std::vector<std::array<unsigned char, 32>> password_hashes;
     std::optional<commands::Rules> rules;  // of a user from a `user` line, whose privilege then forbids nothing
+    // Reads are plain on the strict and cluster ports too, but for the first after each login. That spares each read
+    // two round trips. It is off because a program at another address may then read what is up to 2 s old, and is for
+    // users whose programs can bear that: journal/local-reads.md. It is none of the `rules`, which go into the log.
+    bool has_local_reads = false;
 
     void give_rights_to(Session& session) const;
     bool operator==(const User&) const = default;

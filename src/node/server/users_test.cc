@@ -103,6 +103,64 @@ TEST(Users, PasswordsRotateWithoutARestart) {
   EXPECT_THAT(front.connect()("AUTH game w; AUTH game new"), MatchesRegex("-WRONGPASS.*; OK"));
 }
 
+class LocalReads : public ::testing::TestWithParam<Port> {
+ protected:
+  static constexpr View kUsers = "user game on >g ~* +@all local-reads\nuser bank on >b ~* +@all\n";
+
+  bool takes_barrier(View commands) {
+    const uint64_t before = front_.node().barriers;
+    EXPECT_THAT(client_(commands), Not(HasSubstr("-")));
+    return front_.node().barriers > before;
+  }
+
+  testing::Front front_{1, {}, kUsers};
+  testing::Front::Client& client_ = front_.connect(0, GetParam());
+};
+INSTANTIATE_TEST_SUITE_P(RoutedPorts, LocalReads, ::testing::Values(Port::kStrict, Port::kCluster));
+
+TEST_P(LocalReads, OnlyTheFirstReadAfterEachLoginIsStrict) {
+  for (const View login : {"AUTH game g", "AUTH game g", "HELLO 2 AUTH game g", "RESET; AUTH game g"}) {
+    client_(login);
+    client_("PING; INFO; SET k v");
+    EXPECT_TRUE(takes_barrier("GET k")) << login;
+    EXPECT_FALSE(takes_barrier("GET k; MULTI; GET k; EXEC")) << login;
+    EXPECT_TRUE(takes_barrier("STRICT GET k")) << login;
+  }
+  client_("AUTH bank b; GET k");
+  EXPECT_TRUE(takes_barrier("GET k"));
+}
+
+TEST_P(LocalReads, AReadThatIsRefusedIsNotTheFirst) {
+  client_("AUTH game g");
+  front_.stall_log();
+  EXPECT_THAT(client_("GET k"), StartsWith("-TRYAGAIN"));
+  front_.stall_log(false);
+  EXPECT_TRUE(takes_barrier("GET k"));
+}
+
+TEST_P(LocalReads, AConnectionsOwnChoiceHolds) {
+  client_("AUTH game g; CONSISTENCY STRICT; GET k");
+  EXPECT_TRUE(takes_barrier("GET k"));
+  client_("CONSISTENCY SESSION; AUTH bank b");
+  EXPECT_FALSE(takes_barrier("GET k"));
+}
+
+TEST_P(LocalReads, OpenConnectionsFollowThePasswordFile) {
+  EXPECT_THAT(client_("AUTH game g; GET k; ACL LIST"), HasSubstr("user game on local-reads ~* +@all"));
+  front_.write_passwords("user game on >g ~* +@all\n");
+  front_.world.run_for(2s);
+  EXPECT_TRUE(takes_barrier("GET k") && takes_barrier("GET k"));
+  front_.write_passwords(kUsers);
+  front_.world.run_for(2s);
+  EXPECT_TRUE(takes_barrier("GET k"));
+  EXPECT_FALSE(takes_barrier("GET k"));
+}
+
+// Nodes of every release parse the rules that come with a script, and take a word that they do not know for no rights.
+TEST(Users, LocalReadsIsNoneOfTheRulesThatGoIntoTheLog) {
+  EXPECT_EQ(Users::parse("user game on >g local-reads ~* +get")->at("game").rules->text(), "~* +get");
+}
+
 TEST(Users, StrangersGetLittleMemoryOrTimeAndKeepNobodyOut) {
   testing::Front front(1, {.connections_max = 2}, kFile);
   auto& first = front.connect();

@@ -129,7 +129,8 @@ void list_users(Call& call) {
   reply.array(users.table().size());
   for (const auto& [name, user] : users.table()) {
     if (WithRules && user.rules) {
-      reply.bulk(fmt::format("user {} on {}", name, user.rules->text()));
+      const Bytes mode = user.has_local_reads ? fmt::format(" {}", Users::kLocalReads) : "";
+      reply.bulk(fmt::format("user {} on{} {}", name, mode, user.rules->text()));
       continue;
     }
     const View rules = user.privilege == commands::Privilege::kAdmin       ? ""

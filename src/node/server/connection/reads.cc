@@ -28,6 +28,7 @@ Flow Pipeline::read(const machine::Request& request, const Intent& intent) {
   const bool is_current = end_of_first() <= current_until_ && !request.steps.empty();
   if (intent.strict && !is_current && !strict_barrier_passed())
     return wait_in_time(Wait::kBarrier, "the log's leader is slow to answer");
+  if (intent.strict && !request.steps.empty()) session_.on_strict_read();
   if (first_.trial && use_trial(request)) return Flow::kDone;
   if (replies_.has_draft() && !replies_.find_room_for_draft()) {
     // Once a part has left, the write could be neither refused nor, if this read failed, answered.
