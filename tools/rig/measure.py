@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import Any
 
 from .member import Meter, Usage, pinned
-from .systems import Deployment, RigError, send
+from .systems import Deployment, RigError
 from .timeline import Recorder, Second
 
 SIGNALS = {"kill": signal.SIGKILL, "stop": signal.SIGTERM, "pause": signal.SIGSTOP}
@@ -105,7 +105,7 @@ def _act(deployment: Deployment, event: Event, down_s: float) -> str:
         keys = subprocess.check_output(["redis-cli", "-p", str(deployment.ports[0]), "--scan"]).count(b"\n")
         news = f"a full SCAN found {keys} keys in {time.monotonic() - began:.1f} s"
     elif event.action.startswith("send "):
-        reply = send(deployment.ports[0], event.action.removeprefix("send "), timeout_s=600)
+        reply = deployment.send(event.action.removeprefix("send "), timeout_s=600)
         news = f"{event.action[:80]} took {time.monotonic() - began:.3f} s: {reply[:80]!r}"
     else:
         news = _fault(deployment, event.action, down_s)
@@ -115,7 +115,8 @@ def _act(deployment: Deployment, event: Event, down_s: float) -> str:
 def _bench_command(deployment: Deployment, verb: str, args: list[str]) -> list[str]:
     cores = deployment.spare_cores
     threads = ["--threads", str(len(cores))] if cores else []
-    return pinned([deployment.setup.bench, "bench", verb, "--nodes", deployment.endpoints, *threads, *args], cores)
+    nodes = ["--nodes", deployment.endpoints, *deployment.login_flags]
+    return pinned([deployment.setup.bench, "bench", verb, *nodes, *threads, *args], cores)
 
 
 def prepare(deployment: Deployment, verb: str, args: list[str], quiet: bool = False) -> None:

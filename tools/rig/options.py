@@ -41,6 +41,7 @@ def add_machine_flags(parser: argparse.ArgumentParser) -> None:
     add("--cores", type=core_list, default=[], help="such as 0-15: nodes first, then replicas, the rest for the bench")
     add("--node-cores", type=int, default=Setup.node_cores)
     add("--replica-cores", type=int, default=Setup.replica_cores, help="0 leaves them unpinned")
+    add("--local-reads", action="store_true", help="use the ports that a Sentinel names, as a user with that rule")
     add("--sync-delay-us", type=int, default=0, help="added to each sync of a replica, to stand for a network")
 
 

@@ -3,6 +3,7 @@
 import hashlib
 import json
 import shutil
+import secrets
 import socket
 import subprocess
 import time
@@ -42,6 +43,7 @@ class Setup:
     retain: str = "512mb"
     sync_delay_us: int = 0  # added to each sync of a replica
     server_args: list[str] = field(default_factory=list)
+    local_reads: bool = False  # the bench uses the ports that a Sentinel names, as a user with that rule
     fresh: bool = False
     one_of: int = 1  # above 1, the first node stands for one of so many, and a second one for all the others
     others_cores: int = 1  # of that second node
@@ -55,20 +57,23 @@ class Setup:
         return str(self.generator or self.binary)
 
 
-def send(port: int, command: str, timeout_s: float = 5, host: str = HOST) -> str:
+def send(port: int, command: str, timeout_s: float = 5, host: str = HOST, password: str = "") -> str:
     """The beginning of the reply to one inline command."""
     with socket.create_connection((host, port), timeout_s) as connection:
+        if password:
+            connection.sendall(f"AUTH {password}\r\n".encode())
+            connection.recv(1 << 16)
         connection.sendall(command.encode() + b"\r\n")
         return connection.recv(1 << 16).decode(errors="replace")
 
 
-def await_reply(address: str, command: str, wanted: str, check_alive: Callable[[], None]) -> None:
+def await_reply(address: str, command: str, wanted: str, check_alive: Callable[[], None], password: str = "") -> None:
     host, _, port = address.rpartition(":")
     deadline = time.monotonic() + START_LIMIT_S
     while time.monotonic() < deadline:
         check_alive()
         try:
-            if wanted in send(int(port), command, host=host):
+            if wanted in send(int(port), command, host=host, password=password):
                 return
         except OSError:
             pass  # not listening yet
@@ -131,6 +136,7 @@ class Deployment:
             unique = hashlib.sha1(bytes(self.directory.resolve())).hexdigest()[:8]
             self.others_directory = setup.others_directory / f"{self.directory.name}-{unique}"
         self.replica_addresses = [f"{HOST}:{setup.port + 2 * setup.nodes + i}" for i in range(setup.replicas)]
+        self.password = secrets.token_hex(16) if setup.local_reads else ""
         self._cleanup = ExitStack()
 
     @property
@@ -140,6 +146,15 @@ class Deployment:
     @property
     def endpoints(self) -> str:
         return ",".join(f"{HOST}:{port}" for port in self.ports)
+
+    @property
+    def login_flags(self) -> list[str]:
+        """For the nodes and the bench."""
+        return ["--password-file", str(self.directory / "users")] if self.password else []
+
+    def send(self, command: str, timeout_s: float) -> str:
+        """To the first node."""
+        return send(self.ports[0], command, timeout_s, password=self.password)
 
     def __enter__(self) -> Self:
         directories = (self.directory, self.others_directory)
@@ -190,8 +205,13 @@ class Deployment:
         for i, (cores, memory_mb) in enumerate(nodes):
             self.ports.append(setup.port + i)
             listen, peer = f"{HOST}:{setup.port + i}", f"{HOST}:{setup.port + setup.nodes + i}"
+            flags = setup.server_args
+            if setup.local_reads:
+                (self.directory / "users").write_text(f"user default on >{self.password} ~* &* +@all local-reads\n")
+                flags = [*flags, *self.login_flags, "--strict-listen", listen]
+                listen = f"{HOST}:{setup.port + 2 * setup.nodes + setup.replicas + i}"
             command = node_command(setup.binary, self._directory_of(f"node{i}"), listen, peer, replicas, memory_mb)
-            self.nodes.append(self._start(f"node{i}", command + setup.server_args, cores, memory_mb))
+            self.nodes.append(self._start(f"node{i}", command + flags, cores, memory_mb))
 
     def _peer(self, name: str, command: list[str], offset: int, cores: int, memory_mb: int) -> Member:
         place = ["--port", str(self.setup.port + offset), "--bind", HOST, "--dir", str(self.directory / name)]
@@ -228,7 +248,7 @@ class Deployment:
             self._await(setup.port + i, "INFO replication", "master_link_status:up")
 
     def _await(self, port: int, command: str, wanted: str) -> None:
-        await_reply(f"{HOST}:{port}", command, wanted, self.check_alive)
+        await_reply(f"{HOST}:{port}", command, wanted, self.check_alive, self.password)
 
     def await_serving(self) -> None:
         for port in self.ports:

@@ -13,7 +13,7 @@ from pathlib import Path
 from statistics import mean, median
 
 from .member import Meter, Usage
-from .systems import Deployment, send
+from .systems import Deployment
 
 SERVING_THREADS = ("main", "clients")
 ACTIVE_CORES = 0.005  # a background thread that used less in a second did next to nothing
@@ -60,7 +60,7 @@ def _counters(deployment: Deployment) -> dict[str, float]:
     counters = _device_counters(node.directory) | {"stolen": _stolen_s(node.cores)}
     if deployment.setup.system == "lockstep":
         try:
-            info = send(deployment.ports[0], "INFO lockstep", timeout_s=0.5)
+            info = deployment.send("INFO lockstep", timeout_s=0.5)
         except OSError:  # it is down or overloaded, so what it counts meanwhile goes to a later second
             return counters
         counters |= {name: int(count) for name, count in re.findall(r"^(\w+):(\d+)\r", info, re.MULTILINE)}
