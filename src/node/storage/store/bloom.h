@@ -9,9 +9,16 @@ namespace lockstep::store {
 
 class Bloom {
  public:
+  struct Words {
+    const uint64_t* first;
+    size_t count;
+
+    const uint64_t* word_of(uint64_t hash) const { return first + ((((hash >> 24) & 0xffff) * count) >> 16); }
+  };
+
   Bloom() = default;  // everything passes
   explicit Bloom(std::span<const uint64_t> hashes) : words_((hashes.size() / kHashesPerWord) + 1) {
-    for (const uint64_t hash : hashes) words_[word_of(hash)] |= bits_of(hash);
+    for (const uint64_t hash : hashes) words_[words().word_of(hash) - words_.data()] |= bits_of(hash);
   }
 
   void encode(Encoder& out) const { out.varint(words_.size()).raw(view_of(words_)); }
@@ -22,19 +29,19 @@ class Bloom {
   }
 
   bool empty() const { return words_.empty(); }
-  bool may_hold(uint64_t hash) const { return empty() || (bits_of(hash) & ~words_[word_of(hash)]) == 0; }
-  void prefetch(uint64_t hash) const { __builtin_prefetch(words_.data() + word_of(hash)); }
+  Words words() const { return empty() ? Words{&kAllBits, 1} : Words{words_.data(), words_.size()}; }
+  bool may_hold(uint64_t hash) const { return (bits_of(hash) & ~*words().word_of(hash)) == 0; }
   size_t memory_bytes() const { return view_of(words_).size(); }
 
- private:
-  static constexpr size_t kHashesPerWord = 8;
-
-  // Both come from the low 40 bits of the hash, since the hashes of a segment share their highest bits.
-  size_t word_of(uint64_t hash) const { return (((hash >> 24) & 0xffff) * words_.size()) >> 16; }
+  // These and the word come from the low 40 bits of the hash, since the hashes of a segment share their highest bits.
   static uint64_t bits_of(uint64_t hash) {
     const auto bit = [=](int shift) { return uint64_t{1} << ((hash >> shift) & 63); };
     return bit(0) | bit(6) | bit(12) | bit(18);
   }
+
+ private:
+  static constexpr size_t kHashesPerWord = 8;
+  static constexpr uint64_t kAllBits = UINT64_MAX;
 
   std::vector<uint64_t> words_;
 };

@@ -9,7 +9,7 @@ namespace lockstep::store {
 namespace {
 
 constexpr size_t kWordBits = 64;
-constexpr size_t kHalfLineWords = 4;
+constexpr size_t kLineWords = 8;
 constexpr size_t kMarkSpacing = 256;
 constexpr uint64_t kCountMax = uint64_t{1} << 30;
 constexpr uint32_t kLowBitsMax = 56;  // so that one unaligned load holds a low part
@@ -105,15 +105,28 @@ EliasFano::Range EliasFano::equal_range(uint64_t value) const {
   return range;
 }
 
-void EliasFano::prefetch(uint32_t fraction) const {
-  const auto part_way = [=](const auto& items) { return (items.size() * fraction) >> 32; };
-  __builtin_prefetch(zero_marks_.data() + part_way(zero_marks_));
-  __builtin_prefetch(one_marks_.data() + part_way(one_marks_));
-  for (const std::vector<uint64_t>* words : {&high_, &low_}) {
-    const size_t guess = part_way(*words);
-    __builtin_prefetch(words->data() + (guess - std::min(guess, kHalfLineWords)));
-    __builtin_prefetch(words->data() + std::min(guess + kHalfLineWords, words->size()));
-  }
+void EliasFano::prefetch_at(size_t position) const {
+  if (position >= size_) return;
+  __builtin_prefetch(&one_marks_[position / kMarkSpacing]);
+  prefetch_near(position, position * zeros_ / size_);
+}
+
+void EliasFano::prefetch_range(uint64_t value) const {
+  const uint64_t high = value >> low_bits_;
+  if (high >= zeros_) return;
+  __builtin_prefetch(&zero_marks_[high / kMarkSpacing]);
+  prefetch_near(high * size_ / zeros_, high);
+}
+
+// One of the two is a guess, which is off by some dozens. The high bits are read from the last mark on.
+void EliasFano::prefetch_near(size_t position, size_t zeros_before) const {
+  const auto prefetch_around = [](const std::vector<uint64_t>& words, size_t word) {
+    __builtin_prefetch(words.data() + (word - std::min(word, kLineWords)));
+    __builtin_prefetch(words.data() + std::min(word, words.size()));
+    __builtin_prefetch(words.data() + std::min(word + kLineWords, words.size()));
+  };
+  prefetch_around(high_, (position + zeros_before - std::min(position, kMarkSpacing)) / kWordBits);
+  prefetch_around(low_, position * low_bits_ / kWordBits);
 }
 
 size_t EliasFano::memory_bytes() const {

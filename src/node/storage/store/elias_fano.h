@@ -29,11 +29,13 @@ class EliasFano {
   size_t size() const { return size_; }
   uint64_t at(size_t position) const;
   Range equal_range(uint64_t value) const;
-  // Starts loading what those two will need, about this far through (in 2^-32nds), if the integers are evenly spread.
-  void prefetch(uint32_t fraction) const;
+  // Start loading what those two will need, if the integers are evenly spread.
+  void prefetch_at(size_t position) const;
+  void prefetch_range(uint64_t value) const;
   size_t memory_bytes() const;
 
  private:
+  void prefetch_near(size_t position, size_t zeros_before) const;
   uint64_t low_part(size_t position) const;
   template <bool kBit>
   size_t select(const std::vector<uint32_t>& marks, size_t nth) const;

@@ -34,22 +34,23 @@ void PointReads::read(const Key& key) {
 
 void PointReads::dispatch() {
   const Instant now = delay_ == Duration(0) ? Instant() : loop_.now();
-  std::array<Slot*, Lookup::kTogetherMax> slots{};
-  std::array<Lookup, Lookup::kTogetherMax> lookups;
-  for (size_t count = 1; count > 0;) {
-    for (count = 0; count < slots.size() && can_start(now); ++count) {
-      std::shared_ptr<const Runs> runs = owner_.runs_with(waiting_.front().key.space);
-      if (count > 0 && runs != slots[0]->runs) break;
+  while (can_start(now)) {
+    const Space space = waiting_.front().key.space;
+    const std::shared_ptr<const Runs> runs = owner_.runs_with(space);
+    std::array<Slot*, Locator::kTogetherMax> slots{};
+    std::array<Locator::Lookup, Locator::kTogetherMax> lookups;
+    size_t count = 0;
+    for (; count < slots.size() && can_start(now) && waiting_.front().key.space == space; ++count) {
       Slot& slot = *(slots[count] = take_slot());
       slot.key = waiting_.front().key;
-      slot.runs = std::move(runs);
-      lookups[count].point = Point::of(slot.key);
+      slot.runs = runs;
+      lookups[count].hash = slot.key.hash;
       waiting_.pop_front();
     }
-    if (count > 0) pass_filters(*slots[0]->runs, std::span(lookups).first(count));
+    locator_.locate(runs, space, std::span(lookups).first(count));
     for (size_t index = 0; index < count; ++index) {
-      slots[index]->older_runs = lookups[index].runs;
-      try_next_run(*slots[index]);
+      slots[index]->older_runs = lookups[index].older_runs;
+      try_at(*slots[index], lookups[index].location);
     }
   }
   if (!waiting_.empty() && waiting_.front().due > now) dispatch_->after(waiting_.front().due - now);
@@ -66,8 +67,7 @@ PointReads::Slot* PointReads::take_slot() {
   return slot;
 }
 
-void PointReads::try_next_run(Slot& slot) {
-  const std::optional<Location> location = locate(slot.older_runs, Point::of(slot.key));
+void PointReads::try_at(Slot& slot, const std::optional<Location>& location) {
   if (!location) {
     owner_.on_read(slot.key, std::nullopt);
     release(slot);
@@ -117,7 +117,7 @@ void PointReads::on_disk_read(Slot& slot, const Result<View>& bytes) {
     issue_large();
   }
   if (search.outcome == Search::kMissing) {
-    try_next_run(slot);
+    try_at(slot, locate(slot.older_runs, Point::of(slot.key)));
   } else {
     release(slot);
   }

@@ -4,7 +4,7 @@
 #include <boost/circular_buffer.hpp>
 #include <deque>
 
-#include "node/storage/store/run.h"
+#include "node/storage/store/locator.h"
 
 namespace lockstep::store {
 
@@ -50,7 +50,7 @@ class PointReads {
   void dispatch();
   bool can_start(Instant now) const;
   Slot* take_slot();
-  void try_next_run(Slot& slot);
+  void try_at(Slot& slot, const std::optional<Location>& location);
   void issue_large();
   void issue(Slot& slot);
   void on_disk_read(Slot& slot, const Result<View>& bytes);
@@ -60,7 +60,8 @@ class PointReads {
   Owner& owner_;
   Duration delay_;
   const size_t slots_max_;
-  boost::circular_buffer<Waiting> waiting_{Lookup::kTogetherMax};
+  boost::circular_buffer<Waiting> waiting_{Locator::kTogetherMax};
+  Locator locator_;
   std::deque<Slot> slots_;
   std::vector<Slot*> free_;
   std::deque<Slot*> waiting_large_;

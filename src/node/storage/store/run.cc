@@ -1,16 +1,9 @@
 #include "node/storage/store/run.h"
 
 #include <algorithm>
-#include <array>
 #include <ranges>
 
 namespace lockstep::store {
-
-namespace {
-
-__uint128_t number_of(Point point) { return (static_cast<__uint128_t>(point.space) << 64) | point.hash; }
-
-}  // namespace
 
 Run::Run(Contents contents) : contents_{.id = contents.id, .floor = contents.floor, .interval = contents.interval} {
   std::ranges::sort(contents.dropped);
@@ -22,7 +15,13 @@ Run::Run(Contents contents) : contents_{.id = contents.id, .floor = contents.flo
       if (segment.last() < contents.floor) continue;
       if (!std::ranges::binary_search(contents.dropped, space)) {
         parts_.push_back({table.get(), &segment});
-        last_points_.push_back(number_of(segment.last()));
+        last_hashes_.push_back(segment.last().hash);
+        filters_.push_back({std::max(segment.first(), contents.floor).hash, segment.filter()});
+        if (spaces_.empty() || spaces_.back() != space) {
+          spaces_.push_back(space);
+          space_starts_.emplace_back();
+        }
+        space_starts_.back() = parts_.size();
       } else if (contents_.dropped.empty() || contents_.dropped.back() != space) {
         contents_.dropped.push_back(space);
       }
@@ -38,13 +37,16 @@ Run::Run(Contents contents) : contents_{.id = contents.id, .floor = contents.flo
 }
 
 std::span<const Run::Part> Run::parts_from(Point point) const {
-  // Without branches: hashes are random, so half of them would be mispredicted.
-  const __uint128_t wanted = number_of(point);
-  size_t first = 0;
-  for (size_t count = last_points_.size(); count > 0; count /= 2) {
-    first += last_points_[first + (count / 2)] < wanted ? count - (count / 2) : 0;
-  }
-  return parts().subspan(first);
+  const size_t index = count_less(spaces_, point.space);
+  const size_t first = space_starts_[index];
+  if (index == spaces_.size() || spaces_[index] != point.space) return parts().subspan(first);
+  return parts().subspan(first + count_less(last_hashes().first(space_starts_[index + 1]).subspan(first), point.hash));
+}
+
+std::span<const Run::Part> Run::parts_of(Space space) const {
+  const size_t index = count_less(spaces_, space);
+  if (index == spaces_.size() || spaces_[index] != space) return {};
+  return parts().first(space_starts_[index + 1]).subspan(space_starts_[index]);
 }
 
 const Run::Part* Run::part_at(Point point) const {
@@ -65,47 +67,6 @@ bool may_hold(RunSpan runs, Point point) {
     const Run::Part* part = run->part_at(point);
     return part != nullptr && part->segment->may_hold(point.hash);
   });
-}
-
-void pass_filters(RunSpan runs, std::span<Lookup> lookups) {
-  constexpr size_t kRunsTogether = 32;
-  CHECK(lookups.size() <= Lookup::kTogetherMax);
-  const RunSpan newest = runs.first(std::min(runs.size(), kRunsTogether));
-  // Null where the point is not in the run. Each loop uses what the one before began to load.
-  std::array<const Segment*, kRunsTogether * Lookup::kTogetherMax> all;  // NOLINT(*-member-init)
-  const auto segment_of = [&](size_t run, size_t lookup) -> const Segment*& {
-    return all[run * lookups.size() + lookup];
-  };
-  for (const auto& run : newest) run->prefetch();
-  for (const auto& run : newest) run->prefetch_parts();
-  for (size_t run = 0; run < newest.size(); ++run) {
-    for (size_t lookup = 0; lookup < lookups.size(); ++lookup) {
-      const Point point = lookups[lookup].point;
-      const std::span<const Run::Part> rest = newest[run]->parts_from(point);
-      segment_of(run, lookup) = rest.empty() || point < newest[run]->floor() ? nullptr : rest.front().segment;
-      __builtin_prefetch(segment_of(run, lookup));
-    }
-  }
-  for (size_t run = 0; run < newest.size(); ++run) {
-    for (size_t lookup = 0; lookup < lookups.size(); ++lookup) {
-      const Segment*& segment = segment_of(run, lookup);
-      if (segment != nullptr && lookups[lookup].point < segment->first()) segment = nullptr;
-      if (segment != nullptr) segment->prefetch_filter(lookups[lookup].point.hash);
-    }
-  }
-  for (size_t lookup = 0; lookup < lookups.size(); ++lookup) {
-    const auto passes = [&](const Segment* segment) {
-      return segment != nullptr && segment->passes_filter(lookups[lookup].point.hash);
-    };
-    size_t run = 0;
-    while (run < newest.size() && !passes(segment_of(run, lookup))) ++run;
-    lookups[lookup].runs = runs.subspan(run);
-    if (run < newest.size()) segment_of(run, lookup)->prefetch_self();
-  }
-  for (size_t lookup = 0; lookup < lookups.size(); ++lookup) {
-    const size_t run = runs.size() - lookups[lookup].runs.size();
-    if (run < newest.size()) segment_of(run, lookup)->prefetch_lists(lookups[lookup].point.hash);
-  }
 }
 
 std::optional<Location> locate(RunSpan& runs, Point point) {

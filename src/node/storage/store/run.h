@@ -12,6 +12,15 @@ namespace lockstep::store {
 using Tables = std::vector<std::shared_ptr<Table>>;
 using OpenTables = std::map<uint64_t, std::shared_ptr<Table>>;  // by number
 
+// Of sorted numbers. Without branches: hashes are random, so half of them would be mispredicted.
+inline size_t count_less(std::span<const uint64_t> sorted, uint64_t wanted) {
+  size_t first = 0;
+  for (size_t count = sorted.size(); count > 0; count /= 2) {
+    first += (count - (count / 2)) & -static_cast<size_t>(sorted[first + (count / 2)] < wanted);
+  }
+  return first;
+}
+
 class Run {
  public:
   struct Contents {
@@ -24,6 +33,11 @@ class Run {
   struct Part {
     const Table* table;
     const Segment* segment;
+  };
+  // What a lookup needs of a part in order to pass it by, so that it need not touch the segment.
+  struct Filter {
+    uint64_t first_hash;  // in force
+    Bloom::Words bloom;
   };
 
   explicit Run(Contents contents);  // lets go of tables with nothing left in force
@@ -38,17 +52,18 @@ class Run {
 
   std::span<const Part> parts_from(Point point) const;  // those that end at or past it
   const Part* part_at(Point point) const;               // null if none spans it
-  // Start loading what those two need first, and then next.
-  void prefetch() const { prefetch_bytes(this, sizeof *this); }
-  void prefetch_parts() const {
-    __builtin_prefetch(parts_.data() + (parts_.size() / 2));
-    __builtin_prefetch(last_points_.data() + (last_points_.size() / 2));
-  }
+  std::span<const Part> parts_of(Space space) const;
+  // Of each part, side by side, so that a search touches little memory.
+  std::span<const uint64_t> last_hashes() const { return last_hashes_; }
+  std::span<const Filter> filters() const { return filters_; }
 
  private:
   Contents contents_;
   std::vector<Part> parts_;
-  std::vector<__uint128_t> last_points_;  // of each part, side by side for a search that touches little memory
+  std::vector<uint64_t> last_hashes_;
+  std::vector<Filter> filters_;
+  std::vector<uint64_t> spaces_;         // in order
+  std::vector<size_t> space_starts_{0};  // among the parts; one more, for their end
   uint64_t data_bytes_ = 0;
   uint64_t index_bytes_ = 0;
 };
@@ -58,16 +73,6 @@ using RunSpan = std::span<const std::shared_ptr<const Run>>;
 // Has the loads of the lookups below overlap. Waiting for memory is most of their cost.
 void prefetch(RunSpan runs, Point point);
 bool may_hold(RunSpan runs, Point point);
-
-// Many lookups taken through their first steps together, so that their loads from memory overlap. Each is left with
-// the runs from the first whose filter it passes, and with what `locate` needs of that one on its way.
-struct Lookup {
-  static constexpr size_t kTogetherMax = 16;
-
-  Point point;
-  RunSpan runs;
-};
-void pass_filters(RunSpan runs, std::span<Lookup> lookups);
 
 struct Location {
   const Table* table = nullptr;

@@ -79,20 +79,24 @@ size_t Segment::memory_bytes() const {
          block_offsets_.memory_bytes() + (samples_.size() * sizeof(uint64_t));
 }
 
-void Segment::prefetch(uint64_t hash) const { bloom_.empty() ? prefetch_lists(hash) : bloom_.prefetch(hash); }
+void Segment::prefetch(uint64_t hash) const {
+  bloom_.empty() ? prefetch_records(hash) : __builtin_prefetch(filter().word_of(hash));
+}
 
-void Segment::prefetch_lists(uint64_t hash) const {
-  const auto fraction = static_cast<uint32_t>(
-      0xffff'ffff * (static_cast<double>(hash - first_hash_) / (static_cast<double>(last_hash_ - first_hash_) + 1)));
-  prefixes_.prefetch(fraction);
-  block_starts_.prefetch(fraction);
-  block_offsets_.prefetch(fraction);
+void Segment::prefetch_records(uint64_t hash) const { prefixes_.prefetch_range(prefix_of(hash)); }
+
+void Segment::prefetch_blocks(size_t record) const {
+  block_starts_.prefetch_range(record);
+  block_offsets_.prefetch_at(record * block_starts_.size() / record_count());
 }
 
 std::optional<Extent> Segment::locate(uint64_t hash) const {
   if (!bloom_.may_hold(hash)) return std::nullopt;
-  const EliasFano::Range records = prefixes_.equal_range(prefix_of(hash));
-  if (records.empty()) return std::nullopt;
+  const EliasFano::Range records = records_like(hash);
+  return records.empty() ? std::nullopt : std::optional(blocks_of(records));
+}
+
+Extent Segment::blocks_of(EliasFano::Range records) const {
   const size_t first = block_of(records.begin);
   const size_t last = records.end == records.begin + 1 ? first : block_of(records.end - 1);
   const uint64_t end = std::min(block_offsets_.at(last + 1), extent_.bytes);

@@ -47,17 +47,20 @@ class alignas(kCacheLineBytes) Segment {  // so that a lookup passes it by readi
   // Hashes of records at evenly spaced bytes, by which to judge how much of the segment has been overwritten.
   const std::vector<uint64_t>& samples() const { return samples_; }
 
+  Bloom::Words filter() const { return bloom_.words(); }
+
   // These take a hash from the first to the last.
-  void prefetch(uint64_t hash) const;
-  void prefetch_self() const { prefetch_bytes(this, sizeof *this); }
-  void prefetch_filter(uint64_t hash) const { bloom_.prefetch(hash); }
-  void prefetch_lists(uint64_t hash) const;
-  bool passes_filter(uint64_t hash) const { return bloom_.may_hold(hash); }
-  bool may_hold(uint64_t hash) const {
-    return bloom_.may_hold(hash) && !prefixes_.equal_range(prefix_of(hash)).empty();
-  }
+  void prefetch(uint64_t hash) const;  // what `may_hold` needs first
+  bool may_hold(uint64_t hash) const { return bloom_.may_hold(hash) && !records_like(hash).empty(); }
   std::optional<Extent> locate(uint64_t hash) const;  // the blocks that hold it, if any may
   uint64_t seek(uint64_t hash) const;                 // the offset of a block with nothing so great before it
+
+  // The steps of `locate` after the filter, each with a call that starts loading what it needs.
+  void prefetch_self() const { prefetch_bytes(this, offsetof(Segment, samples_)); }
+  void prefetch_records(uint64_t hash) const;
+  EliasFano::Range records_like(uint64_t hash) const { return prefixes_.equal_range(prefix_of(hash)); }
+  void prefetch_blocks(size_t record) const;
+  Extent blocks_of(EliasFano::Range records) const;  // which is not empty
 
   bool may_hold_between(uint64_t from, uint64_t last) const;  // any hashes, both included
   uint64_t block_end(uint64_t block_offset) const;            // the value outside it included
