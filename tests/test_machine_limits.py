@@ -3,13 +3,16 @@
 import os
 import resource
 import socket
+import ssl
 import subprocess
+import time
 from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
 
 from harness import Error, encode, wait_until
+from harness.certificates import make_certificate
 
 MB = 1 << 20
 
@@ -66,3 +69,20 @@ def test_clients_that_do_not_read_hold_little_in_the_kernel(make_cluster):
         wait_until(lambda: queued_bytes(node.port)[1] == 0, "the node to read the requests")
         assert wait_until(lambda: node.client()("GET", "large")) == large
         assert MB < queued_bytes(node.port)[0] < 48 * MB
+
+
+@pytest.mark.parametrize("tls", [False, True], ids=["plain", "tls"])
+def test_clients_that_read_late_get_their_replies_from_the_spool(make_cluster, tmp_path, tls):
+    certificate, key = make_certificate(tmp_path, "node")
+    flags = ["--tls-cert-file", certificate, "--tls-key-file", key] if tls else []
+    options = {"tls": ssl.create_default_context(cafile=certificate)} if tls else {}
+    (node,) = make_cluster(logs=1, nodes=1, node_flags=flags, client_options=options).nodes
+    save = os.urandom(200_000)
+    node.client()("SET", "save", save)
+    readers = [node.client() for _ in range(300)]
+    for reader in readers:
+        reader.send("GET", "save")
+        reader.send("GET", "save")
+    time.sleep(2)  # a connection loses its memory once it has stood still for a second
+    for reader in readers:
+        assert reader.read() == save == reader.read()

@@ -85,6 +85,12 @@ class Host::Socket final : public io::Socket {
     if (sent_ > output_.size() / 2) output_.erase(0, std::exchange(sent_, 0));
   }
 
+  Bytes take_back(size_t kept) override {
+    Bytes rest = output_.substr(sent_ + kept);
+    output_.resize(sent_ + kept);
+    return rest;
+  }
+
   void finish_sending() override {
     flush();
     drop_unsent();

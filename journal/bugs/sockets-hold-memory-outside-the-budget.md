@@ -31,13 +31,22 @@ With a full cache in 256 MB and 1,500 clients that read nothing, the peak of res
 | 300 KB | 462 MB | 224 MB |
 | 400 times 1 KB | 604 MB | 226 MB |
 
+**The fix uncovered an older fault.** Of 300 clients that read two replies of 200 KB after a pause, 106 to 181 were closed, and none on 0.6.0, whose kernel buffers took it all. The spool had room. Logging each eviction showed three causes:
+
+| cause | cure |
+| --- | --- |
+| The last reply of a reader lay in the socket's own buffer, which could not be spooled | The socket gives back all but 1 KB. That rest keeps it blocked, so nothing is read back from the disk until the client reads on. Under TLS the bytes are encrypted already, so they are taken from the inner socket, and go back to it |
+| A piece with under 16 KB left to send kept its whole 200 KB, and was passed over | For a client that does not read, every piece is spooled |
+| Shedding went on while spooled bytes were still being written, and while newly admitted replies filled the buffers. It then closed connections that held 3 KB | What is being written counts as gone. Those that hold little are closed only if they alone fill a quarter of the buffers, which takes about 1,300 in 256 MB |
+
+Replies are also spooled after 0.2 s, not 1 s. By arithmetic, 12 MB a second would not have let 60 MB through within a read's deadline.
+
+Queueing every long reply unless the budget is idle, and spooling all before shedding any, had been tried and did not cure it. Two other ways were not built. One buffer in place of two would add to the path of every small reply. Encrypting only as the socket drains would cost a system call for each record.
+
 **Left.**
-- **The fix uncovered an older fault, so it is a step back for some.** Of 300 clients that read two replies of 200 KB after a pause, 106 to 181 are closed, and none on 0.6.0, whose kernel buffers took it all. The spool has room, but `Connection::shed` evicts for three reasons, found by logging each eviction:
-  the last reply of a reader is left in the socket's own buffer, which cannot be spooled; a piece with under 16 KB left to send keeps its whole 200 KB, and `PushQueue::move_to` passes it over; and `shed_stalled` goes on while spooled bytes are still being written, and then closes connections that hold 3 KB.
-  Queueing every long reply unless the budget is idle, and spooling all before shedding any, was tried and did not cure it. The cure is probably one buffer in place of two, so that whatever is unsent can be spooled. The test is in `open_bugs/test_late_replies.py`.
 - Input is counted and not bounded, since a window cannot be taken back. Thousands of clients that all send more than the node takes can each hold 128 KB, or more if they were fast before.
 - What is in flight is not counted, nor are the members' sockets.
 - The sends of one turn may be made together, and pass the limit by what the client buffers hold. The first unit test showed that, with 12.8 MB against a limit of 2.
 - Resident memory can still pass the flag when several large jobs peak at once.
 
-**Tests.** `SocketMemory`, and `tests/test_machine_limits.py`.
+**Tests.** `SocketMemory`, `Memory.ACrowdThatReadsLateGetsItsRepliesFromTheSpool`, and `tests/test_machine_limits.py`.

@@ -40,6 +40,10 @@ class Socket {
   virtual uint64_t written() const = 0;  // all the output so far: sent, unsent, or dropped after a failure
   virtual void watch_drain() = 0;
   virtual void flush() = 0;  // sends now, for what must leave before this turn's other work
+  // What is `unsent` after a flush lies in the output of this socket, perhaps encrypted.
+  virtual Socket& carrier() { return *this; }
+  // Of a carrier: removes what is unsent past `kept` bytes, if it can. That must come back ahead of any other output.
+  virtual Bytes take_back(size_t /*kept*/) { return {}; }
   // Drops what is `unsent`, and ends the stream behind the rest. Input still arrives.
   virtual void finish_sending() = 0;
   // Has been sent, and would be lost if the socket were closed and its peer then sent more. It costs a system call.

@@ -58,6 +58,15 @@ class OutputBuffer {
     }
   }
 
+  // Removes what is unsent past `kept` bytes, which it must have, and frees its memory.
+  Bytes take_back(size_t kept) {
+    Bytes all = std::exchange(bytes_, {});
+    Bytes(all, sent_, kept).swap(bytes_);
+    all.erase(0, std::exchange(sent_, 0) + kept);
+    all.shrink_to_fit();
+    return all;
+  }
+
   // Gives up all that is unsent.
   void drop() {
     dropped_ += unsent().size();

@@ -57,6 +57,7 @@ class SecureSocket final : public io::Socket, public io::ChainLink, io::Socket::
   uint64_t written() const override { return inner_->written() + output_.unsent().size() + output_.dropped(); }
   void watch_drain() override;
   void flush() override;
+  io::Socket& carrier() override { return *inner_; }
   void finish_sending() override;
   size_t undelivered() const override { return inner_->undelivered(); }
   void pause_reading(bool paused) override;

@@ -27,6 +27,7 @@ class PolledSocket final : public Socket, EventLoop::Sender {
   uint64_t written() const override { return sent_ + unsent() + output_.dropped(); }
   void watch_drain() override;
   void flush() override;
+  Bytes take_back(size_t kept) override { return output_.take_back(kept); }
   void finish_sending() override;
   size_t undelivered() const override;
   void pause_reading(bool paused) override;

@@ -86,6 +86,18 @@ TEST_F(Memory, ClientsThatNeverReadHarmNobody) {
   expect_all_get(crowd(1, "SET big " + large_), "OK");
 }
 
+TEST_F(Memory, ACrowdThatReadsLateGetsItsRepliesFromTheSpool) {
+  Bytes save;
+  while (save.size() < 100 * kKiB) save += std::to_string(save.size());
+  front_.data({"SET", "save", save});
+  const std::vector<Client*> readers = crowd(100, "GET save; GET save");
+  for (Client* reader : readers) reader->stop_reading();
+  run_for(6s);
+  for (Client* reader : readers) reader->stop_reading(false);
+  expect_all_get(readers, '"' + save + '"');
+  expect_all_get(readers, '"' + save + '"');
+}
+
 TEST_F(Memory, UploadsThatStopHalfwayAreRefusedAndTheirConnectionsLive) {
   Bytes request;
   resp::encode_request({"SET", "big", large_}, request);

@@ -11,6 +11,9 @@ constexpr size_t kUnseenBytesPerConnection = 4 * kKiB;
 constexpr size_t kCopiesOfLargeValue = 5;
 constexpr Duration kLargeValueSpan = 10s;
 constexpr size_t kReportStepBytes = 2 * kMiB;
+// Spooling costs a client nothing, so it comes long before kStall. A crowd then gets its turns within their deadline.
+constexpr Duration kSpoolAfter = 200ms;
+constexpr size_t kLittleBytes = 8 * kKiB;  // a connection whose replies are all in the spool holds less
 
 }  // namespace
 
@@ -105,16 +108,33 @@ void ClientMemory::share() {
   }
 }
 
-void ClientMemory::shed_stalled() {
-  if (budget().calm()) return;
-  std::vector<std::pair<size_t, uint64_t>> stalled;  // bytes and id
+// Their bytes and ids, the largest first.
+std::vector<std::pair<size_t, uint64_t>> ClientMemory::stalled_for(Duration length) const {
+  std::vector<std::pair<size_t, uint64_t>> stalled;
   for (const Connection& connection : clients_.followed()) {
-    if (connection.stalled(clients_.coarse_now()))
+    if (connection.stalled(clients_.coarse_now(), length))
       stalled.emplace_back(connection.held_bytes(), connection.session().id);
   }
   std::ranges::sort(stalled, std::greater());
+  return stalled;
+}
+
+// Once the spool has written what it has been given.
+bool ClientMemory::will_be_calm() { return budget().used() <= (budget().total() / 4) + spool().unwritten_bytes(); }
+
+void ClientMemory::shed_stalled() {
+  if (will_be_calm()) return;
+  for (const auto& [bytes, id] : stalled_for(kSpoolAfter)) {
+    if (bytes <= kLittleBytes || will_be_calm()) break;
+    if (Connection* connection = clients_.find(id)) connection->spool_replies();
+  }
+  const auto stalled = stalled_for(kStall);
+  size_t left = 0;
+  for (const auto& [bytes, id] : stalled) left += bytes;
   for (const auto& [bytes, id] : stalled) {
-    if (budget().calm()) return;
+    // Those that hold little are not to blame for a shortage, unless they are so many that they alone would cause it.
+    if (will_be_calm() || (bytes <= kLittleBytes && left <= budget().total() / 4)) return;
+    left -= bytes;
     if (Connection* connection = clients_.find(id)) connection->shed();
   }
 }

@@ -32,6 +32,8 @@ class ClientMemory final : public BufferPool {
  private:
   void leave_uploads(Connection& connection);
   void share();
+  std::vector<std::pair<size_t, uint64_t>> stalled_for(Duration length) const;
+  bool will_be_calm();
   void shed_stalled();
   size_t unseen_bytes() const;
   void report();

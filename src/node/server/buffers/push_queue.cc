@@ -38,21 +38,40 @@ void PushQueue::append(PushQueue other) {
   stowed_bytes_ += other.stowed_bytes_;
 }
 
+void PushQueue::move(Piece& piece, Spool& spool, const std::function<void()>& wake) {
+  const size_t from = &piece == &pieces_.front() ? std::exchange(sent_bytes_, 0) : 0;
+  own_bytes_ -= piece.own.size();
+  piece.spooled = spool.put(std::exchange(piece.own, {}), from, wake);
+  stowed_bytes_ += piece.spooled->left();
+}
+
 bool PushQueue::move_to(Spool& spool, const std::function<void()>& wake) {
   const size_t before = stowed_bytes_;
-  const auto move = [&](Piece& piece, size_t& from) {
-    if (piece.message || piece.own.size() <= from + Budget::kSmallBytes || !spool.has_room(piece.own.size())) return;
-    own_bytes_ -= piece.own.size();
-    piece.spooled = spool.put(std::exchange(piece.own, {}), std::exchange(from, 0), wake);
-    stowed_bytes_ += piece.spooled->left();
+  const auto is_worth_moving = [&](const Bytes& own, size_t sent) {
+    return own.size() > sent + Budget::kSmallBytes && spool.has_room(own.size());
   };
-  if (!pieces_.empty()) move(pieces_.front(), sent_bytes_);
-  if (tail_.size() > Budget::kSmallBytes && spool.has_room(tail_.size())) {
+  if (!pieces_.empty() && !pieces_.front().message && is_worth_moving(pieces_.front().own, sent_bytes_))
+    move(pieces_.front(), spool, wake);
+  if (is_worth_moving(tail_, 0)) {
     close_tail();
-    size_t from = 0;
-    move(pieces_.back(), from);
+    move(pieces_.back(), spool, wake);
   }
   return stowed_bytes_ > before;
+}
+
+size_t PushQueue::own_pieces() const {
+  return std::ranges::count_if(pieces_, [](const Piece& piece) { return !piece.own.empty(); }) +
+         (tail_.empty() ? 0 : 1);
+}
+
+void PushQueue::move_all_to(Spool& spool, Bytes taken_back, const std::function<void()>& wake) {
+  if (!tail_.empty()) close_tail();
+  for (Piece& piece : pieces_) {
+    if (!piece.own.empty()) move(piece, spool, wake);
+  }
+  if (taken_back.empty()) return;
+  stowed_bytes_ += taken_back.size();
+  pieces_.push_front({.spooled = spool.put(std::move(taken_back), 0, wake), .is_taken_back = true});
 }
 
 void PushQueue::pack() {
@@ -99,7 +118,7 @@ bool PushQueue::give_first(io::Socket& socket, size_t bytes) {
   const Piece& piece = pieces_.front();
   if (piece.spooled) {
     const size_t before = piece.spooled->left();
-    piece.spooled->take(bytes, socket);
+    piece.spooled->take(bytes, piece.is_taken_back ? socket.carrier() : socket);
     stowed_bytes_ -= before - piece.spooled->left();
     if (piece.spooled->left() > 0) return piece.spooled->left() < before;
   } else if (Pack* pack = piece.pack.get()) {

@@ -49,6 +49,8 @@ class PushQueue {
   void append(PushQueue other);  // which has sent nothing, and has no packs
   // Moves its own bytes there, where many lie together. Returns whether it moved any.
   bool move_to(Spool& spool, const std::function<void()>& wake);
+  // Moves all of them, however few, and ahead of them what the socket's carrier has given back. It has no messages.
+  void move_all_to(Spool& spool, Bytes taken_back, const std::function<void()>& wake);
   // Compresses its latest bytes, once there are enough. Refusals take next to no room then, and equal ones none.
   void pack();
   bool drop_messages();  // all that have not begun to leave. Returns whether there were any
@@ -58,6 +60,7 @@ class PushQueue {
 
   bool empty() const { return pieces_.empty() && tail_.empty(); }
   bool has_messages() const { return shared_bytes_ > 0; }
+  size_t own_pieces() const;  // that `move_all_to` would move
   bool damaged() const { return !pieces_.empty() && pieces_.front().spooled && pieces_.front().spooled->damaged(); }
   bool awaits_disk() const { return !pieces_.empty() && pieces_.front().spooled && pieces_.front().spooled->busy(); }
   size_t bytes() const { return shared_bytes_ + stowed_bytes_ + own_bytes_ + tail_.size() - sent_bytes_; }
@@ -79,11 +82,13 @@ class PushQueue {
     std::shared_ptr<const Bytes> message;
     std::shared_ptr<Spool::Run> spooled;
     std::unique_ptr<Pack> pack;
+    bool is_taken_back = false;  // so it may be encrypted already, and goes straight to the socket's carrier
 
     size_t message_bytes() const { return message ? message->size() : 0; }
   };
 
   void close_tail();
+  void move(Piece& piece, Spool& spool, const std::function<void()>& wake);
   bool give_first(io::Socket& socket, size_t bytes);
 
   std::deque<Piece> pieces_;

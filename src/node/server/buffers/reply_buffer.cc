@@ -144,6 +144,22 @@ bool ReplyBuffer::may_spool() const {
   return !pool_.spool().is_short() && pool_.spool().has_room(unsent() - stowed_bytes());
 }
 
+// The socket keeps a little, so that it still tells when its client reads on, and is given no more until then.
+bool ReplyBuffer::spool_all() {
+  if (!owner_.can_spool() || (queue_ && queue_->has_messages())) return false;
+  socket_.flush();
+  const size_t in_memory = unsent() - stowed_bytes();
+  const size_t runs = 1 + (queue_ ? queue_->own_pieces() : 0);  // each may end in a slot that is all but empty
+  if (in_memory <= Budget::kUncountedBytes || !may_spool() ||
+      !pool_.spool().has_room(in_memory + (runs * Budget::kSmallBytes))) {
+    return false;
+  }
+  start_queue();
+  const size_t kept = std::min(socket_.unsent(), Budget::kLeastBytes);
+  queue_->move_all_to(pool_.spool(), socket_.carrier().take_back(kept), owner_.spool_waker());
+  return true;
+}
+
 bool ReplyBuffer::spool_keeps_up() const {
   return owner_.can_spool() && !pool_.spool().is_short() &&
          pool_.spool().unwritten_bytes() < pool_.budget().total() / 8;

@@ -1,8 +1,8 @@
 // All that one connection has yet to send, in the order in which it must leave. It knows nothing of commands.
 //
-// Bytes go straight to the socket's buffer while they are few. Only those in the *queue* behind it can be spooled,
-// compressed or shared with other connections, so much output goes there. A reply that is ready before an earlier one
-// has come back from the log is held back with that request. A *push* is a message that no request has asked for; a
+// Bytes go straight to the socket's buffer while they are few. Those in the *queue* behind it can be spooled with no
+// copy, compressed or shared with other connections, so much output goes there. A reply that is ready before an earlier
+// one has come back from the log is held back with that request. A *push* is a message that no request has asked for; a
 // *late* one waits for the reply that is being made, which may be older. A *draft* gathers the parts of a long reply,
 // so that none leaves before the last has come.
 #pragma once
@@ -85,6 +85,7 @@ class ReplyBuffer {
 
   bool spool() { return queue_ && spool(*queue_); }  // returns whether it moved any
   bool may_spool() const;                            // without taking the room that is kept for the replies to writes
+  bool spool_all();  // for a client that does not read: also short pieces, and what lies in the socket's buffer
   bool spool_keeps_up() const;
   bool awaits_spool() const { return queue_ && queue_->awaits_disk() && socket_.unsent() == 0; }
   // For a client that reads nothing until it has sent all: compresses its refusals, and returns whether more fit.

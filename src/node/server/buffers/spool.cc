@@ -8,7 +8,7 @@
 namespace lockstep::server {
 namespace {
 
-constexpr size_t kSlotBytes = Budget::kSmallBytes;  // no run is shorter, so at most half of its slots is waste
+constexpr size_t kSlotBytes = Budget::kSmallBytes;  // a promised run is no shorter, so at most half is waste
 constexpr size_t kTransferBytesMax = 256 * kKiB;
 constexpr Duration kRestAfterFailure = 10s;
 // The spool may have the only copy of what a write popped, and a disk's fault may pass.

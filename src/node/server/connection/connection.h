@@ -62,6 +62,9 @@ class Connection final : public WaitHook,
   std::unique_ptr<io::Socket> release_socket();
   void evict();  // closes it, whatever it is owed
   void shed();   // gives up its memory; may destroy it
+  void spool_replies() {
+    if (replies_.spool_all()) account();
+  }
 
   // For ClientThreads.
 
