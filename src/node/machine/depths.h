@@ -26,29 +26,37 @@ class Depths {
 
   static uint16_t kind_of(const commands::Command& plain) { return hash64(plain.name, 0) % kKinds; }  // the same
 
-  bool is_deep(uint16_t kind) const { return credits_[kind] > 0; }
-  // The same for a dry run, which uses up some of the credit that the kind's last deep miss gave it.
-  bool spend(uint16_t kind) {
-    if (!is_deep(kind)) return false;
-    --credits_[kind];
+  // What is known of a request's keys before it runs. Each case of a kind learns by itself, since one command may be
+  // used on a huge collection and on many small ones.
+  struct Case {
+    bool is_paged;
+    bool was_cold;  // then so are the pages that it leads to, more often
+  };
+
+  bool is_deep(uint16_t kind) const { return credits_[kind] != Credits(); }  // in any case
+  // Whether this case is. A dry run uses up some of the credit that its last deep miss gave it.
+  bool spend(uint16_t kind, Case which = kPlain) {
+    uint16_t& credit = credit_of(kind, which);
+    if (credit == 0) return false;
+    --credit;
     return true;
   }
   // Returns whether that is news.
-  bool went_deep(uint16_t kind) { return std::exchange(credits_[kind], credit_) == 0; }
-
-  // A miss earns about as many dry runs as take the time of the stall that they would prevent.
-  void set_read_delay(Duration delay) {
-    credit_ = static_cast<uint16_t>(std::clamp<int64_t>(delay / kDryRun, kCreditMin, UINT16_MAX));
+  bool went_deep(uint16_t kind, Case which = kPlain, uint16_t credit = kUsualCredit) {
+    return std::exchange(credit_of(kind, which), credit) == 0;
   }
-  size_t dry_runs_per_stall() const { return credit_; }
 
  private:
-  static constexpr Duration kDryRun = 3us;
-  static constexpr uint16_t kCreditMin = 64;
+  using Credits = std::array<uint16_t, 4>;
+  static constexpr Case kPlain{false, false};
+  static constexpr uint16_t kUsualCredit = 64;
   static constexpr size_t kScriptNameBytes = 64;
 
-  uint16_t credit_ = kCreditMin;
-  std::array<uint16_t, kKinds> credits_{};
+  uint16_t& credit_of(uint16_t kind, Case which) {
+    return credits_[kind][(which.is_paged ? 2 : 0) + (which.was_cold ? 1 : 0)];
+  }
+
+  std::array<Credits, kKinds> credits_{};
 };
 
 }  // namespace lockstep::machine

@@ -113,6 +113,18 @@ PlainRunner::End PlainRunner::apply(const Run& how, keyspace::Context& context, 
   return End::kDone;
 }
 
+bool PlainRunner::load_key(store::Space space, View key, MakeHold make_hold) {
+  txn_.begin(kPrepareLimit);
+  runner_.begin_timing();
+  try {
+    txn_.find(space, key);
+  } catch (const cache::OverWorkLimit&) {  // NOLINT(bugprone-empty-catch): it is cold, or too large to hold
+  }
+  const bool cold = txn_.cold();
+  cold ? txn_.abort_and_wait(make_hold()) : txn_.abort();
+  return !cold;
+}
+
 PlainRunner::End PlainRunner::run_dry(const Run& how, keyspace::Context& context, MakeHold make_hold) {
   context.total_before = txn_.total();
   begin(how, context, kPrepareLimit);

@@ -40,6 +40,8 @@ class PlainRunner {
   Runner::End read(const Request& request, const Runner::Run& how, resp::Reply& reply, Outcome& outcome,
                    MakeHold make_hold);
   End apply(const Run& how, keyspace::Context& context, resp::Reply& reply, MakeHold make_hold);
+  // Returns whether the key is in memory. If not, the hold is now waiting for it.
+  bool load_key(store::Space space, View key, MakeHold make_hold);
   End run_dry(const Run& how, keyspace::Context& context, MakeHold make_hold);
 
   // These are of the last run that was done.

@@ -32,6 +32,7 @@ struct QueuedOperation {
   uint64_t first_key = 0;  // in the list of KeyPrefetcher
   uint8_t key_count = 0;
   bool lists_all_keys = false;  // it is a request, and names no records but those
+  bool was_cold = false;        // one of those
   uint16_t kind = 0;            // see Depths
   uint16_t lookups = 0;         // of records, in its last dry or cold run
   uint8_t futile_runs = 0;      // dry ones in a row, which waited only for what others had asked for

@@ -15,6 +15,10 @@ constexpr size_t kRevisitedMax = 256;
 constexpr size_t kRevisitedLookupsMax = 16 * kRevisitedMax;  // at each stall, or large ones cost far more than it does
 constexpr size_t kBytesPerLookup = 32;                       // of an operation that has not been run dry
 constexpr uint16_t kLookupsOfWideOperation = 64;
+constexpr Duration kDryRun = 3us;
+constexpr Duration kStallMin = 64 * kDryRun;
+constexpr size_t kOperationsOfBacklog = 1024;
+constexpr size_t kDryRunsPerStallMin = 8;
 constexpr size_t kRehearsedMax = 256;
 constexpr Duration kRehearsalMax = 500us;  // it cannot be cut into slices, and reads wait for it
 
@@ -62,11 +66,8 @@ bool Preparer::prepare_after(keyspace::Version passed, Instant deadline) {
 
 void Preparer::prepare(QueuedOperation& queued, bool has_keys) {
   if ((has_keys && !depths_.is_deep(queued.kind)) || !may_prepare(queued)) return;
-  if (has_keys && queued.plain.command != nullptr) {
-    ++counters_.prepared;
-    if (depths_.spend(queued.kind) && run_plain_dry(queued)) depths_.went_deep(queued.kind);
-    return;
-  }
+  queued.was_cold = queued.was_cold || !has_keys;
+  if (queued.plain.command != nullptr) return prepare_plain(queued, has_keys);
   const Operation* operation = queue_.decode(queued);
   if (operation == nullptr || !is_to_be_run(*operation, state_)) return;
   ++counters_.prepared;
@@ -77,9 +78,42 @@ void Preparer::prepare(QueuedOperation& queued, bool has_keys) {
     run_dry(queued, *operation);
   } else if (has_keys || runner_.load_keys(request, [&]() -> cache::Hold& { return queue_.hold_of(queued); })) {
     const bool names_all_records = request.terms && request.terms->is_preflighted() && !hides_keys(request);
-    if (!names_all_records && depths_.spend(queued.kind) && run_dry(queued, *operation)) depths_.went_deep(queued.kind);
+    const Depths::Case which = names_all_records ? Depths::Case() : case_of(queued, request);
+    if (!names_all_records && depths_.spend(queued.kind, which) && run_dry(queued, *operation))
+      depths_.went_deep(queued.kind, which, dry_runs_per_stall(hides_keys(request)));
   }
   suspects_.set_running({});
+}
+
+void Preparer::prepare_plain(QueuedOperation& queued, bool has_key) {
+  ++counters_.prepared;
+  plain_.decode(queued.bytes, queued.plain.command);
+  const store::Space space = state_.catalog.keys_of(queued.plain.database);
+  const View key = plain_.step.args[1];
+  if (!has_key && !plain_runner_.load_key(space, key, [&]() -> cache::Hold& { return queue_.hold_of(queued); })) return;
+  const Depths::Case which{is_paged(space, key), queued.was_cold};
+  if (depths_.spend(queued.kind, which) && run_plain_dry(queued))
+    depths_.went_deep(queued.kind, which, dry_runs_per_stall(false));
+}
+
+Depths::Case Preparer::case_of(const QueuedOperation& queued, const Request& request) const {
+  Depths::Case which{false, queued.was_cold};
+  for_each_declared_key(request, state_.catalog,
+                        [&](store::Space space, View key) { which.is_paged = which.is_paged || is_paged(space, key); });
+  return which;
+}
+
+bool Preparer::is_paged(store::Space space, View key) const {
+  const cache::Item* item = cache_.peek(store::Key::of(space, key));
+  return item != nullptr && keyspace::Header::read(item->value()).paged;
+}
+
+// A stall takes no processor time, and dry runs do. So only with a backlog is it worth as many as last as long. A
+// stall `is_dear` anyway if more are likely to follow it, as in a script or a sweep.
+uint16_t Preparer::dry_runs_per_stall(bool is_dear) const {
+  const auto equal = static_cast<size_t>(std::max(mean_stall_, kStallMin) / kDryRun);
+  const size_t worth = is_dear ? equal : equal * std::min(queue_.size(), kOperationsOfBacklog) / kOperationsOfBacklog;
+  return static_cast<uint16_t>(std::clamp<size_t>(worth, kDryRunsPerStallMin, UINT16_MAX));
 }
 
 bool Preparer::may_prepare(const QueuedOperation& queued) const {
@@ -109,7 +143,6 @@ bool Preparer::run_dry(QueuedOperation& queued, const Operation& operation) {
 bool Preparer::run_plain_dry(QueuedOperation& queued) {
   ++counters_.dry_runs;
   const cache::Cache::Counters before = cache_.counters();
-  plain_.decode(queued.bytes, queued.plain.command);
   const UnixMs now = time_after_told(queued.time, state_.catalog);
   keyspace::Context context{.txn = runner_.txn(),
                             .catalog = state_.catalog,
@@ -167,25 +200,26 @@ void Preparer::on_stall(bool is_suspended) {
   stalled_at_ = loop_.now();
   expects_misses_until_ = queue_.last_version() + kPreparedAheadMax;
   if (is_suspended) return;
-  revisit_nearest();
   QueuedOperation& stalled = queue_.front();
   const Operation& operation = *queue_.decode(stalled);
   stalled.kind = Depths::kind_of(operation.request);
-  if (operation.kind != Kind::kRequest || !runner_.has_keys(operation.request)) return;
+  const uint16_t dry_runs = dry_runs_per_stall(operation.kind != Kind::kRequest || hides_keys(operation.request));
+  revisit_nearest(std::min<size_t>(dry_runs, kRevisitedMax));
+  if (operation.kind != Kind::kRequest) return;
+  if (!runner_.has_keys(operation.request)) return void(stalled.was_cold = true);
   // It needs more than its keys, and so may the others of its kind that have been let through.
-  if (depths_.went_deep(stalled.kind)) prepared_ = 0;
+  if (depths_.went_deep(stalled.kind, case_of(stalled, operation.request), dry_runs)) prepared_ = 0;
   rehearsal_due_ = state_.version < std::exchange(delayed_, queue_.last_version());
 }
 
 void Preparer::end_stall() {
   rehearsal_due_ = false;
   mean_stall_ += (loop_.now() - *std::exchange(stalled_at_, std::nullopt) - mean_stall_) / 8;
-  depths_.set_read_delay(mean_stall_);
 }
 
 // A stall shows that what was prepared has gone stale: the data has changed, or a small cache has lost the records.
-void Preparer::revisit_nearest() {
-  const keyspace::Version last = state_.version + std::min(depths_.dry_runs_per_stall(), kRevisitedMax);
+void Preparer::revisit_nearest(size_t count) {
+  const keyspace::Version last = state_.version + count;
   size_t lookups = 0;
   for (keyspace::Version next = state_.version + 2; next <= std::min(last, prepared_); ++next) {
     const QueuedOperation& later = queue_.at(next);
@@ -202,7 +236,7 @@ void Preparer::rehearse_if_due() {
   const QueuedOperation& stalled = queue_.front();
   const Instant deadline = loop_.now() + kRehearsalMax;
   const keyspace::Version last = std::min(queue_.last_version(), state_.version + kPreparedAheadMax);
-  size_t left = std::min(depths_.dry_runs_per_stall(), kRehearsedMax);
+  size_t left = std::min<size_t>(dry_runs_per_stall(true), kRehearsedMax);
   keyspace::Version next = stalled.version;
   runner_.rehearse([&](Runner::Run& how) -> const Request* {
     while (next <= last && left > 0) {

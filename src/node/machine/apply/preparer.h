@@ -4,7 +4,8 @@
 // Each operation is decoded, and its keys are looked up together with its neighbours'. If writes have lately met cold
 // records, the stage goes far ahead of apply, and starts the reads of cold keys as soon as their entry arrives. The
 // kinds of request that have lately needed more than their keys (a tree's pages, a script's other keys) are also run
-// dry. An operation is prepared again when its reads land, so a chain of reads runs ahead too.
+// dry, the more readily the longer the queue is. An operation is prepared again when its reads land, so a chain of
+// reads runs ahead too.
 //
 // A dry run sees the data as it is now, so it goes astray where an operation queued before it will change the way: the
 // second increment of a score, or the second pop of a queue of jobs. When such stalls begin to add up, the queued
@@ -46,13 +47,17 @@ class Preparer {
  private:
   bool prepare_after(keyspace::Version passed, Instant deadline);
   void prepare(QueuedOperation& queued, bool has_keys);
+  void prepare_plain(QueuedOperation& queued, bool has_key);
+  Depths::Case case_of(const QueuedOperation& queued, const Request& request) const;
+  bool is_paged(store::Space space, View key) const;
+  uint16_t dry_runs_per_stall(bool is_dear) const;
   bool may_prepare(const QueuedOperation& queued) const;
   // Both return whether they have found anything new to read.
   bool run_dry(QueuedOperation& queued, const Operation& operation);
   bool run_plain_dry(QueuedOperation& queued);
   bool end_dry_run(QueuedOperation& queued, const cache::Cache::Counters& before, bool is_cold);
   Runner::Run dry_settings(const QueuedOperation& queued, const Request& request) const;
-  void revisit_nearest();
+  void revisit_nearest(size_t count);
   void end_stall();
 
   io::Loop& loop_;
