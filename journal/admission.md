@@ -76,4 +76,3 @@ those rose to 48 MB, and a listed key counts 48 bytes where it counted 96. `ZRAN
 Of 300 pipelined `ZUNIONSTORE`s, 291 are refused. Running them all, slowly, would answer the last after 40 s, and a write must be answered within 2: most clients
 give up then, and some send it again, so that it would run twice. The refusal stays. Three clients on three nodes that each pipelined 30, and sent again what was refused,
 were all done after 11.5 to 11.9 s and ten rounds, with no write in doubt.
-

@@ -64,7 +64,7 @@ cmake --preset release -DCMAKE_AR=/usr/bin/llvm-ar-19 -DCMAKE_RANLIB=/usr/bin/ll
 make build
 ```
 
-The commands and machine are [the manual's](../docs/performance.md), with `--rows p30 --binary BASELINE --generator build/lockstep`. The baseline ran once,
+The commands and machine are [the manual's](../docs/reference/performance.md), with `--rows p30 --binary BASELINE --generator build/lockstep`. The baseline ran once,
 for 4 s, beside 0.3.0's three runs.
 
 | one node of twelve at 30,000 a second | baseline | 0.3.0 |

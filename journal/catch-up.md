@@ -51,7 +51,7 @@ take slices in turn.
 The rests were wrong for small data. On an overloaded machine a recovery with 270 MB took 15 to 17 s, where 15 are
 promised, and nearly all of that was the donor resting. A donor with under 512 MB does not rest.
 
-[scaling.md](../docs/scaling.md#sizing-3-tb-on-12-nodes-of-256-gb) has the times, and what a donor's clients see. We had
+[scaling.md](../docs/reference/scaling.md#sizing-3-tb-on-12-nodes-of-256-gb) has the times, and what a donor's clients see. We had
 extrapolated an hour for a new node at 3 TB from the network's speed. The measured rate says that the donors set it.
 
 Fetching from one donor alone looks like a leftover, but donors give no share to another zone, so it is how a zone gets its first copy. Backups use it too.

@@ -27,7 +27,7 @@ A test may not be eased, and one that is replaced must be as strict. So we read 
 | `reach_test.cc`: two tests of seats | A node moves with its directory. A new one no longer takes a silent one's place, as `Crew.NewNodesDoNotTakeThePlacesOfSilentOnes` checks | demands it |
 | `Watches.ASilentHolderLeavesThemBehind...` | Under behaviour 5 the 700 ms count only while a transaction waits, and otherwise it takes 5 s. A node that was away leaves its watches behind by itself. Behaviour 4 keeps its bounds | names no time |
 | `WatchLeftBehind.AFinishedOneEnds...` | A minute or a bare `WATCH` [no longer ends a finished watch](bugs/watches-end-on-evidence.md). Its room is bounded and tested | allows it |
-| `Redirection.AnAddressThatWasSentAway...` | One `MOVED` gets one refusal of a scan, not one on every new connection. Programs that share an address [are guarded less](../docs/guarantees.md#what-no-fix-can-remove) than in 0.5.0 | wants each key once, and no needless refusal |
+| `Redirection.AnAddressThatWasSentAway...` | One `MOVED` gets one refusal of a scan, not one on every new connection. Programs that share an address [are guarded less](../docs/reference/guarantees.md#what-no-fix-can-remove) than in 0.5.0 | wants each key once, and no needless refusal |
 | `test_an_import_that_others_leave_no_room...` | Its first story is now refused beforehand, which a new test checks. The others' keys come during the import, and the assertions are the same | says nothing |
 | `test_a_whole_servers_file_flushes_everything` | `--flush` refuses a file that may be a shard's after other shards' imports, so the test first makes the cluster forget those | says nothing |
 | `test_a_script_that_sees_more_than_its_empty_pop...` | The restore names three writes that do something else, and exits with 1. The data is judged as before | says nothing |

@@ -106,7 +106,7 @@ an fsync on a busy disk. The first run had 8 connections and the second 32.
 
 ## Valkey's tests on 0.1.0
 
-Of the 2,153 tests that Valkey 8.0.1 passes with the command in [the manual](../docs/compatibility.md), Lockstep 0.1.0 passed 2,080, or 96.6%. For strings, keys,
+Of the 2,153 tests that Valkey 8.0.1 passes with the command in [the manual](../docs/reference/compatibility.md), Lockstep 0.1.0 passed 2,080, or 96.6%. For strings, keys,
 hashes, lists, sets, sorted sets, streams, bitmaps, HyperLogLogs, geo, `SCAN` and `SORT`, it is 1,338 of 1,348.
 
 ## Which of Valkey's tests failed

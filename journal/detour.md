@@ -57,7 +57,7 @@ are late too, a node now stops for 0.5 s.
 as they brought news, which through the leader can be for ever. They now end once the stream is on time. Under stalls on every path that took the
 median node's p99 from 96 ms to 46 and 74. We had also blamed them for the leader's sending 18 MB/s there, in place of 10, but it still does.
 
-**Two ways are not always enough.** When every path stalls for 200 ms in 10 s, a few nodes meet a stall on both ways and wait it out ([figures](../docs/scaling.md)).
+**Two ways are not always enough.** When every path stalls for 200 ms in 10 s, a few nodes meet a stall on both ways and wait it out ([figures](../docs/reference/scaling.md)).
 
 ## When copies end
 

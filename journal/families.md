@@ -3,7 +3,7 @@
 ## The problem
 
 `game` exercises a few commands. A command that is a hundred times slower than in Valkey would not show there, so all 285 cases
-of `tools/suite.py families` were timed again. [The manual](../docs/performance.md#every-command-family) has the medians.
+of `tools/suite.py families` were timed again. [The manual](../docs/reference/performance.md#every-command-family) has the medians.
 They were taken with `make quick-build` at ba319ef, and not again after the changes that followed it.
 
 ## What was worst, and why

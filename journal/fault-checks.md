@@ -4,7 +4,7 @@
 
 The simulator's checks were written with the system, knowing how it works, and they run on a simulated kernel.
 A promise that was misread, or broken by real sockets and threads, would pass. So this check was designed from the
-promises alone (listed in [docs/guarantees.md](../docs/guarantees.md)), and judges only what clients send and get back.
+promises alone (listed in [docs/guarantees.md](../docs/reference/guarantees.md)), and judges only what clients send and get back.
 
 ## Choices
 
@@ -250,7 +250,7 @@ Each planted bug had about 20 s of faults. The summary of a run prints the nodes
    minutes of other changes. Applying the log afterwards took up to 20 s at that load, and nothing was changed for that.
 5. **Writes were answered after up to 2.6 s** by a build with AddressSanitizer at a load of 90: 351 of 138,557 calls, and one recovery took 17.6 s. The case that we read was on a shared
    connection, behind a backlog that had itself waited 1.4 s. A node reads only 32 KB ahead, and its clock starts when it reads, which would explain it
-   ([limits](../docs/limits.md#deadlines)). No ordinary build showed it. The sanitizers reported nothing, and no data was wrong.
+   ([limits](../docs/reference/limits.md#deadlines)). No ordinary build showed it. The sanitizers reported nothing, and no data was wrong.
 
 ### Where the checker was wrong
 

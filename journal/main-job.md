@@ -1,7 +1,7 @@
 # Where a node's microseconds go
 
 The goal is 1,200,000 `game` operations a second on 12 nodes of 2 cores: 100,000 requests and 100,000 applied writes on
-each. [performance.md](../docs/performance.md) has the figures; this is how we followed the bottleneck.
+each. [performance.md](../docs/reference/performance.md) has the figures; this is how we followed the bottleneck.
 
 ## 0.3.0 against 0.2.0
 
@@ -247,7 +247,7 @@ operations' tree pages together.
 
 Everything from here on was measured on 0.2.0 or on the way to it. "Lockstep" means that version, and the goals are those of the time.
 
-The workload, its limits and the scripts are described in [bench.md](../docs/bench.md). Unless a row says otherwise, a node has 2 cores
+The workload, its limits and the scripts are described in [bench.md](../docs/reference/bench.md). Unless a row says otherwise, a node has 2 cores
 and a 256 MB memory cgroup, there are 3 log replicas and 1 million players, and each node has 128 connections with no
 pipelining. Answers were checked in every run below, and none was wrong. Rates are thousands of operations a second, one figure
 for each run.

@@ -32,7 +32,7 @@ its own children look for another, not its whole subtree.
 
 ## Figures
 
-[scaling.md](../docs/scaling.md) has the latencies, and [scale.md](scale.md) what set them.
+[scaling.md](../docs/reference/scaling.md) has the latencies, and [scale.md](scale.md) what set them.
 
 ## Stalls below the top
 

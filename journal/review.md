@@ -27,7 +27,7 @@ direct tests are the only guard.
 
 The audit did what it claims: a skipped write, and a flipped bit in a cached record, written or not, each took the right
 node out of service and had it repaired, and no other. When every copy is marked as wrong the cluster waits for ever.
-That is safe, and [operations.md](../docs/operations.md) now has the way out, which is tested.
+That is safe, and [operations.md](../docs/reference/operations.md) now has the way out, which is tested.
 
 ## Files that people write
 

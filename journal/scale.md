@@ -124,5 +124,5 @@ Two runs at `--rate 5000`, on cores crowded with other work, overloaded it. At 2
 4.0 s, 6% and 29% of the writes failed, and most nodes lost a lease. 100 joined in 6.3 and 5.0 times one's time. Those runs
 too lost no acknowledged write and ended with equal digests.
 
-The [recorded fault check](../docs/guarantees.md) found no violation with 90 nodes (`--nodes 90 --players 1000 --load 300 --seed 3`),
+The [recorded fault check](../docs/reference/guarantees.md) found no violation with 90 nodes (`--nodes 90 --players 1000 --load 300 --seed 3`),
 nor with 12 that hang from one stream (`--nodes 12 --node-flags '--memory 32mb --zone far'`).

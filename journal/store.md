@@ -136,7 +136,7 @@ none of 8 after, but once in a later run: the margin is thin. A thread of their 
   the writer at normal priority, finished with a peak of 261 MB resident. [What is known of it](#the-node-that-was-killed-at-40-million-keys) is below. A third, at
   c55c614, finished at 209,000 keys a second with a peak of 247 MB; none of its slow batches had waited for merges.
 - A merge interrupted by a restart is whole but starts again from the first key. At 3 TB that can waste an hour of
-  background work. Indexes also load on one thread, which by extrapolation takes a minute or so there. [36 GB](../docs/scaling.md) is the most that was run.
+  background work. Indexes also load on one thread, which by extrapolation takes a minute or so there. [36 GB](../docs/reference/scaling.md) is the most that was run.
 - If nothing can be freed, a write goes ahead past `--disk`. The limit on stored data, applied through the log, is what prevents that.
 
 ## The node that was killed at 40 million keys

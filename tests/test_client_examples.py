@@ -1,4 +1,4 @@
-"""The examples for Python and Node.js on the clients' page work as they stand, but for the ports."""
+"""The examples for Python and Node.js in the guide work as they stand, but for the ports."""
 
 import re
 import subprocess
@@ -8,7 +8,7 @@ import pytest
 from harness import ROOT
 from libraries import installed
 
-PAGE = (ROOT / "docs/clients.md").read_text()
+PAGE = (ROOT / "docs/guide/connect.md").read_text()
 EXAMPLES = [found for found in re.findall(r"```(python|js)\n(.*?)```", PAGE, re.DOTALL) if "visits" in found[1]]
 
 

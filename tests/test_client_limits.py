@@ -1,4 +1,4 @@
-"""The limits of docs/limits.md that the server enforces, just under and just over, and clients that misbehave."""
+"""The limits of docs/reference/limits.md, just under and just over, and clients that misbehave."""
 
 import resource
 import socket

@@ -143,7 +143,7 @@ def compare(shared_cluster, reference, seed, templates, families, readers=READ_W
 
 def test_every_command_on_data_has_a_template():
     documented = set()
-    for section in (ROOT / "docs/commands.md").read_text().split("\n## ")[1:]:
+    for section in (ROOT / "docs/reference/commands.md").read_text().split("\n## ")[1:]:
         if section.split()[0] in DATA_GROUPS:
             documented.update(re.findall(r"^\| `(\w+)", section, re.MULTILINE))
     texts = [*TEMPLATES.values(), *TEMPLATES_OF_VALKEY.values(), *TEMPLATES_OF_REDIS_8.values()]

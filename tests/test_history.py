@@ -1,4 +1,4 @@
-"""The promises in docs/guarantees.md, as clients see them; and that the checker objects when they are broken."""
+"""The guarantees of the manual, as clients see them; and that the checker objects when they are broken."""
 
 import itertools
 import os

@@ -97,7 +97,7 @@ def test_metrics_count_and_cover_the_dashboard_and_alerts(watched):
     assert sum(metrics(log)["lockstep_log_leads"] for log in watched.logs) == 1
 
     offered = {name.split("{")[0] for name in [*after, *metrics(watched.logs[0])]}
-    for file in (MONITORING / "dashboard.json", MONITORING / "alerts.yml", ROOT / "docs/monitoring.md"):
+    for file in (MONITORING / "dashboard.json", MONITORING / "alerts.yml", ROOT / "docs/reference/monitoring.md"):
         assert set(re.findall(r"lockstep_(?:node|log)_\w+", file.read_text())) <= offered, file
 
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs the rows of docs/performance.md once, and prints a short line for each. Examples:
+"""Runs the rows of docs/reference/performance.md once, and prints a short line for each. Examples:
 
   tools/headline.py --dir data/headline --cores 0-31
   tools/headline.py --dir data/headline --cores 0-31 --system valkey --server-args '--io-threads 8' eight

@@ -35,4 +35,4 @@ Both rules were built, and run against the server's tests.
 
 Together they failed 18 tests, and mended 3. Neither was kept.
 
-A client can supply what is missing: [`ONCE`](../../docs/clients.md#exactly-once) makes a resend harmless.
+A client can supply what is missing: [`ONCE`](../../docs/guide/connect.md#exactly-once) makes a resend harmless.

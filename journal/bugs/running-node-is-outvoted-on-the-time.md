@@ -32,6 +32,6 @@ To wait always would remove the last wrong answer, but one resumed virtual machi
 Only writes that do not depend on the time could go on in both histories. That was [weighed](two-clocks-that-disagree.md) and is not built.
 A node could judge a plain write by its keys' deadlines, but its proposals run in order. One that depends on the time, and was on its way as the dispute began, would hold up all behind it, and a proposal cannot be called back.
 
-A frozen node's [plain reads](../../docs/guarantees.md#limits-that-take-an-unusual-fault) are the same problem on one machine. The read may be the first event after it wakes, and all that it can see is then as it was before the pause.
+A frozen node's [plain reads](../../docs/reference/guarantees.md#limits-that-take-an-unusual-fault) are the same problem on one machine. The read may be the first event after it wakes, and all that it can see is then as it was before the pause.
 
 **Since 0.7.0** no gap is taken for a jump, and [the nodes have no say](../no-guess-at-a-clock-jump.md).

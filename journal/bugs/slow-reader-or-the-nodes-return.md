@@ -12,6 +12,6 @@ or hold all writes to the reader's pace, which one client could then do for ever
 **The spool** has a like case. A reply that the disk never gives back has no other copy. An error in its place would need the connection to stand between two replies, and a piece of the spool may begin in the middle of one. We did not build that.
 
 **Tried for the spool.** We took away the limit of 50 reads. The worker's connection then outlived a fault of 12 s. But under a fault that lasts it gets neither its replies nor a close, so a client without a timeout would wait for ever. That was not kept.
-No policy can deliver bytes whose only copy is unreadable. A second copy in memory is what the spool exists to avoid, and one on a peer would be a new protocol. A write in [`ONCE`](../../docs/clients.md#exactly-once) can be sent again safely.
+No policy can deliver bytes whose only copy is unreadable. A second copy in memory is what the spool exists to avoid, and one on a peer would be a new protocol. A write in [`ONCE`](../../docs/guide/connect.md#exactly-once) can be sent again safely.
 
 **Tests,** both expected to fail: `AHugeReplyOnASmallDisk.ArrivesWholeHoweverSlowlyItIsRead` and `Memory.SpooledRepliesOutlastALastingFaultOfTheDisk`.

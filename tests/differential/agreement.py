@@ -127,7 +127,7 @@ def has_one_reply(command: Command) -> bool:
 
 
 def watch_agrees(command: Command) -> bool:
-    """Whether both servers count it as a change, or both do not: see docs/differences.md."""
+    """Whether both servers count it as a change, or both do not: see docs/reference/differences.md."""
     grows_without_writing = command[0] == "BITFIELD" and "FAIL" in command
     sets_and_deletes = command[0] == "HSETEX" and "0" in command[2:6]
     differs = grows_without_writing or sets_and_deletes

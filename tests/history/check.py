@@ -1,4 +1,4 @@
-"""Checks a record against each promise in docs/guarantees.md. Exits with 1 if one was broken."""
+"""Checks a record against each promise in docs/reference/guarantees.md. Exits with 1 if one was broken."""
 
 import argparse
 import json

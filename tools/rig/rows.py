@@ -1,4 +1,4 @@
-"""The rows of docs/performance.md, in groups that share a deployment and its data."""
+"""The rows of docs/reference/performance.md, in groups that share a deployment and its data."""
 
 import re
 from collections.abc import Callable

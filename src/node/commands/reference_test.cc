@@ -1,4 +1,4 @@
-// docs/commands.md is made from the command table. With UPDATE_DOCS=1 in the environment, this test rewrites it.
+// docs/reference/commands.md is made from the command table. With UPDATE_DOCS=1 set, this test rewrites it.
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
 #include <gtest/gtest.h>
@@ -50,11 +50,12 @@ Bytes reference() {
 }
 
 TEST(Reference, IsCurrent) {
-  const char* path = LOCKSTEP_SOURCE_DIR "/docs/commands.md";
+  const char* path = LOCKSTEP_SOURCE_DIR "/docs/reference/commands.md";
   if (std::getenv("UPDATE_DOCS") != nullptr) std::ofstream(path) << reference();  // NOLINT(concurrency-mt-unsafe)
   std::ostringstream page;
   page << std::ifstream(path).rdbuf();
-  EXPECT_TRUE(page.str() == reference()) << "docs/commands.md is out of date: run this test with UPDATE_DOCS=1";
+  EXPECT_TRUE(page.str() == reference())
+      << "docs/reference/commands.md is out of date: run this test with UPDATE_DOCS=1";
 }
 
 }  // namespace
