@@ -29,12 +29,17 @@ std::optional<Real> parse_with(Real (*convert)(const char*, char**), View text) 
 }  // namespace
 
 std::optional<int64_t> parse_integer(View text) {
-  int64_t value = 0;
-  const char* end = text.data() + text.size();
-  const auto [stop, error] = std::from_chars(text.data(), end, value);
-  if (error != std::errc{} || stop != end) return std::nullopt;
-  if (text.size() > 1 && text[text.front() == '-' ? 1 : 0] == '0') return std::nullopt;
-  return value;
+  constexpr size_t kDigitsMax = 19;  // so many cannot overflow the magnitude
+  const bool is_negative = text.starts_with('-');
+  const View digits = text.substr(is_negative ? 1 : 0);
+  if (digits.empty() || digits.size() > kDigitsMax || (digits.front() == '0' && text.size() > 1)) return std::nullopt;
+  uint64_t magnitude = 0;
+  for (const char digit : digits) {
+    if (digit < '0' || digit > '9') return std::nullopt;
+    magnitude = (magnitude * 10) + (digit - '0');
+  }
+  if (magnitude > uint64_t{INT64_MAX} + (is_negative ? 1 : 0)) return std::nullopt;
+  return static_cast<int64_t>(is_negative ? 0 - magnitude : magnitude);
 }
 
 std::optional<double> parse_double(View text) {
