@@ -1,5 +1,6 @@
 #include "node/storage/cache/txn.h"
 
+#include "common/base/codec.h"
 #include "node/storage/cache/deferred_write.h"
 #include "node/storage/cache/direct_write.h"
 #include "node/storage/cache/shared_snapshot.h"
@@ -22,7 +23,17 @@ void Record::splice(size_t offset, size_t removed, View inserted) {
     CHECK(txn_->cold());
     return;
   }
-  txn_->write().splice(*slot_, offset, removed, inserted, {});
+  Write& write = txn_->write();
+  switch (removed == inserted.size() ? removed : 0) {
+    case sizeof(uint16_t):
+      return write.overwrite(*slot_, offset, load<uint16_t>(inserted.data()));
+    case sizeof(uint32_t):
+      return write.overwrite(*slot_, offset, load<uint32_t>(inserted.data()));
+    case sizeof(uint64_t):
+      return write.overwrite(*slot_, offset, load<uint64_t>(inserted.data()));
+    default:
+      return write.splice(*slot_, offset, removed, inserted, {});
+  }
 }
 
 void Record::erase() { txn_->write().erase(*slot_); }

@@ -16,7 +16,6 @@ constexpr size_t kBytesMovedPerUnit = 8 * kKiB;
 constexpr size_t kUndosBetweenPauses = 1024;
 constexpr size_t kBytesInSlabsMax = 8 * kMiB;
 constexpr size_t kChangesKept = 1024;
-constexpr size_t kUndoBytesKept = 256 * kKiB;
 
 bool overlaps(View bytes, const Item& item) {
   const auto start = reinterpret_cast<uintptr_t>(&item);
@@ -26,20 +25,38 @@ bool overlaps(View bytes, const Item& item) {
 
 }  // namespace
 
-inline Write::Change& Write::change_of(Slot& slot) {
-  if (slot.change != 0) return changes_[slot.change - 1];
+Write::Change& Write::add_change(Slot& slot) {
   cache_.changed_.staying.fetch_place_of(slot.item);  // for `mark_dirty`
-  changes_.push_back({&slot, &counted_space(slot.item->space), slot.item->allocation()});
+  SpaceState* space = &counted_space(slot.item->space);
+  Change& change = changes_.emplace_back();
+  change.slot = &slot;
+  change.space = space;
+  change.allocation = slot.item->allocation();
   slot.change = static_cast<uint32_t>(changes_.size());
-  return changes_.back();
+  return change;
 }
 
-void Write::write(Slot& slot, const Edit& edit) {
+// `write` and its steps are inlined into each of these three, so that each keeps only what its edits can need.
+void Write::splice(Slot& slot, size_t offset, size_t removed, View head, View tail) {
+  if (overlaps(head, *slot.item) || overlaps(tail, *slot.item)) [[unlikely]]
+    return splice(slot, offset, removed, Bytes(head).append(tail), {});
+  write(slot, {offset, removed, head, tail, true});
+}
+
+template <std::unsigned_integral Number>
+void Write::overwrite(Slot& slot, size_t offset, Number number) {
+  write(slot, {offset, sizeof number, bytes_of(number), {}, true});
+}
+template void Write::overwrite(Slot&, size_t, uint16_t);
+template void Write::overwrite(Slot&, size_t, uint32_t);
+template void Write::overwrite(Slot&, size_t, uint64_t);
+
+void Write::erase(Slot& slot) {
+  if (slot.item->present != 0) write(slot, {0, slot.item->value_bytes, {}, {}, false});
+}
+
+[[gnu::always_inline]] inline void Write::write(Slot& slot, const Edit& edit) {
   const Item& item = *slot.item;
-  if (overlaps(edit.head, item) || overlaps(edit.tail, item)) {
-    write(slot, {edit.offset, edit.removed, Bytes(edit.head).append(edit.tail), {}, edit.present});
-    return;
-  }
   const size_t inserted = edit.inserted();
   const size_t shifted = inserted != edit.removed ? item.value_bytes - edit.offset - edit.removed : 0;
   meter_.charge((inserted + shifted) / kBytesMovedPerUnit);
@@ -51,7 +68,7 @@ void Write::write(Slot& slot, const Edit& edit) {
   if (!edit.present && !std::exchange(change.has_erased, true)) meter_.count_erasure(item.space);
   // To keep a large value for an undo, it is cheaper to leave it where it is.
   const bool moves =
-      (slot.item == slot.original && edit.removed == item.value_bytes && edit.removed > kCopiedBytesMax) ||
+      (edit.removed > kCopiedBytesMax && slot.item == slot.original && edit.removed == item.value_bytes) ||
       must_move(change, size);
   if (moves && size > kUnannouncedBytesMax) cache_.expect_growth(size);
   prepare_undo(change, edit, moves);
@@ -64,85 +81,91 @@ void Write::write(Slot& slot, const Edit& edit) {
 
 // A command with many elements edits the same pages over and over. Saving such a page once keeps the undo log, and what
 // is charged for it, in proportion to the records touched.
-void Write::prepare_undo(Change& change, const Edit& edit, bool moves) {
-  Slot& slot = *change.slot;
-  const Item& item = *slot.item;
-  const size_t inserted = edit.inserted();
+//
+// A charge may throw, so all come before `save_undo`. An undo of a move that was never made would free the original.
+[[gnu::always_inline]] inline void Write::prepare_undo(Change& change, const Edit& edit, bool moves) {
   if (change.stretch != stretch_) {
     change.stretch = stretch_;
     change.saved_whole = false;
     change.paid_bytes = 0;
   }
-  const auto save = [&](size_t from, size_t size, size_t replaced_by) {
-    if (keeps_originals_ && change.writes > 0 && change.first_stretch >= marked_stretch_) {
-      change.is_revised = true;
-      return;  // the undo of its first write does for this one too
-    }
-    const bool leaves_original = moves && slot.item == slot.original;
-    undo_.push_back({&slot, static_cast<uint32_t>(from), static_cast<uint32_t>(size),
-                     static_cast<uint32_t>(replaced_by), item.present != 0, leaves_original});
-    if (!leaves_original) undo_bytes_.append(item.value().substr(from, size));
-    change.is_revised = change.writes++ > 0;
-    if (!change.is_revised) change.first_stretch = stretch_;
-  };
-  const auto charge = [&](size_t bytes) {
-    slot.charged_bytes += bytes;
-    meter_.charge_lasting_bytes(bytes);
-  };
-  // A charge may throw, so all come before `save`. An undo of a move that was never made would free the original.
-  if (!change.saved_whole) {
-    if (change.paid_bytes < kPaidBytesBeforeSavingWhole + item.value_bytes / 4 ||
-        item.value_bytes > kSavedWholeBytesMax) {
-      charge(kBytesPerWrite + inserted);
-      change.paid_bytes += kBytesPerWrite + inserted;
-      save(edit.offset, edit.removed, inserted);
-      return;
-    }
-    charge(kBytesPerWrite + item.value_bytes);
+  const size_t old_size = change.slot->item->value_bytes;
+  if (change.saved_whole ||
+      (change.paid_bytes >= kPaidBytesBeforeSavingWhole + old_size / 4 && old_size <= kSavedWholeBytesMax)) [[unlikely]]
+    return prepare_whole_undo(change, old_size + edit.inserted() - edit.removed, moves);
+  charge_for_undo(*change.slot, kBytesPerWrite + edit.inserted());
+  change.paid_bytes += kBytesPerWrite + edit.inserted();
+  save_undo(change, edit.offset, edit.removed, edit.inserted(), moves);
+}
+
+void Write::prepare_whole_undo(Change& change, size_t size, bool moves) {
+  const size_t old_size = change.slot->item->value_bytes;
+  if (!change.saved_whole) charge_for_undo(*change.slot, kBytesPerWrite + old_size);
+  const size_t paid_bytes = change.saved_whole ? change.paid_bytes : old_size;
+  charge_for_undo(*change.slot, std::max(paid_bytes, size) - paid_bytes);
+  change.paid_bytes = std::max(paid_bytes, size);
+  if (!std::exchange(change.saved_whole, true)) save_undo(change, 0, old_size, Undo::kAll, moves);
+}
+
+[[gnu::always_inline]] inline void Write::charge_for_undo(Slot& slot, size_t bytes) {
+  slot.charged_bytes += bytes;
+  meter_.charge_lasting_bytes(bytes);
+}
+
+[[gnu::always_inline]] inline void Write::save_undo(Change& change, size_t offset, size_t removed, size_t inserted,
+                                                    bool moves) {
+  if (keeps_originals_ && change.writes > 0 && change.first_stretch >= marked_stretch_) {
+    change.is_revised = true;
+    return;  // the undo of its first write does for this one too
   }
-  const size_t paid_bytes = change.saved_whole ? change.paid_bytes : item.value_bytes;
-  const size_t size = std::max(paid_bytes, item.value_bytes + inserted - edit.removed);
-  charge(size - paid_bytes);
-  change.paid_bytes = size;
-  if (!std::exchange(change.saved_whole, true)) save(0, item.value_bytes, Undo::kAll);
+  Slot& slot = *change.slot;
+  undo_.push(slot, offset, removed, inserted, moves && slot.item == slot.original);
+  change.is_revised = change.writes++ > 0;
+  if (!change.is_revised) change.first_stretch = stretch_;
 }
 
-bool Write::must_move(const Change& change, size_t size) const {
+[[gnu::always_inline]] inline bool Write::must_move(const Change& change, size_t size) const {
   const Slot& slot = *change.slot;
-  if (size == slot.item->value_bytes) return slot.item == slot.original && (keeps_originals_ || !may_edit(change));
-  const size_t allocation = slot.item->allocation_for(size);
+  const bool resizes = size != slot.item->value_bytes;
   // No write shrinks the transaction's own copy, so that a value which hovers at a class's edge is not copied again.
-  if (slot.item != slot.original) return allocation > change.allocation;
-  return allocation != change.allocation || keeps_originals_ || !may_edit(change);
+  if (slot.item != slot.original) return resizes && slot.item->allocation_for(size) > change.allocation;
+  if (resizes && slot.item->allocation_for(size) != change.allocation) return true;
+  // An original that has been edited is the transaction's own: nobody can come to see it before the end.
+  return keeps_originals_ || !(change.edited_original || may_edit(change));
 }
 
-void Write::apply(Change& change, const Edit& edit, bool moves) {
+[[gnu::always_inline]] inline void Write::apply(Change& change, const Edit& edit, bool moves) {
   Slot& slot = *change.slot;
   const size_t old_size = slot.item->value_bytes;
   const size_t rest = old_size - edit.offset - edit.removed;
-  const size_t size = edit.offset + edit.inserted() + rest;
+  const size_t size = old_size + edit.inserted() - edit.removed;
   if (moves) move_to(change, rest > 0 ? std::max(size, old_size) : size, rest > 0 ? old_size : edit.offset);
   if (slot.item == slot.original) change.edited_original = true;
 
   Item& item = *slot.item;
+  const bool recounts = size != old_size || edit.present != (item.present != 0);
   char* at = item.value_data() + edit.offset;
   if (size != old_size && rest > 0) std::memmove(at + edit.inserted(), at + edit.removed, rest);
-  at += edit.head.copy(at, edit.head.size());
-  edit.tail.copy(at, edit.tail.size());
-  if (size == old_size && edit.present == (item.present != 0)) return;
+  if (!edit.head.empty()) std::memcpy(at, edit.head.data(), edit.head.size());
+  if (!edit.tail.empty()) std::memcpy(at + edit.head.size(), edit.tail.data(), edit.tail.size());
+  if (!recounts) return;
   recount(change, size, edit.present);
   item.present = edit.present;
   item.value_bytes = static_cast<uint32_t>(size);
 }
 
-// For the change's record, which is about to become so.
+// For the change's record, which is about to become so. The differences may wrap around.
 void Write::recount(Change& change, size_t size, bool present) {
   const Item& item = *change.slot->item;
-  for (SpaceSize* total : {&change.space->size, &total_}) {
-    if (item.present != 0) total->subtract({1, item.name().size() + Stub::value_bytes_of(item)});
-    if (present) total->add({1, item.name_bytes + size});
-  }
-  change.space->cached_records = change.space->cached_records + (present ? 1 : 0) - item.present;
+  const uint64_t records = uint64_t{present} - item.present;
+  const uint64_t bytes =
+      (present ? item.name_bytes + size : 0) - (item.present != 0 ? item.name_bytes + Stub::value_bytes_of(item) : 0);
+  change.space->size.bytes += bytes;
+  total_.bytes += bytes;
+  if (records == 0) return;
+  change.space->size.records += records;
+  change.space->cached_records += records;
+  total_.records += records;
 }
 
 void Write::move_to(Change& change, size_t room_bytes, size_t kept_bytes) {
@@ -200,26 +223,12 @@ bool Write::settle_undos(const Slot& slot) {
 }
 
 void Write::drop_needless_undos(const Savepoint& released) {
-  const auto first = undo_.begin() + static_cast<ptrdiff_t>(released.records);
-  const auto bytes_of = [](const Undo& undo) -> size_t { return undo.moved ? 0 : undo.removed; };
-  size_t from = undo_bytes_.size();
-  for (auto undo = first; undo != undo_.end(); ++undo) from -= bytes_of(*undo);
-  size_t to = from;
-  auto kept = first;
-  for (auto next = first; next != undo_.end(); ++next) {
-    const Undo undo = *next;
+  undo_.erase_if(released.records, [&](const Undo& undo) {
     Change& change = change_of(*undo.slot);
-    if (!undo.moved && change.first_stretch >= marked_stretch_) {
-      --change.writes;
-    } else {
-      std::memmove(undo_bytes_.data() + to, undo_bytes_.data() + from, bytes_of(undo));
-      to += bytes_of(undo);
-      *kept++ = undo;
-    }
-    from += bytes_of(undo);
-  }
-  undo_.erase(kept, undo_.end());
-  undo_bytes_.resize(to);
+    const bool is_needless = !undo.moved && change.first_stretch >= marked_stretch_;
+    if (is_needless) --change.writes;
+    return is_needless;
+  });
 }
 
 void Write::free_slack(const Slot& slot) {
@@ -239,9 +248,9 @@ void Write::rollback(Savepoint savepoint) {
     counted_space(unread_.back().space).size.add(unread_.back().size);
     total_.add(unread_.back().size);
   }
-  for (; undo_.size() > savepoint.records; undo_.pop_back()) {
+  for (; undo_.size() > savepoint.records; undo_.pop()) {
     if (undo_.size() % kUndosBetweenPauses == 0) meter_.pause_and_carry_on();
-    const Undo& undo = undo_.back();
+    const Undo& undo = undo_.last();
     Slot& slot = *undo.slot;
     Change& change = change_of(slot);
     --change.writes;
@@ -251,11 +260,9 @@ void Write::rollback(Savepoint savepoint) {
       change.allocation = slot.item->allocation();
       continue;
     }
-    const size_t start = undo_bytes_.size() - undo.removed;
     const size_t inserted = undo.inserted == Undo::kAll ? slot.item->value_bytes : undo.inserted;
     const bool moves = must_move(change, slot.item->value_bytes + undo.removed - inserted);
-    apply(change, {undo.offset, inserted, View(undo_bytes_).substr(start), {}, undo.was_present}, moves);
-    undo_bytes_.resize(start);
+    apply(change, {undo.offset, inserted, undo_.bytes_of_last(), {}, undo.was_present}, moves);
   }
 }
 
@@ -296,9 +303,7 @@ void Write::clear() {
   if (changes_.empty()) return;
   changes_.clear();
   undo_.clear();
-  undo_bytes_.clear();
   if (changes_.capacity() > kChangesKept) changes_.shrink_to_fit();
-  if (undo_bytes_.capacity() > kUndoBytesKept) undo_bytes_.shrink_to_fit();
 }
 
 }  // namespace lockstep::cache

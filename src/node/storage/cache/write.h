@@ -4,11 +4,11 @@
 // the commit: DirectWrite and DeferredWrite.
 #pragma once
 
-#include <deque>
 #include <vector>
 
 #include "node/storage/cache/cache.h"
 #include "node/storage/cache/saved_words.h"
+#include "node/storage/cache/undo_log.h"
 #include "node/storage/cache/work_meter.h"
 
 namespace lockstep::cache {
@@ -40,12 +40,11 @@ class Write {
   void discard();
 
   // Puts `head` and `tail` in place of `removed` bytes at `offset`. The views may point anywhere.
-  void splice(Slot& slot, size_t offset, size_t removed, View head, View tail) {
-    write(slot, {offset, removed, head, tail, true});
-  }
-  void erase(Slot& slot) {
-    if (slot.item->present != 0) write(slot, {0, slot.item->value_bytes, {}, {}, false});
-  }
+  void splice(Slot& slot, size_t offset, size_t removed, View head, View tail);
+  // The same for a number in place of one of its size, which is most edits, and takes a quarter of the time.
+  template <std::unsigned_integral Number>
+  void overwrite(Slot& slot, size_t offset, Number number);
+  void erase(Slot& slot);
   // See Txn for these.
   void erase_unread(const store::Key& key, size_t value_bytes);  // of a record that is not open
   void drop(Space space) { dropped_.push_back(space); }
@@ -139,16 +138,6 @@ class Write {
 
     size_t inserted() const { return head.size() + tail.size(); }
   };
-  // Puts `removed` bytes from the end of `undo_bytes_` in place of `inserted` bytes.
-  struct Undo {
-    static constexpr uint32_t kAll = UINT32_MAX;
-    Slot* slot = nullptr;
-    uint32_t offset = 0;
-    uint32_t removed = 0;
-    uint32_t inserted = 0;
-    bool was_present = false;
-    bool moved = false;  // instead, the write left the original as it was, and the slot only has to go back to it
-  };
   struct UnreadErasure {
     Space space;
     Bytes name;
@@ -159,9 +148,13 @@ class Write {
   virtual bool may_edit(const Change& change) const = 0;  // its original, in place
   virtual void settle_changes(bool committed) = 0;        // installs or frees each copy
 
-  Change& change_of(Slot& slot);
+  Change& change_of(Slot& slot) { return slot.change != 0 ? changes_[slot.change - 1] : add_change(slot); }
+  Change& add_change(Slot& slot);
   void write(Slot& slot, const Edit& edit);
   void prepare_undo(Change& change, const Edit& edit, bool moves);
+  void prepare_whole_undo(Change& change, size_t size, bool moves);
+  void charge_for_undo(Slot& slot, size_t bytes);
+  void save_undo(Change& change, size_t offset, size_t removed, size_t inserted, bool moves);
   bool must_move(const Change& change, size_t size) const;
   void apply(Change& change, const Edit& edit, bool moves);
   void recount(Change& change, size_t size, bool present);
@@ -177,8 +170,7 @@ class Write {
   uint32_t stretch_ = 0;
   uint32_t marked_stretch_ = 0;  // that began at the latest savepoint that has not been released
   std::vector<Change> changes_;
-  std::deque<Undo> undo_;
-  Bytes undo_bytes_;
+  UndoLog undo_;
   SavedWords words_;
   size_t marked_words_ = 0;  // at the latest savepoint that has not been released
   std::vector<Space> dropped_;
