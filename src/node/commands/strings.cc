@@ -35,6 +35,7 @@ void reply_value(Call& call, String string) {
 
 void put(Call& call, View key, View value, UnixMs deadline = kNoDeadline) {
   check_value_size(value.size());
+  if (call.context().only_loads) return call.db.load_for_create(key, deadline);
   String::put(call.db, key, value, deadline);
   call.db.notify(keyspace::kString, "set", key);
 }

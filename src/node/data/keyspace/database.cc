@@ -57,6 +57,7 @@ void Object::splice(size_t offset, size_t removed, View inserted) {
 }
 
 void Object::touch() {
+  if (const View value = record_.value(); !value.empty() && Header::version_in(value) == context_->version) return;
   Header changed = header();
   if (std::exchange(changed.version, context_->version) != context_->version) write_header(changed);
 }
@@ -150,6 +151,13 @@ Object Database::create(View key, Type type, View body, UnixMs deadline) {
   return object;
 }
 
+void Database::load_for_create(View key, UnixMs deadline) {
+  const Object object = open(key);
+  Header header = object.header();
+  if (header.paged) free_pages(*this, header.type, object.body());
+  if (deadline != kNoDeadline) index_by(key, header, deadline);
+}
+
 void Database::erase(Object& object, UnixMs ended) {
   if (!object.record_.exists()) return;
   const Header header = object.header();
@@ -212,9 +220,8 @@ void Database::move_deadline(View key, Header& header, UnixMs deadline) {
 void Database::index_by(View key, Header& header, UnixMs time) {
   if (header.indexed != 0 && header.indexed <= time) return;
   ExpiryIndex index(*this);
-  if (header.indexed != 0) index.erase(header.indexed, key);
-  header.indexed = std::clamp<UnixMs>(time, 1, Header::kIndexedTimeMax);
-  index.insert(header.indexed, key);
+  const UnixMs old = std::exchange(header.indexed, std::clamp<UnixMs>(time, 1, Header::kIndexedTimeMax));
+  old != 0 ? index.move(old, header.indexed, key) : index.insert(header.indexed, key);
   if (header.indexed < contents().first_indexed) assign(txn(), contents().first_indexed, header.indexed);
 }
 

@@ -24,7 +24,11 @@ class Object {
   Type type() const { return header().type; }
   UnixMs deadline() const { return header().deadline; }
   // Ends with the next change to this key.
-  View body() const { return record_.exists() ? record_.value().substr(header().size()) : View(); }
+  View body() const {
+    View value = record_.value();
+    if (!value.empty()) value.remove_prefix(Header::size_in(value));
+    return value;
+  }
   size_t stored_bytes() const { return record_.name().size() + record_.value().size(); }  // without its pages
 
   void set_body(View body);
@@ -77,6 +81,7 @@ class Database {
   Object find(View key, Type type);  // throws WRONGTYPE
   // Replaces whatever was there, its deadline included.
   Object create(View key, Type type, View body, UnixMs deadline = kNoDeadline);
+  void load_for_create(View key, UnixMs deadline);            // in its place, if the context `only_loads`
   void erase(Object& object) { erase(object, kNoDeadline); }  // in constant time, whatever its size
   void rename(Object& object, View key);                      // likewise; `key` is another key, and is replaced
   void set_deadline(Object& object, UnixMs deadline);

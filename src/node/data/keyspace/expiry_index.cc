@@ -7,21 +7,22 @@ namespace {
 
 constexpr View kRootName = "expiry";
 constexpr size_t kTimeBytes = Header::kIndexedTimeBytes;
-constexpr tree::Shape kShape{.ordered = true, .leaf_bytes = 1024, .root_bytes = 1024};
+
+tree::Shape shape_in(uint32_t behaviour) {
+  return {.ordered = true, .leaf_bytes = 1024, .root_bytes = 1024, .moves_in_two_steps = behaviour < 6};
+}
 
 // The time, most significant byte first, and then the key.
 class Item {
  public:
   Item(UnixMs time, View key) {
     const uint64_t swapped = __builtin_bswap64(time);
-    const View prefix = bytes_of(swapped).substr(sizeof swapped - kTimeBytes);
-    bytes_.assign(prefix.begin(), prefix.end());
-    bytes_.insert(bytes_.end(), key.begin(), key.end());
+    bytes_.raw(bytes_of(swapped).substr(sizeof swapped - kTimeBytes)).raw(key);
   }
-  View view() const { return {bytes_.data(), bytes_.size()}; }
+  View view() const { return bytes_.view(); }
 
  private:
-  absl::InlinedVector<char, 128> bytes_;
+  tree::Scratch bytes_;
 };
 
 UnixMs time_of(View item) {
@@ -32,11 +33,20 @@ UnixMs time_of(View item) {
 
 }  // namespace
 
-ExpiryIndex::ExpiryIndex(const Database& db) : home_(db, kRootName), tree_(home_, kShape) {}
+ExpiryIndex::ExpiryIndex(const Database& db)
+    : home_(db, kRootName),
+      tree_(home_, shape_in(db.context().catalog.behaviour)),
+      only_loads_(db.context().only_loads) {}
 
 void ExpiryIndex::insert(UnixMs time, View key) {
   const Item item(time, key);
-  tree_.insert(tree_.seek(item.view()));
+  if (const tree::Location location = tree_.seek(item.view()); !only_loads_) tree_.insert(location);
+}
+
+void ExpiryIndex::move(UnixMs from, UnixMs to, View key) {
+  const Item old(from, key);
+  const Item item(to, key);
+  only_loads_ ? tree_.load_for_move(old.view(), item.view()) : tree_.move(old.view(), item.view());
 }
 
 void ExpiryIndex::erase(UnixMs time, View key) {

@@ -13,6 +13,7 @@ class ExpiryIndex {
   ExpiryIndex& operator=(const ExpiryIndex&) = delete;
 
   void insert(UnixMs time, View key);
+  void move(UnixMs from, UnixMs to, View key);
   void erase(UnixMs time, View key);
   void erase_first(uint64_t count);
 
@@ -26,6 +27,7 @@ class ExpiryIndex {
  private:
   RecordHome home_;
   tree::Tree tree_;
+  bool only_loads_;  // see Context
 };
 
 }  // namespace lockstep::keyspace

@@ -45,6 +45,10 @@ struct Header {
     return header;
   }
 
+  // These two read less, of a record that is not empty.
+  static size_t size_in(View record) { return (record[0] & kIndexedBit) != 0 ? kLongBytes : kShortBytes; }
+  static Version version_in(View record) { return load<uint64_t>(record.data()) >> 8; }
+
   View write(Buffer& buffer) const {
     const uint64_t word =
         version << 8 | static_cast<uint64_t>(type) | (paged ? kPagedBit : 0) | (indexed != 0 ? kIndexedBit : 0);

@@ -72,32 +72,27 @@ class Order {
   tree::Tree to_edit() { return {home_, shape_for(object_, false)}; }
 
   uint64_t rank(double score, View member) { return tree().seek(item(score, member).view()).rank(); }
-  void erase(double score, View member, View next_key = {}) {
+  void erase(double score, View member) {
     const tree::Scratch key = item(score, member);
     settle(key.view());
-    if (const tree::Location location = tree().seek(key.view(), next_key); location.rest() == View())
-      to_edit().erase(location);
+    if (const tree::Location location = tree().seek(key.view()); location.rest() == View()) to_edit().erase(location);
   }
   void move(View member, std::optional<double> from, double to) {
     const tree::Scratch key = item(to, member);
-    if (from) erase(*from, member, key.view());
+    if (from && !is_buffered(object_)) return to_edit().move(item(*from, member).view(), key.view());
+    if (from) erase(*from, member);
     settle(key.view());
     to_edit().insert(tree().seek(key.view()));
   }
   // Meets the pages that `move` needs, but for those that a buffered set may have to settle.
   void load_for_move(View member, std::optional<double> from, double to) {
-    tree().seek(item(to, member).view());
-    if (!from) return;
-    const tree::Scratch key = item(*from, member);
-    const tree::Location location = tree().seek(key.view());
-    if (!is_buffered(object_) && location.rest() == View() && tree().erasing_may_join(location))
-      to_edit().erase(location);
+    const tree::Scratch key = item(to, member);
+    from ? to_edit().load_for_move(item(*from, member).view(), key.view()) : void(tree().seek(key.view()));
   }
 
   std::optional<double> search(View member) {
     std::optional<double> score;
-    tree().search({}, Direction::kForward, [&](View item) {
-      if (item.size() <= member.size() || !same(item.substr(item.size() - member.size()), member)) return true;
+    tree().search_ending(member, [&](View item) {
       if (const Scored scored = Scored::unpack(item); scored.member.size() == member.size()) score = scored.score;
       return !score;
     });

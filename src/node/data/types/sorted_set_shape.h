@@ -24,8 +24,9 @@ inline uint64_t memory_per_member(const keyspace::Object& object) {
 // Large leaves keep the pages above them few. The changes that wait for leaves get about a sixth of memory.
 inline tree::Shape shape_for(const keyspace::Object& object, bool of_index) {
   if (!object) return {};
-  const bool cuts_passes_anywhere = object.context().catalog.behaviour < 3;
-  if (!is_buffered(object)) return {.cuts_passes_anywhere = cuts_passes_anywhere};
+  const uint32_t behaviour = object.context().catalog.behaviour;
+  const bool cuts_passes_anywhere = behaviour < 3;
+  if (!is_buffered(object)) return {.cuts_passes_anywhere = cuts_passes_anywhere, .moves_in_two_steps = behaviour < 6};
   constexpr uint32_t kPendingBytesMax = 400;
   constexpr uint32_t kUpperPendingBytes = 128;
   const auto for_leaf =

@@ -7,26 +7,24 @@
 
 namespace lockstep::tree {
 
-void Tree::insert(const Location& location, View rest) {
-  if (!location.reached_) return;
-  // Counts have 32 bits, and a tree that fills them has a root far above its leaves.
-  if (location.path_.size() > 2 && size() == kItemsMax) throw cache::OverWorkLimit{};
+LeafEdit Tree::inserting(const Location& location, View rest) {
   const View leaf = location.path_.back().page;
   const size_t shared = std::min(location.shared_before_, kSharedBytesMax);
   LeafEdit edit;
   edit.offset = location.offset_;
   edit.items_added = 1;
   edit.start_entry(shared, location.key_.size() - shared + rest.size()).raw(location.key_.substr(shared)).raw(rest);
-  if (location.offset_ < leaf.size()) {
-    const char* start = leaf.data() + location.offset_;
-    const Entry next = Entry::at(start);
-    if (const size_t now_shared = std::min(location.shared_after_, kSharedBytesMax); now_shared > next.shared) {
-      const View suffix = next.suffix.substr(now_shared - next.shared);
-      edit.start_entry(now_shared, suffix.size());
-      edit.removed = suffix.data() - start;
-    }
-  }
-  edit_leaf(location, std::move(edit));
+  const size_t shared_after = std::min(location.shared_after_, kSharedBytesMax);
+  if (location.offset_ < leaf.size() && shared_after > Entry::at(leaf.data() + location.offset_).shared)
+    edit.reshare_next(leaf, shared_after, {});
+  return edit;
+}
+
+void Tree::insert(const Location& location, View rest) {
+  if (!location.reached_) return;
+  // Counts have 32 bits, and a tree that fills them has a root far above its leaves.
+  if (location.path_.size() > 2 && size() == kItemsMax) throw cache::OverWorkLimit{};
+  edit_leaf(location, inserting(location, rest));
 }
 
 void Tree::replace(const Location& location, View rest) {
@@ -59,13 +57,6 @@ void Tree::erase(const Location& location) {
     edit_leaf(location, LeafEdit::erasing(leaf, location.offset_, 1));
 }
 
-bool Tree::erasing_may_join(const Location& location) const {
-  const View leaf = location.path_.back().page;
-  if (!location.reached_ || location.path_.size() == 1 || location.offset_ >= leaf.size()) return false;
-  const char* entry = leaf.data() + location.offset_;
-  return leaf.size() - (Entry::at(entry).end() - entry) < shape_.leaf_bytes / 4;
-}
-
 void Tree::erase(Range range) {
   const uint64_t items = size();
   if (range.first >= items || range.count == 0) return;
@@ -94,32 +85,46 @@ void Tree::splice(const Location& location, size_t depth, size_t offset, size_t 
   }
 }
 
+bool Tree::stays_in_bounds(const Location& location, const LeafEdit& edit) const {
+  const bool is_root = location.path_.size() == 1;
+  const View leaf = location.path_.back().page;
+  const size_t bytes = leaf.size() + edit.inserted.view().size() - edit.removed;
+  const uint16_t count = entries(leaf) + edit.items_added;
+  const bool too_large = is_root ? bytes > shape_.root_bytes : count > 1 && bytes > shape_.leaf_bytes;
+  const bool too_small = !is_root && edit.items_added < 0 && bytes < shape_.leaf_bytes / 4;
+  return !leaf.empty() && count > 0 && !too_large && !too_small;
+}
+
 void Tree::edit_leaf(const Location& location, LeafEdit&& edit) {
-  const size_t depth = location.path_.size() - 1;
   if (location.has_pending()) {
     CHECK(home_.txn().cold());
     return;
   }
-  for (size_t above = 0; above < depth && edit.items_added != 0; ++above) {
-    const Location::Step& step = location.path_[above];
-    const uint32_t count = Inner(step.page).count(step.index) + edit.items_added;
-    splice(location, above, Inner::count_offset(step.index), sizeof count, bytes_of(count));
-  }
-
-  const View leaf = location.path_.back().page;
-  const size_t bytes = leaf.size() + edit.inserted.view().size() - edit.removed;
-  const uint16_t count = entries(leaf) + edit.items_added;
-  const bool too_large = depth == 0 ? bytes > shape_.root_bytes : count > 1 && bytes > shape_.leaf_bytes;
-  const bool too_small = depth > 0 && edit.items_added < 0 && bytes < shape_.leaf_bytes / 4;
-  if (leaf.empty() || count == 0 || too_large || too_small) {
-    const bool shrank = edit.items_added < 0;
-    Bytes page = LeafEdit(std::move(edit)).applied_to(leaf);  // which frees the edit's copy of what may be a huge item
-    restructure(location, std::move(page), shrank);
+  if (edit.items_added != 0) recount(location, 0, edit.items_added);
+  if (stays_in_bounds(location, edit)) {
+    splice_leaf(location, edit);
   } else {
-    splice(location, depth, edit.offset, edit.removed, edit.inserted.view());
-    if (edit.items_added != 0) splice(location, depth, kEntriesOffset, sizeof count, bytes_of(count));
+    const bool shrank = edit.items_added < 0;
+    // This frees the edit's copy of what may be a huge item.
+    Bytes page = LeafEdit(std::move(edit)).applied_to(location.path_.back().page);
+    restructure(location, std::move(page), shrank);
   }
   home_.note_change();
+}
+
+void Tree::recount(const Location& location, size_t first_depth, int items_added) {
+  for (size_t depth = first_depth; depth + 1 < location.path_.size(); ++depth) {
+    const Location::Step& step = location.path_[depth];
+    const uint32_t count = Inner(depth == 0 ? home_.root() : step.record.value()).count(step.index) + items_added;
+    splice(location, depth, Inner::count_offset(step.index), sizeof count, bytes_of(count));
+  }
+}
+
+void Tree::splice_leaf(const Location& location, const LeafEdit& edit) {
+  const size_t depth = location.path_.size() - 1;
+  const uint16_t count = entries(location.path_.back().page) + edit.items_added;
+  splice(location, depth, edit.offset, edit.removed, edit.inserted.view());
+  if (edit.items_added != 0) splice(location, depth, kEntriesOffset, sizeof count, bytes_of(count));
 }
 
 // Puts `page` in place of the location's leaf, and goes up as far as pages are out of bounds.

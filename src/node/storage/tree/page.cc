@@ -21,7 +21,7 @@ Bytes separator_of(View item, size_t shared, bool ordered) {
 
 // Of an item that first differs from the one before at `place`, with this byte. One that is lower than the key in this
 // sense is less than it, and a single comparison, which is nearly always true, passes over it.
-size_t lowness(size_t place, char byte) { return place << 8 | static_cast<uint8_t>(~byte); }
+ptrdiff_t lowness(size_t place, char byte) { return static_cast<ptrdiff_t>(place << 8) - static_cast<uint8_t>(byte); }
 
 // For the children of `old` before `first`, then `children`, then those from `end` on.
 void append_notes(Bytes& page, Inner old, uint32_t first, uint32_t end, std::span<const Child> children) {
@@ -90,10 +90,16 @@ const char* skip_entries(const char* start, uint32_t count) {
 LeafPlace search_leaf(const char* from, const char* end, View key, size_t shared) {
   LeafPlace place;
   uint32_t passed = 0;
-  size_t bar = lowness(shared, key.empty() ? '\0' : key[shared]);
+  ptrdiff_t bar = lowness(shared, key.empty() ? '\0' : key[shared]);
   for (; from != end; ++passed) {
+    // This loop is most of a search, so it takes only entries whose length is one byte, and not 0.
+    for (ptrdiff_t size = 0; (size = static_cast<int8_t>(from[1])) > 0; ++passed) {
+      const char* next = from + 2 + size;
+      if (lowness(static_cast<uint8_t>(from[0]), from[2]) <= bar || next == end) break;
+      from = next;
+    }
     const Entry entry = Entry::at(from);
-    if (lowness(entry.shared, entry.suffix.empty() ? '\0' : entry.suffix[0]) <= bar) [[unlikely]] {
+    if (lowness(entry.shared, entry.suffix.empty() ? '\0' : entry.suffix[0]) <= bar) {
       const View wanted = key.substr(entry.shared);
       const size_t same = common_prefix(entry.suffix, wanted);
       if (same == wanted.size()) place.rest = entry.suffix.substr(same);
@@ -274,15 +280,26 @@ LeafEdit LeafEdit::erasing(View page, size_t offset, uint32_t count) {
     least_shared = std::min(least_shared, entry.shared);
     next = entry.end();
   }
-  if (next != page.end()) {
-    if (const Entry entry = Entry::at(next); entry.shared > least_shared) {
-      const View regained(start + least_shared, entry.shared - least_shared);
-      edit.start_entry(least_shared, regained.size() + entry.suffix.size()).raw(regained);
-      next = entry.suffix.data();
-    }
-  }
   edit.removed = next - page.data() - offset;
+  if (next != page.end() && Entry::at(next).shared > least_shared)
+    edit.reshare_next(page, least_shared, {start, kSharedBytesMax});
   return edit;
+}
+
+void LeafEdit::reshare_next(View page, size_t shared, View old_before) {
+  const char* start = page.data() + offset + removed;
+  const Entry next = Entry::at(start);
+  if (shared == next.shared) return;
+  const View kept = next.suffix.substr(shared > next.shared ? shared - next.shared : 0);
+  start_entry(shared, next.shared + next.suffix.size() - shared);
+  if (shared < next.shared) inserted.raw(old_before.substr(shared, next.shared - shared));
+  removed += kept.data() - start;
+}
+
+void LeafEdit::extend(View page, const LeafEdit& later) {
+  inserted.raw(page.substr(offset + removed, later.offset - offset - removed)).raw(later.inserted.view());
+  removed = later.offset + later.removed - offset;
+  items_added += later.items_added;
 }
 
 Bytes LeafEdit::applied_to(View page) const {

@@ -74,11 +74,21 @@ class LeafReader {
   explicit LeafReader(View page) : next_(page.data() + std::min(page.size(), kHeaderBytes)), end_(page.end()) {}
 
   void skip(uint32_t count) {
-    for (; count > 0; --count) step();
+    skip_while(count, [](Entry /*entry*/) { return true; });
+  }
+  // Passes up to so many items, each of which surely does not end with `ending`. Returns how many.
+  uint32_t skip_unlike(View ending, uint32_t count) {
+    using Tail = uint16_t;
+    if (ending.size() < sizeof(Tail)) return 0;
+    return skip_while(count, [tail = load<Tail>(ending.end() - sizeof(Tail))](Entry entry) {
+      return entry.suffix.size() >= sizeof(Tail) && load<Tail>(entry.end() - sizeof(Tail)) != tail;
+    });
   }
   View start_of_next() const { return {start_, Entry::at(next_).shared}; }  // which it shares with the one before
   View next() {                                                             // the view ends with the next call
-    const Entry entry = step();
+    const Entry entry = Entry::at(next_);
+    next_ = entry.end();
+    keep_start(entry, end_);
     if (entry.shared == 0) return entry.suffix;
     const size_t size = entry.shared + entry.suffix.size();
     if (size <= kSharedBytesMax) return {start_, size};
@@ -88,16 +98,26 @@ class LeafReader {
  private:
   static constexpr size_t kShortCopy = 16;  // a copy of a fixed size needs no call
 
-  Entry step() {
-    const Entry entry = Entry::at(next_);
-    next_ = entry.end();
-    if (entry.suffix.size() <= kShortCopy && static_cast<size_t>(end_ - entry.suffix.data()) >= kShortCopy) {
+  uint32_t skip_while(uint32_t count, auto passes) {
+    const char* next = next_;  // in registers, which a store to `start_` cannot change
+    const char* const end = end_;
+    uint32_t left = count;
+    for (; left > 0; --left) {
+      const Entry entry = Entry::at(next);
+      if (!passes(entry)) break;
+      keep_start(entry, end);
+      next = entry.end();
+    }
+    next_ = next;
+    return count - left;
+  }
+  void keep_start(Entry entry, const char* end) {
+    if (entry.suffix.size() <= kShortCopy && static_cast<size_t>(end - entry.suffix.data()) >= kShortCopy) [[likely]] {
       std::memcpy(start_ + entry.shared, entry.suffix.data(), kShortCopy);
     } else {
       std::memcpy(start_ + entry.shared, entry.suffix.data(),
                   std::min(entry.suffix.size(), kSharedBytesMax - entry.shared));
     }
-    return entry;
   }
 
   const char* next_;
@@ -133,6 +153,11 @@ class Inner {
     const char* ends = data_ + id_offset(size_);
     const size_t start = load<uint16_t>(ends + (child - 1) * sizeof(uint16_t));
     return {ends + size_ * sizeof(uint16_t) + start, load<uint16_t>(ends + child * sizeof(uint16_t)) - start};
+  }
+  // About the bytes that a search by key reads, without a look at any of them.
+  View searched_bytes() const {
+    constexpr size_t kUsualBytesPerChild = 12;
+    return {data_ + id_offset(size_), std::min(bytes_ - id_offset(size_), size_ * kUsualBytesPerChild)};
   }
   size_t notes_offset() const {
     const size_t separators = id_offset(size_) + size_ * sizeof(uint16_t);
@@ -205,6 +230,11 @@ struct LeafEdit {
   Scratch inserted;
 
   static LeafEdit erasing(View page, size_t offset, uint32_t count);
+
+  // Goes on to take in the entry that follows its stretch, if that is now to share another number of bytes with the
+  // item before it. `old_before` is the start of the item that was there.
+  void reshare_next(View page, size_t shared, View old_before);
+  void extend(View page, const LeafEdit& later);  // over what lies between the two, and over that one
 
   Scratch& start_entry(size_t shared, size_t suffix_bytes) { return inserted.byte(shared).varint(suffix_bytes); }
   Bytes applied_to(View page) const;

@@ -13,6 +13,7 @@ constexpr size_t kSmallLeafBytes = 32 * kKiB;
 
 // The first 8 bytes as a number, filled up with zeros. Where two such numbers differ, the strings differ likewise.
 uint64_t head_of(View key) {
+  if (key.size() >= sizeof(uint64_t)) return __builtin_bswap64(load<uint64_t>(key.data()));
   uint64_t head = 0;
   for (size_t index = 0; index < sizeof head; ++index) {
     head = head << 8 | (index < key.size() ? static_cast<uint8_t>(key[index]) : 0);
@@ -28,8 +29,8 @@ uint64_t head_of_separator(View separator) {
 
 class Walk {
  public:
-  Walk(const Home& home, Direction direction, bool may_stop, Visitor<bool(View)> visit)
-      : home_(home), forward_(direction == Direction::kForward), may_stop_(may_stop), visit_(visit) {}
+  Walk(const Home& home, Direction direction, bool may_stop, Visitor<bool(View)> visit, View ending = {})
+      : home_(home), forward_(direction == Direction::kForward), may_stop_(may_stop), visit_(visit), ending_(ending) {}
 
   void run(Range range) {
     const View root = home_.root();
@@ -63,7 +64,7 @@ class Walk {
     LeafReader reader(page);
     reader.skip(first);
     if (!forward_ && end - first > 1) return backward(reader, end - first);
-    for (; first < end; ++first) {
+    for (; (first += reader.skip_unlike(ending_, end - first)) < end; ++first) {
       if (!visit_(reader.next())) return false;
     }
     return true;
@@ -127,20 +128,17 @@ class Walk {
   bool forward_;
   bool may_stop_;
   Visitor<bool(View)> visit_;
+  View ending_;  // of the items that are wanted
   uint64_t leaves_seen_ = 0;
   uint64_t pages_missed_ = 0;
   size_t largest_leaf_bytes_ = 0;
 };
 
-// Each step of a search depends on the last, so the lines of a page would otherwise come from memory one by one. The
-// pages further up are few, and so are near the processor already.
+// Each step of a search depends on the last, so the lines of a leaf would otherwise come from memory one by one. Of an
+// inner page little is read, and `route` asks for that.
 cache::Record find_child(const Home& home, Inner parent, uint32_t child) {
-  if (parent.height() == 1 && parent.count(child) == 1)
-    return home.txn().find_maybe_huge(home.space(), parent.name(child));
-  if (parent.height() > 2) return home.txn().find(home.space(), parent.name(child));
-  // Of a page with notes, only one will be read.
-  if (parent.height() == 2 && parent.has_notes())
-    return home.txn().find(home.space(), parent.name(child), kUsualHeadBytes);
+  if (parent.height() > 1) return home.txn().find(home.space(), parent.name(child), kLineBytes);
+  if (parent.count(child) == 1) return home.txn().find_maybe_huge(home.space(), parent.name(child));
   const cache::Record record = home.txn().find(home.space(), parent.name(child), kUsualLeafBytes);
   const View page = record.value().substr(0, kInnerBytes);
   fetch_lines(page.substr(std::min(page.size(), kUsualLeafBytes - kLineBytes)));
@@ -184,8 +182,11 @@ bool Tree::paged() const { return !is_leaf(home_.root()); }
 bool Tree::descend(Location& location, uint32_t child) const {
   location.path_.back().index = child;
   const cache::Record record = open_child(home_, Inner(location.path_.back().page), child);
-  if (record.exists()) location.path_.push_back({record, record.value()});
-  return record.exists();
+  if (!record.exists()) return false;
+  Location::Step& step = location.path_.emplace_back();
+  step.record = record;
+  step.page = record.value();
+  return true;
 }
 
 // Whether `key` is at most the last item below the named page.
@@ -200,47 +201,96 @@ bool Tree::reaches(View name, View key) const {
 
 uint32_t Tree::route(View page, View key) const {
   const Inner inner(page);
+  fetch_lines(inner.searched_bytes());
   const uint64_t head = head_of(key);
   uint32_t low = 0;
-  for (uint32_t span = inner.size(); span > 1; span -= span / 2) {
-    const uint32_t middle = low + span / 2;
-    const View separator = inner.separator(middle);
-    const uint64_t separator_head = head_of_separator(separator);
-    bool before = head < separator_head;
-    if (head == separator_head) [[unlikely]] {
-      const bool undecided = separator.size() == kSeparatorBytesMax && key.starts_with(separator);
-      before = undecided ? reaches(inner.name(middle - 1), key) : key < separator;
+  uint32_t span = inner.size();
+  const auto narrow_to = [&](uint32_t span_max) {
+    for (; span > span_max; span -= span / 2) {
+      const uint32_t middle = low + span / 2;
+      __builtin_assume(middle > 0);
+      const View separator = inner.separator(middle);
+      const uint64_t separator_head = head_of_separator(separator);
+      bool before = head < separator_head;
+      if (head == separator_head) [[unlikely]]
+        before = is_before(inner, middle, key);
+      low = __builtin_unpredictable(before) ? low : middle;
     }
-    low = __builtin_unpredictable(before) ? low : middle;
-  }
+  };
+  narrow_to(kLineBytes / sizeof(PageId));
+  // The child's id and count come from memory during the last steps.
+  __builtin_prefetch(inner.name(low).data());
+  __builtin_prefetch(inner.name(low + span - 1).data());
+  __builtin_prefetch(page.data() + Inner::count_offset(low + span / 2));
+  narrow_to(1);
   return low;
 }
 
-Location Tree::seek(View key, View next_key) const {
-  Location location;
-  location.key_ = key;
-  location.path_.push_back({{}, home_.root()});
-  while (!is_leaf(location.path_.back().page)) {
-    const View page = location.path_.back().page;
-    // To route a long key may take lookups, which count as work.
-    const bool hinted = Inner(page).height() == 1 && !next_key.empty() && next_key.size() < kSeparatorBytesMax;
-    const cache::HashIndex* table = hinted ? &home_.txn().table_of(home_.space()) : nullptr;
-    const uint64_t next_leaf = hinted ? hash64(Inner(page).name(route(page, next_key))) : 0;
-    if (hinted) table->fetch_cell(next_leaf);
-    if (!descend(location, route(page, key))) return location;
-    if (hinted) table->fetch_item(next_leaf, kUsualLeafBytes);
-  }
-  location.reached_ = true;
+bool Tree::is_before(Inner inner, uint32_t child, View key) const {
+  const View separator = inner.separator(child);
+  const bool undecided = separator.size() == kSeparatorBytesMax && key.starts_with(separator);
+  return undecided ? reaches(inner.name(child - 1), key) : key < separator;
+}
 
-  const View leaf = location.path_.back().page;
-  home_.txn().charge_pass(key.size() + std::min(leaf.size(), key.size()));
-  const LeafPlace place = search_leaf(leaf, key);
-  location.path_.back().index = place.passed;
+void Tree::begin(Location& location, View key) const {
+  location.key_ = key;
+  location.path_.emplace_back().page = home_.root();
+}
+
+void Tree::finish(Location& location) const {
+  while (!is_leaf(location.path_.back().page)) {
+    if (!descend(location, route(location.path_.back().page, location.key_))) return;
+  }
+  arrive(location, search_leaf(location.path_.back().page, location.key_));
+}
+
+void Tree::arrive(Location& location, const LeafPlace& place) const {
+  Location::Step& leaf = location.path_.back();
+  home_.txn().charge_pass(location.key_.size() + std::min(leaf.page.size(), location.key_.size()));
+  leaf.index += place.passed;
+  location.reached_ = true;
   location.rest_ = place.rest;
-  location.offset_ = place.entry - leaf.data();
+  location.offset_ = place.entry - leaf.page.data();
   location.shared_before_ = place.shared_before;
   location.shared_after_ = place.shared_after;
+}
+
+Location Tree::seek(View key) const {
+  Location location;
+  begin(location, key);
+  finish(location);
   return location;
+}
+
+size_t Tree::seek_both(View first_key, View second_key, Location& first, Location& second) const {
+  if (second_key < first_key) return seek_both(second_key, first_key, second, first);
+  begin(first, first_key);
+  second.key_ = second_key;
+  while (!is_leaf(first.path_.back().page)) {
+    const View page = first.path_.back().page;
+    const Inner inner(page);
+    const uint32_t child = route(page, first_key);
+    const bool stays = child + 1 == inner.size() || second_key < inner.separator(child + 1);
+    if (const uint32_t other = stays ? child : route(page, second_key); other != child) {
+      second.path_ = first.path_;
+      const size_t shared_pages = first.path_.size();
+      const cache::HashIndex& table = home_.txn().table_of(home_.space());
+      const uint64_t other_hash = hash64(inner.name(other));
+      table.fetch_cell(hash64(inner.name(child)));
+      table.fetch_item(other_hash, inner.height() == 1 ? kUsualLeafBytes : kLineBytes);
+      if (descend(first, child)) finish(first);
+      if (descend(second, other)) finish(second);
+      return shared_pages;
+    }
+    if (!descend(first, child)) return first.path_.size();
+  }
+  const View leaf = first.path_.back().page;
+  const LeafPlace place = search_leaf(leaf, first_key);
+  arrive(first, place);
+  second.path_ = first.path_;
+  const size_t shared = std::min(place.shared_before, common_prefix(first_key, second_key));
+  arrive(second, search_leaf(place.entry, leaf.end(), second_key, shared));
+  return first.path_.size();
 }
 
 Found Tree::get(View key) const { return get(key, nullptr, false); }
@@ -294,7 +344,7 @@ void Tree::get_each(std::span<const View> keys, Visitor<void(size_t index, std::
 
 Location Tree::at(uint64_t rank) const {
   Location location;
-  location.path_.push_back({{}, home_.root()});
+  begin(location, {});
   while (!is_leaf(location.path_.back().page)) {
     uint64_t start = 0;
     if (!descend(location, Inner(location.path_.back().page).child_holding(rank, start))) return location;
@@ -323,6 +373,11 @@ void Tree::each(Range range, Direction direction, Visitor<void(View item)> visit
 
 void Tree::search(Range range, Direction direction, Visitor<bool(View item)> visit) const {
   Walk(home_, direction, true, visit).run(range);
+}
+
+void Tree::search_ending(View ending, Visitor<bool(View item)> visit) const {
+  const auto visit_if_so = [&](View item) { return !item.ends_with(ending) || visit(item); };
+  Walk(home_, Direction::kForward, true, visit_if_so, ending).run({});
 }
 
 }  // namespace lockstep::tree

@@ -36,6 +36,7 @@ struct Shape {
   std::array<uint32_t, 3> pending_bytes{};  // that `apply` lets wait for a leaf and for each page above, on average
   KeyOf filter_by = nullptr;                // with it, `get` rules out most absent keys without their leaves
   bool cuts_passes_anywhere = false;        // a fault of `apply` in behaviour 2, which old entries must repeat
+  bool moves_in_two_steps = false;          // as before behaviour 6, with other edits and charges
 
   uint32_t pending_bytes_at(int height) const {
     return height <= std::ssize(pending_bytes) ? pending_bytes[height - 1] : 0;
@@ -91,7 +92,9 @@ class Location {
   bool reached_ = false;
 };
 
+class Inner;
 struct LeafEdit;
+struct LeafPlace;
 
 // A cheap handle: all state is in the home.
 class Tree {
@@ -102,9 +105,7 @@ class Tree {
   uint64_t size() const { return size_of(home_.root()); }
   bool paged() const;  // whether there is more than the root
 
-  // Before the first item that is not less than `key`, which must outlive the location. `next_key` is a hint at a key
-  // nearby that will be sought next, so that its leaf comes from memory side by side with this one.
-  Location seek(View key, View next_key = {}) const;
+  Location seek(View key) const;  // before the first item that is not less than `key`, which must outlive the location
   Location at(uint64_t rank) const;
   Found get(View key) const;
   // For short keys in their order. It is faster than a `get` for each. With filters, the caller charges for each key.
@@ -119,13 +120,17 @@ class Tree {
   void replace(const Location& location, View rest);      // of a location that has a `rest`
   void erase(const Location& location);                   // the item there
   void erase(Range range);
-  bool erasing_may_join(const Location& location) const;  // and so need the neighbouring leaf
-  void fill(std::span<const View> items);                 // of an empty tree, in their order; it writes each page once
+  // Erases one item, if it is there, and inserts another. No change may be pending for either. If they lie near each
+  // other, it takes one search and leaves the pages above them as they are.
+  void move(View from, View to);
+  void load_for_move(View from, View to);  // meets the pages that that needs. What it writes has to be undone
+  void fill(std::span<const View> items);  // of an empty tree, in their order; it writes each page once
 
   // The view ends with the call, and the visitor must not edit this tree. `each` asks for all cold pages of the range
   // at once. `search` stops when the visitor returns false, and so reads ahead only in proportion to what it has seen.
   void each(Range range, Direction direction, Visitor<void(View item)> visit) const;
   void search(Range range, Direction direction, Visitor<bool(View item)> visit) const;
+  void search_ending(View ending, Visitor<bool(View item)> visit) const;  // forward, among all items that end so
 
   // For later transactions: these start the reads of the first missing pages on the way, but for any that may be huge.
   // They are not charged, and leave this one warm. The second visits what is in memory, without pending changes.
@@ -151,10 +156,22 @@ class Tree {
   bool sift(std::span<const View> keys, std::span<const uint32_t> some, std::vector<uint32_t>& open) const;
   void each_inner(View page, std::optional<cache::Record> record, View first, View last,
                   Visitor<void(View page, std::optional<cache::Record> record)> visit) const;
+  // Returns how many pages lie on both paths, which share those pages' handles.
+  size_t seek_both(View first_key, View second_key, Location& first, Location& second) const;
+  void begin(Location& location, View key) const;
   bool descend(Location& location, uint32_t child) const;
+  void finish(Location& location) const;  // its descent
+  void arrive(Location& location, const LeafPlace& place) const;
   uint32_t route(View page, View key) const;
+  bool is_before(Inner inner, uint32_t child, View key) const;
   bool reaches(View name, View key) const;
+  static LeafEdit inserting(const Location& location, View rest);
+  static LeafEdit moving_in_leaf(const Location& from, const Location& to);
+  bool move_between_leaves(const Location& from, const Location& to, size_t shared_pages);
+  bool stays_in_bounds(const Location& location, const LeafEdit& edit) const;
   void edit_leaf(const Location& location, LeafEdit&& edit);
+  void recount(const Location& location, size_t first_depth, int items_added);
+  void splice_leaf(const Location& location, const LeafEdit& edit);
   void splice(const Location& location, size_t depth, size_t offset, size_t removed, View inserted);
   void restructure(const Location& location, Bytes page, bool shrank);
 

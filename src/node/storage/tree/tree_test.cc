@@ -92,6 +92,21 @@ class TreeTest : public ::testing::TestWithParam<int> {
     model_.erase(place);
   }
 
+  // Half of the new items are just above or below a near neighbour, or the old one itself.
+  void move_an_item() {
+    const size_t rank = rng_.below(model_.size());
+    const Bytes from = rng_.chance(0.02) ? random_item() : model_[rank];
+    Bytes to = random_item();
+    if (rng_.chance(0.5)) {
+      to = model_[std::clamp<size_t>(rank + rng_.below(7), 3, model_.size() + 2) - 3];
+      to.empty() || rng_.chance(0.5) ? to.push_back(View("\0m\xff", 3)[rng_.below(3)]) : to.pop_back();
+    }
+    if (to != from && std::ranges::binary_search(model_, to)) return;
+    with_tree([&](Tree& tree) { tree.move(from, to); });
+    std::erase(model_, from);
+    model_.insert(std::ranges::lower_bound(model_, to), to);
+  }
+
   // None is the start of another item.
   Bytes short_item() {
     Bytes item(rng_.chance(0.2) ? 100 : rng_.below(4), 'm');
@@ -192,6 +207,36 @@ TEST_P(TreeTest, InOrderItEqualsASortedVector) {
     check_a_range();
   }
   EXPECT_EQ(records(), 0);
+}
+
+TEST_P(TreeTest, MovedItemsAreFoundByKeyAndByRank) {
+  for (const int added : {1, 10, 100, 1500}) {
+    fill(added);
+    for (int step = 0; step < 1000 && !HasFailure(); ++step) {
+      move_an_item();
+      insert_in_order();  // it checks a rank, and the shared bytes that a search goes by
+      erase_by_key();
+      if (model_.empty()) fill(1);
+      check_a_range();
+    }
+    ASSERT_EQ(read({}, Direction::kForward), model_);
+  }
+}
+
+TEST_P(TreeTest, ASearchByEndingFindsJustThoseItems) {
+  fill(500);
+  for (int step = 0; step < 200; ++step) {
+    const Bytes item = random_item();
+    const View ending = View(item).substr(item.size() - rng_.below(std::min<size_t>(item.size(), 9) + 1));
+    Items expected = model_;
+    std::erase_if(expected, [&](View each) { return !each.ends_with(ending); });
+    Items found;
+    with_tree([&](Tree& tree) {
+      found.clear();
+      tree.search_ending(ending, [&](View each) { return found.emplace_back(each), true; });
+    });
+    ASSERT_EQ(found, expected);
+  }
 }
 
 // Long items are edited in their leaves meanwhile, as a sorted set's are.
