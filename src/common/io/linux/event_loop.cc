@@ -258,24 +258,22 @@ void EventLoop::turn() {
   schedule_.run_timers();
   schedule_.run_deferred();
   send(senders_, SIZE_MAX);
-  share_sends();
+  send_in_batch();
   send(crowd_of_senders_, kCrowdSendsPerTurn);
 }
 
-// A thread that helps may lose its core in the middle of a send, so it takes a spare core to be worth that.
-void EventLoop::share_sends() {
-  if (is_short_of_cores(weighed_at_)) return;
+// Waking a client on this machine costs as much as the rest of a send. So the replies for one core leave in a row, and
+// only the first finds its thread asleep.
+void EventLoop::send_in_batch() {
   for (size_t count = 0; Sender & sender : crowd_of_senders_) {
     if (++count > kCrowdSendsPerTurn) break;
-    if (const std::optional<Send> due = sender.due_send()) {
-      sends_.push_back(*due);
-      sending_.push_back(&sender);
-    }
+    if (const std::optional<Send> due = sender.due_send()) sends_.emplace_back(*due).owner = &sender;
   }
-  group_->sends.make_all(sends_);
-  for (size_t index = 0; index < sends_.size(); ++index) sending_[index]->on_sent(sends_[index]);
+  std::ranges::sort(sends_, {}, [](const Send& send) { return static_cast<Sender*>(send.owner)->peer_core_; });
+  // A thread that helps may lose its core in the middle of a send, so it takes a spare core to be worth that.
+  is_short_of_cores(weighed_at_) ? send_ring_.make_all(sends_) : group_->sends.make_all(sends_, send_ring_);
+  for (const Send& send : sends_) static_cast<Sender*>(send.owner)->on_sent(send);
   sends_.clear();
-  sending_.clear();
 }
 
 // This counts as idle time, since the thread could take on more work of its own.

@@ -51,6 +51,13 @@ class EventLoop final : public Loop, SharedSends::Helper {
     // Neither of these may run a callback.
     virtual std::optional<Send> due_send() const { return std::nullopt; }
     virtual void on_sent(const Send& /*send*/) {}
+
+   protected:
+    void set_peer_core(int core) { peer_core_ = core; }  // on which its input reaches this machine's kernel
+
+   private:
+    friend EventLoop;
+    int peer_core_ = 0;
   };
 
   // What a loop shares with those of the threads that it starts.
@@ -100,11 +107,11 @@ class EventLoop final : public Loop, SharedSends::Helper {
  private:
   static constexpr size_t kEventsPerTurn = 64;  // so replies leave while others wait to be read
   // One message may be for thousands of subscribers, and apply must not wait for all those sends.
-  static constexpr size_t kCrowdSendsPerTurn = 2 * kEventsPerTurn;
+  static constexpr size_t kCrowdSendsPerTurn = SendRing::kBatchMax;
 
   void turn();
   static void send(Chain<Sender>& senders, size_t count_max);
-  void share_sends();
+  void send_in_batch();
   void help_with_sends();
   bool wake_if_asleep() override;
   void arm_timer();
@@ -131,8 +138,8 @@ class EventLoop final : public Loop, SharedSends::Helper {
   Instant armed_for_ = Instant::max();
   Chain<Sender> senders_;
   Chain<Sender> crowd_of_senders_;
-  std::vector<Send> sends_;       // of this turn
-  std::vector<Sender*> sending_;  // whose they are
+  SendRing send_ring_;
+  std::vector<Send> sends_;  // of this turn
   Bytes input_;
   Instant weighed_at_ = now();
   Duration idle_then_{0};

@@ -9,6 +9,7 @@ namespace {
 
 constexpr size_t kClientReadBytes = 64 * kKiB;  // one connection's share of a turn, unless it asks for more
 constexpr size_t kMemberReadBytes = 256 * kKiB;
+constexpr int kReceivesPerCoreCheck = 32;  // a client's thread seldom moves
 
 }  // namespace
 
@@ -152,6 +153,7 @@ void PolledSocket::receive() {
   const bool has_usual_share = traffic_ == Traffic::kClients && (appetite <= kClientReadBytes || appetite == SIZE_MAX);
   const std::span<char> space = loop_->input_space(has_usual_share ? kClientReadBytes : kMemberReadBytes);
   const ssize_t result = recv(*descriptor_, space.data(), std::min(space.size(), appetite), 0);
+  if (result > 0 && meter_ && receives_++ % kReceivesPerCoreCheck == 0) set_peer_core(incoming_core(*descriptor_));
   if (result > 0) return handler_->on_data({space.data(), static_cast<size_t>(result)});
   if (result < 0 && errno == EAGAIN) return;
   if (result < 0) return fail(connection_error(peer_, errno));

@@ -63,6 +63,7 @@ class PolledSocket final : public Socket, EventLoop::Sender {
   OutputBuffer output_;
   Status unreported_;  // why it could not connect
   uint64_t sent_ = 0;
+  uint8_t receives_ = 0;
   int error_ = 0;         // reported once what the peer had sent is read
   bool blocked_ = false;  // the kernel's buffer is full
   bool paused_ = false;

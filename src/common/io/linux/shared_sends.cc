@@ -1,7 +1,5 @@
 #include "common/io/linux/shared_sends.h"
 
-#include <sys/socket.h>
-
 namespace lockstep::io {
 namespace {
 
@@ -10,12 +8,6 @@ constexpr size_t kSendsPerHelper = 8;
 constexpr auto kSpinMax = 50us;  // a send that takes longer is large, or its thread has lost its core
 
 }  // namespace
-
-void Send::make() {
-  const ssize_t result = send(descriptor, bytes.data(), bytes.size(), flags | MSG_NOSIGNAL);
-  sent = std::max<ssize_t>(result, 0);
-  error = result < 0 && errno != EAGAIN ? errno : 0;
-}
 
 void SharedSends::add_helper(Helper& helper) {
   const std::lock_guard lock(mutex_);
@@ -27,17 +19,19 @@ void SharedSends::remove_helper(Helper& helper) {
   std::erase(helpers_, &helper);
 }
 
-void SharedSends::make_all(std::span<Send> sends) {
+void SharedSends::make_all(std::span<Send> sends, SendRing& ring) {
   std::unique_lock lock(mutex_, std::defer_lock);
-  if (sends.size() < kSendsPerHelper || !lock.try_lock()) {
-    for (Send& send : sends) send.make();
-    return;
-  }
+  if (sends.size() < kSendsPerHelper || !lock.try_lock()) return ring.make_all(sends);
   batch_ = sends;
   unfinished_ = sends.size();
   unclaimed_ = sends.size();
-  wake_helpers(sends.size() / kSendsPerHelper);
-  help();
+  if (wake_helpers(sends.size() / kSendsPerHelper)) {
+    help();
+  } else {
+    const uint32_t claimed = unclaimed_.exchange(0);
+    ring.make_all(sends.last(claimed));
+    unfinished_ -= claimed;
+  }
   const auto spin_until = std::chrono::steady_clock::now() + kSpinMax;
   while (const uint32_t left = unfinished_) {
     if (std::chrono::steady_clock::now() > spin_until) unfinished_.wait(left);
@@ -45,10 +39,12 @@ void SharedSends::make_all(std::span<Send> sends) {
 }
 
 // The threads that were started last have the fewest connections of their own.
-void SharedSends::wake_helpers(size_t count) {
-  for (auto next = helpers_.rbegin(); count > 0 && next != helpers_.rend(); ++next) {
-    if ((*next)->wake_if_asleep()) --count;
+bool SharedSends::wake_helpers(size_t count) {
+  size_t woken = 0;
+  for (auto next = helpers_.rbegin(); woken < count && next != helpers_.rend(); ++next) {
+    if ((*next)->wake_if_asleep()) ++woken;
   }
+  return woken > 0;
 }
 
 // The batch is looked at only after a claim, which keeps it from ending.

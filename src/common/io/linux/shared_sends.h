@@ -10,20 +10,9 @@
 #include <span>
 #include <vector>
 
-#include "common/base/bytes.h"
+#include "common/io/linux/send_ring.h"
 
 namespace lockstep::io {
-
-struct Send {
-  int descriptor = -1;
-  View bytes;
-  int flags = 0;
-  // The outcome.
-  size_t sent = 0;
-  int error = 0;  // a full buffer is none
-
-  void make();
-};
 
 class SharedSends {
  public:
@@ -37,12 +26,13 @@ class SharedSends {
   void add_helper(Helper& helper);
   void remove_helper(Helper& helper);
 
-  void make_all(std::span<Send> sends);  // alone, if they are few or another thread's batch is being shared
+  // The caller makes them on its own ring if they are few, another thread's batch is being shared, or no helper sleeps.
+  void make_all(std::span<Send> sends, SendRing& ring);
   bool wants_help() const { return unclaimed_.load(std::memory_order_relaxed) > 0; }
   void help();
 
  private:
-  void wake_helpers(size_t count);
+  bool wake_helpers(size_t count);  // returns whether any was asleep
 
   std::mutex mutex_;  // which the owner of the batch holds
   std::vector<Helper*> helpers_;

@@ -51,12 +51,38 @@ struct EagerHelper final : SharedSends::Helper {
   bool helped = false;
 };
 
+TEST(SendRing, EachSendIsMadeOnceInBatchesOfAnySize) {
+  SendRing ring;
+  for (const size_t count : std::to_array<size_t>({0, 1, 2, SendRing::kBatchMax, 7, SendRing::kBatchMax})) {
+    Batch batch(count);
+    ring.make_all(batch.sends);
+    batch.expect_each_once();
+  }
+}
+
+TEST(SendRing, ASendThatFailsOrFindsNoRoomEndsAtOnceAndHoldsUpNoOther) {
+  SendRing ring;
+  Batch batch(4);
+  const Bytes much(16 * kMiB, 'x');
+  batch.far[0] = Descriptor();
+  batch.sends[1].bytes = much;
+  batch.sends[2] = batch.sends[1];
+  ring.make_all(batch.sends);
+  EXPECT_EQ(batch.sends[0].error, EPIPE);
+  EXPECT_GT(batch.sends[1].sent, 0);
+  EXPECT_LT(batch.sends[1].sent, much.size());
+  EXPECT_EQ(batch.sends[2].sent, 0);
+  EXPECT_EQ(batch.sends[2].error, 0);
+  EXPECT_EQ(batch.sends[3].sent, batch.texts[3].size());
+}
+
 TEST(SharedSends, OnlyALargeBatchIsShared) {
   for (const size_t count : {3, 32}) {
     SharedSends shared;
     EagerHelper helper(shared);
     Batch batch(count);
-    shared.make_all(batch.sends);
+    SendRing ring;
+    shared.make_all(batch.sends, ring);
     batch.expect_each_once();
     EXPECT_EQ(helper.helped, count == 32);
     EXPECT_FALSE(shared.wants_help());
@@ -72,7 +98,8 @@ TEST(SharedSends, TheOwnerLearnsOfErrorsAndFullBuffers) {
   batch.far[0] = Descriptor();
   batch.sends[1].bytes = much;
   batch.sends[2] = batch.sends[1];
-  shared.make_all(batch.sends);
+  SendRing ring;
+  shared.make_all(batch.sends, ring);
   EXPECT_EQ(batch.sends[0].error, EPIPE);
   EXPECT_GT(batch.sends[1].sent, 0);
   EXPECT_LT(batch.sends[1].sent, much.size());
@@ -82,13 +109,20 @@ TEST(SharedSends, TheOwnerLearnsOfErrorsAndFullBuffers) {
 }
 
 TEST(SharedSends, EachSendIsMadeOnceWhileThreadsOwnAndHelpByTurns) {
+  // Every other batch finds it asleep, and is then left to those that happen to look.
+  struct Dozer final : SharedSends::Helper {
+    bool wake_if_asleep() override { return is_asleep = !is_asleep; }
+    bool is_asleep = false;
+  } dozer;
   SharedSends shared;
+  shared.add_helper(dozer);
   std::array<std::jthread, 4> threads;
   for (std::jthread& thread : threads) {
     thread = std::jthread([&] {
       Batch batch(24);
+      SendRing ring;
       for (int round = 0; round < 500; ++round) {
-        shared.make_all(batch.sends);
+        shared.make_all(batch.sends, ring);
         batch.expect_each_once();
         shared.help();
       }

@@ -140,6 +140,13 @@ Duration time_since_acknowledgement(int descriptor) {
   return std::chrono::milliseconds(std::min(info.tcpi_last_ack_recv, info.tcpi_last_data_recv));
 }
 
+int incoming_core(int descriptor) {
+  int core = 0;
+  socklen_t length = sizeof core;
+  getsockopt(descriptor, SOL_SOCKET, SO_INCOMING_CPU, &core, &length);
+  return core;
+}
+
 Status connection_error(View peer, int error) {
   return absl::UnavailableError(fmt::format("{}: {}", peer, std::generic_category().message(error)));
 }

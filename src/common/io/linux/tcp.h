@@ -37,6 +37,9 @@ Result<Descriptor> connect_to_any(std::span<const SocketAddress> addresses, Visi
 void probe_often(int descriptor, bool on);
 Duration time_since_acknowledgement(int descriptor);
 
+// On which the kernel took the last packet: that of the network card's queue, or of a sender on this machine.
+int incoming_core(int descriptor);
+
 // Never PermissionDenied, which higher layers keep for a peer's refusal.
 Status connection_error(View peer, int error);
 

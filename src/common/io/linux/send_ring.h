@@ -1,0 +1,45 @@
+// Makes a batch of sends in one system call, or one by one where io_uring is forbidden.
+//
+// None of them blocks, so all have ended when the call returns, and their sockets and buffers need no protection.
+#pragma once
+
+#include <memory>
+#include <span>
+
+#include "common/base/bytes.h"
+
+struct io_uring;
+
+namespace lockstep::io {
+
+struct Send {
+  int descriptor = -1;
+  View bytes;
+  int flags = 0;
+  void* owner = nullptr;  // for the caller
+  // The outcome.
+  size_t sent = 0;
+  int error = 0;  // a full buffer is none
+
+  void make();
+};
+
+class SendRing {
+ public:
+  static constexpr size_t kBatchMax = 128;
+
+  void make_all(std::span<Send> sends);  // in their order
+
+ private:
+  struct Close {
+    void operator()(io_uring* ring) const;
+  };
+
+  bool has_ring();
+  size_t submit(std::span<Send> sends);
+
+  bool has_tried_ = false;
+  std::unique_ptr<io_uring, Close> ring_;
+};
+
+}  // namespace lockstep::io
