@@ -91,6 +91,18 @@ Front::Node::Read Front::Node::read(const machine::Request& request, resp::Reply
   return Read::kDone;
 }
 
+Front::Node::Read Front::Node::read_plain(machine::PlainRead& plain, resp::Reply& reply, Waiter& waiter) {
+  if (condition != feed::NodeState::kServing) return Read::kLong;
+  ++plain_reads;
+  machine::Outcome outcome;
+  const Read result = plain.thread == 0
+                          ? read(plain.request(), reply, waiter, outcome)
+                          : read_aside(plain.request(), plain.now, reply, plain.thread, nullptr, waiter, outcome);
+  plain.take_from(outcome);
+  if (!plain.is_trial) plain.seen.units += read_time / 1us;  // a read that takes long has done much work
+  return result;
+}
+
 machine::SnapshotPtr Front::Node::snapshot() {
   ++snapshots;
   if (next_snapshot) return std::exchange(next_snapshot, nullptr);

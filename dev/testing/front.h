@@ -35,6 +35,7 @@ class Front {
     }
     machine::SnapshotPtr snapshot() override;
     void publish() override { published = applied(); }
+    Read read_plain(machine::PlainRead& plain, resp::Reply& reply, Waiter& waiter) override;
     Read read_aside(const machine::Request& request, Instant now, resp::Reply& reply, size_t thread,
                     machine::ColdReads* cold_reads, Waiter& waiter, machine::Outcome& outcome) override;
     bool serves_aside(Instant /*now*/, size_t /*thread*/) override { return condition == feed::NodeState::kServing; }
@@ -96,6 +97,7 @@ class Front {
     Duration read_time{0};                     // by which each read moves the servers' clock
     uint64_t reads = 0;
     uint64_t reads_aside = 0;    // of those
+    uint64_t plain_reads = 0;    // that were asked for as such
     std::vector<Bytes> fetched;  // the cold keys that reads have met
     uint64_t submitted = 0;
     uint64_t barriers = 0;

@@ -17,9 +17,9 @@ struct Bound {
 };
 
 constexpr auto kBounds = std::to_array<Bound>({
-    {"get", 1, 0.1, 6},
-    {"get", 32, 0.1, 5},
-    {"hgetall", 1, 0.1, 10},
+    {"get", 1, 0.1, 3.5},
+    {"get", 32, 0.1, 2.5},
+    {"hgetall", 1, 0.1, 3.5},
     {"own-set", 1, 32, 48},
     {"own-set", 32, 6.5, 11.5},
     {"other-set", 1, 13, 20},

@@ -61,6 +61,34 @@ struct DatabaseSize {
   uint64_t deadlines = 0;
 };
 
+// One command that reads the keys that it names (plain_runner.h), and what it has seen once it is done.
+struct PlainRead {
+  Request request() const {
+    return {.steps = {&step, 1},
+            .database = database,
+            .privilege = privilege,
+            .protocol = protocol,
+            .brief = is_trial,
+            .trial = is_trial,
+            .timely = is_timely};
+  }
+  void take_from(const Outcome& outcome) {
+    seen = {outcome.version, outcome.valid_until, outcome.counts, outcome.units};
+  }
+
+  Step step;
+  int database = 0;
+  commands::Privilege privilege = commands::Privilege::kReadOnly;
+  resp::Protocol protocol = resp::Protocol::kResp2;
+  bool is_trial = false;  // these two: see Request
+  bool is_timely = false;
+  Instant now;  // both clocks were read after it had arrived
+  UnixMs wall = 0;
+  size_t thread = 0;                // 0 is the loop
+  ColdReads* cold_reads = nullptr;  // of a client thread
+  Seen seen;
+};
+
 class Backend {
  public:
   virtual ~Backend() = default;
@@ -124,6 +152,8 @@ class Backend {
                           ColdReads* /*cold_reads*/, Waiter& /*waiter*/, Outcome& /*outcome*/) {
     return Read::kLong;
   }
+  // As `read` on the loop, and as `read_aside` on a client thread. On either it is kLong unless the node serves.
+  virtual Read read_plain(PlainRead& read, resp::Reply& reply, Waiter& waiter) = 0;
   // For the client thread with this loop. It must end before the backend and that loop do, and may be null.
   virtual std::shared_ptr<ColdReads> cold_reads(io::Loop& /*loop*/) { return nullptr; }
   // Keys with these hashes are about to be looked up: lets the processor fetch them side by side. Any thread.

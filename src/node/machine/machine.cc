@@ -14,6 +14,8 @@ constexpr int kOvertakenRunsMax = 4;
 constexpr cache::WorkLimit kBriefPatience{.units = 2048, .bytes = kMiB};  // about what a round of the log takes
 constexpr size_t kCacheBytesMin = 32 * kKiB;
 
+cache::Hold& no_hold() { DIE("a client thread cannot wait"); }
+
 }  // namespace
 
 Result<std::unique_ptr<Machine>> Machine::open(io::Env& env, std::unique_ptr<store::Store> store, Listener& listener,
@@ -189,41 +191,65 @@ Backend::Read Machine::await_sweep(Backend::Waiter& waiter) {
   return Backend::Read::kCold;
 }
 
-bool Machine::read_aside(const Request& request, const Aside& aside, resp::Reply& reply, Outcome& outcome) {
-  if (aside.thread == 0) return run_aside(request, aside, aside.snapshot, reply, outcome);
-  if (!request.watches.empty()) return false;
+template <typename Run>
+bool Machine::run_aside(const Aside& aside, Run run) {
+  std::unique_ptr<ClientThread>& own = client_threads_[aside.thread];
+  if (!own) own = std::make_unique<ClientThread>(cache_);
+  const auto run_on = [&](Snapshot* snapshot) {
+    if (snapshot != nullptr && snapshot->records.revoked()) return false;
+    if (!own->records.read_from(snapshot != nullptr ? &snapshot->records : nullptr, aside.cold_records)) return false;
+    own->runner.read_from(own->records, snapshot != nullptr ? snapshot->catalog : state_.catalog);
+    if (!run(*own, snapshot)) return false;
+    shared_counts_[aside.thread].add(std::exchange(own->runner.counts(), {}));
+    return true;
+  };
+  if (aside.thread == 0) return run_on(aside.snapshot);
   for (int runs = 0; runs < kOvertakenRunsMax; ++runs) {
     const cache::Epochs::Guard guard(cache_.epochs(), aside.thread);
     Snapshot* latest = publisher_.latest(guard);
     if (latest == nullptr) return false;
-    if (aside.snapshot != nullptr) return run_aside(request, aside, aside.snapshot, reply, outcome);
+    if (aside.snapshot != nullptr) return run_on(aside.snapshot);
     if (const auto generation = latest->records.generation();
         generation && *generation != cache_.locks().generation()) {
       io::spin_until([&] { return publisher_.latest(guard) != latest; });
       continue;
     }
-    if (run_aside(request, aside, latest, reply, outcome)) return true;
-    if (!client_threads_[aside.thread] || !client_threads_[aside.thread]->records.was_overtaken()) return false;
+    if (run_on(latest)) return true;
+    if (!own->records.was_overtaken()) return false;
   }
   publisher_.note_turned_away();
   return false;
 }
 
-bool Machine::run_aside(const Request& request, const Aside& aside, Snapshot* snapshot, resp::Reply& reply,
-                        Outcome& outcome) {
-  if (snapshot != nullptr && snapshot->records.revoked()) return false;
-  std::unique_ptr<ClientThread>& own = client_threads_[aside.thread];
-  if (!own) own = std::make_unique<ClientThread>(cache_);
-  if (!own->records.read_from(snapshot != nullptr ? &snapshot->records : nullptr, aside.cold_records)) return false;
-  own->runner.read_from(own->records, snapshot != nullptr ? snapshot->catalog : state_.catalog);
-  Runner::Run how = how_to_read(snapshot);
-  if (!request.timely) how.set_clock(aside.clock, aside.clock_doubt_ms);
-  how.patience = kBriefPatience;
-  const auto no_hold = []() -> cache::Hold& { DIE("a client thread cannot wait"); };
-  if (own->plain_runner.read(request, how, reply, outcome, no_hold) != Runner::End::kDone) return false;
-  outcome.version = std::max(outcome.version, own->records.version_seen());
-  shared_counts_[aside.thread].add(std::exchange(own->runner.counts(), {}));
-  return true;
+bool Machine::read_aside(const Request& request, const Aside& aside, resp::Reply& reply, Outcome& outcome) {
+  if (aside.thread != 0 && !request.watches.empty()) return false;
+  return run_aside(aside, [&](ClientThread& own, const Snapshot* snapshot) {
+    Runner::Run how = how_to_read(snapshot);
+    if (!request.timely) how.set_clock(aside.clock, aside.clock_doubt_ms);
+    how.patience = kBriefPatience;
+    if (own.plain_runner.read(request, how, reply, outcome, no_hold) != Runner::End::kDone) return false;
+    outcome.version = std::max(outcome.version, own.records.version_seen());
+    return true;
+  });
+}
+
+bool Machine::read_aside(PlainRead& read, const Aside& aside, resp::Reply& reply) {
+  return run_aside(aside, [&](ClientThread& own, Snapshot* snapshot) {
+    keyspace::Context context{.txn = own.runner.txn(),
+                              .catalog = snapshot->catalog,
+                              .now = snapshot->time,
+                              .clock = read.is_timely ? snapshot->time : std::max(aside.clock, snapshot->time),
+                              .clock_doubt_ms = read.is_timely ? 0 : aside.clock_doubt_ms,
+                              .version = snapshot->version,
+                              .can_await_sweep = false};
+    const PlainRunner::Run how{
+        .step = read.step, .database = read.database, .privilege = read.privilege, .patience = kBriefPatience};
+    if (own.plain_runner.try_read(how, context, reply, no_hold) != PlainRunner::End::kDone) return false;
+    read.seen = {std::max(context.version, own.records.version_seen()), context.valid_until, context.counts,
+                 context.txn.units()};
+    if (!read.is_trial) own.runner.counts().add(context.counts);
+    return true;
+  });
 }
 
 void Machine::expect_keys(int database, std::span<const uint64_t> hashes, size_t thread) {

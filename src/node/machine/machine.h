@@ -50,6 +50,7 @@ class Machine final : private Applier::Listener {
     cache::ColdRecords* cold_records = nullptr;
   };
   bool read_aside(const Request& request, const Aside& aside, resp::Reply& reply, Outcome& outcome);
+  bool read_aside(PlainRead& read, const Aside& aside, resp::Reply& reply);
   void expect_keys(int database, std::span<const uint64_t> hashes, size_t thread);
   void set_clock_doubt(int64_t ms) { clock_doubt_ms_ = ms; }  // see keyspace::Context
   // On any thread. Log time may have reached `latest_time`.
@@ -127,7 +128,9 @@ class Machine final : private Applier::Listener {
   // Null: the latest state.
   Runner::Run how_to_read(const Snapshot* snapshot) const;
   Runner& runner_for(Snapshot* snapshot);
-  bool run_aside(const Request& request, const Aside& aside, Snapshot* snapshot, resp::Reply& reply, Outcome& outcome);
+  // `run` takes the thread's own parts, which are set to read a snapshot, and that snapshot. It says if it is done.
+  template <typename Run>
+  bool run_aside(const Aside& aside, Run run);
 
   Backend::Read run_read(const Request& request, UnixMs clock, resp::Reply& reply, Backend::Waiter& waiter,
                          Outcome& outcome);

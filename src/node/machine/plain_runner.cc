@@ -17,7 +17,7 @@ inline bool PlainRunner::run_command(const Run& how, keyspace::Context& context,
   commands::Scope scope{
       .context = context, .scripts = runner_.scripts(), .privilege = how.privilege, .database = how.database};
   const uint64_t weight_max = reply_weight_max(txn_);
-  reply.limit_weight(weight_max, &too_long_);
+  reply.limit_weight(weight_max, &reply_grows_);
   bool has_ended = false;
   try {
     has_failed_ = !commands::run(*how.step.command, how.step.args, scope, reply);
@@ -41,8 +41,8 @@ PlainRunner::End PlainRunner::undo(keyspace::Context& context, MakeHold make_hol
   return gave_up && !context.needs_time ? End::kGaveUp : End::kUnusual;
 }
 
-inline PlainRunner::End PlainRunner::try_read(const Run& how, keyspace::Context& context, resp::Reply& reply,
-                                              MakeHold make_hold) {
+PlainRunner::End PlainRunner::try_read(const Run& how, keyspace::Context& context, resp::Reply& reply,
+                                       MakeHold make_hold) {
   context.stretch = &runner_.stretch();
   context.total_before = txn_.total_before();
   const Rng undrawn = context.rng;

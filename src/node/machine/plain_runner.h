@@ -6,12 +6,18 @@
 #pragma once
 
 #include "node/machine/runner.h"
+#include "node/machine/work_limits.h"
 
 namespace lockstep::machine {
 
 inline bool is_plain(const commands::Command& command) {
   constexpr uint32_t kUnusual = commands::kHidden | commands::kBlocking | commands::kAdmin | commands::kNoScript;
   return command.keys.first > 0 && (command.flags & kUnusual) == 0;
+}
+
+inline bool is_plain_read(const commands::Command& command) {
+  return is_plain(command) &&
+         (command.flags & (commands::kRead | commands::kWrite | commands::kLocal)) == commands::kRead;
 }
 
 class PlainRunner {
@@ -39,6 +45,7 @@ class PlainRunner {
   // As Runner::run, to which it passes any read that is not plain.
   Runner::End read(const Request& request, const Runner::Run& how, resp::Reply& reply, Outcome& outcome,
                    MakeHold make_hold);
+  End try_read(const Run& how, keyspace::Context& context, resp::Reply& reply, MakeHold make_hold);
   End apply(const Run& how, keyspace::Context& context, resp::Reply& reply, MakeHold make_hold);
   // Returns whether the key is in memory. If not, the hold is now waiting for it.
   bool load_key(store::Space space, View key, MakeHold make_hold);
@@ -51,12 +58,11 @@ class PlainRunner {
  private:
   void begin(const Run& how, keyspace::Context& context, const cache::WorkLimit& limit);
   bool run_command(const Run& how, keyspace::Context& context, resp::Reply& reply);  // false: it has met a limit
-  End try_read(const Run& how, keyspace::Context& context, resp::Reply& reply, MakeHold make_hold);
   End undo(keyspace::Context& context, MakeHold make_hold);
 
   Runner& runner_;
   cache::Txn& txn_;
-  resp::Reply::Growing too_long_ = [](size_t /*bytes*/) { throw resp::Reply::TooHeavy{}; };
+  resp::Reply::Growing reply_grows_ = [this](size_t bytes) { make_room_for_reply(txn_, bytes); };
   bool has_failed_ = false;
   bool has_drawn_ = false;  // of reads only
   uint64_t reply_weight_ = 0;

@@ -10,6 +10,13 @@ namespace lockstep::machine {
 
 using KeyHashes = absl::InlinedVector<uint64_t, 2>;
 
+struct Seen {  // the part of an Outcome that a plain read has
+  keyspace::Version version = 0;
+  UnixMs valid_until = 0;
+  keyspace::KeyCounts counts;
+  uint64_t units = 0;
+};
+
 struct ReadStamp {
   KeyHashes keys;
   keyspace::Version version = 0;
@@ -22,6 +29,16 @@ struct ReadStamp {
 
 inline void add_key_hashes(const Step& step, KeyHashes& hashes) {
   commands::for_each_key(*step.command, step.args, [&](size_t index) { hashes.push_back(hash64(step.args[index])); });
+}
+
+// Of a plain read. The stamp has its keys already.
+inline void stamp_read(const Seen& seen, int database, ReadStamp& stamp) {
+  stamp.version = seen.version;
+  stamp.valid_until = seen.valid_until;
+  stamp.hits = seen.counts.hits;
+  stamp.misses = seen.counts.misses;
+  stamp.database = database;
+  stamp.is_complete = !stamp.keys.empty();
 }
 
 inline void stamp_read(const Request& read, const Outcome& outcome, ReadStamp& stamp) {

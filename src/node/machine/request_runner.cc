@@ -138,8 +138,7 @@ void RequestRunner::on_reply_growth(size_t bytes) {
     if (!(*spill)()) txn_.give_up();
     reply->limit_weight(txn_.limit().bytes / 2, &reply_grows_);
   }
-  txn_.expect_growth(2 * bytes);       // its buffer doubles
-  if (bytes > 4 * kMiB) txn_.pause();  // until the cache has written what it must evict
+  make_room_for_reply(txn_, bytes);
 }
 
 }  // namespace lockstep::machine

@@ -36,6 +36,12 @@ inline cache::WorkMeter::Prices prices_in(uint32_t behaviour) {
           .searches = behaviour >= 5};
 }
 
+// For that many bytes more of one that is large already.
+inline void make_room_for_reply(cache::Txn& txn, size_t bytes) {
+  txn.expect_growth(2 * bytes);       // its buffer doubles
+  if (bytes > 4 * kMiB) txn.pause();  // until the cache has written what it must evict
+}
+
 inline uint64_t reply_weight_max(const cache::Txn& txn) {
   constexpr uint64_t kBriefBytesMax = 512 * kKiB;  // a client thread cannot have the cache make room
   constexpr uint64_t kBytesMax = kGiB;             // places in a reply are counted in 32 bits

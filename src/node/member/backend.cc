@@ -78,6 +78,28 @@ Node::Read Node::read_aside(const machine::Request& request, Instant now, resp::
   return run() ? Read::kDone : Read::kLong;
 }
 
+Node::Read Node::read_plain(machine::PlainRead& read, resp::Reply& reply, Waiter& waiter) {
+  if (read.thread == 0) {
+    if (!usable() || disputed() || lease_.is_withheld() || !lease_.terms().is_current(read.now, read.wall))
+      return Read::kLong;
+    now_ = std::max(now_, read.now);
+    clock_readings_[0] = {now_, read.wall};
+    machine::Outcome outcome;
+    const Read result = this->read(read.request(), reply, waiter, outcome);
+    read.take_from(outcome);
+    return result;
+  }
+  const SharedCopy::Reader copy(shared_copy_, read.thread);
+  if (!copy || !copy->lease.is_current(read.now, read.wall)) {
+    waiter.hold.reset();
+    return Read::kLong;
+  }
+  const machine::Machine::Aside aside{read.thread, copy->lease.log_time(read.now),
+                                      copy->lease.log_time_doubt_ms(read.now, read.wall), nullptr, read.cold_reads};
+  return read.cold_reads->run(copy->machine->store(), waiter,
+                              [&] { return copy->machine->read_aside(read, aside, reply); });
+}
+
 std::shared_ptr<machine::ColdReads> Node::cold_reads(io::Loop& loop) {
   return std::make_shared<machine::ColdReads>(loop, env_, threads_reads_, [this](machine::ColdReads::Offer offer) {
     env_.loop.post([this, alive = std::weak_ptr(offers_to_), offer = std::move(offer)] {

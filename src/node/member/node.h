@@ -51,6 +51,7 @@ class Node final : public machine::Backend,
   bool confirm(const machine::ReadStamp& stamp, bool timely) override;
   bool confirm_aside(const machine::ReadStamp& stamp, bool timely, Instant now, size_t thread) override;
   bool serves_aside(Instant now, size_t thread) override;
+  Read read_plain(machine::PlainRead& read, resp::Reply& reply, Waiter& waiter) override;
   Read read_aside(const machine::Request& request, Instant now, resp::Reply& reply, size_t thread,
                   machine::ColdReads* cold_reads, Waiter& waiter, machine::Outcome& outcome) override;
   std::shared_ptr<machine::ColdReads> cold_reads(io::Loop& loop) override;

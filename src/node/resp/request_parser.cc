@@ -13,6 +13,7 @@ namespace {
 constexpr int64_t kCountMax = INT32_MAX;
 constexpr int64_t kLengthMax = 512 * kMiB;
 constexpr size_t kDigitsMax = 10;
+constexpr size_t kShortCountMax = 64;
 
 enum class Line : uint8_t { kRead, kIncomplete, kMalformed };
 
@@ -33,6 +34,16 @@ enum class Line : uint8_t { kRead, kIncomplete, kMalformed };
   number = negative ? -value : value;
   at = next + 2;
   return Line::kRead;
+}
+
+// As `read_number`, for a line of that type with up to four digits. Returns false for any other, or an incomplete one.
+[[gnu::always_inline]] inline bool read_short_number(const char*& at, const char* end, char type, size_t& number) {
+  const auto digit_at = [](const char* place) -> size_t { return static_cast<uint8_t>(*place - '0'); };
+  if (end - at < 4 || at[0] != type || (number = digit_at(at + 1)) > 9) return false;
+  const char* const digits_end = std::min(end - at, ptrdiff_t{7}) - 2 + at;
+  for (at += 2; at < digits_end && digit_at(at) <= 9; ++at) number = (number * 10) + digit_at(at);
+  at += 2;
+  return View(at - 2, 2) == "\r\n";
 }
 
 bool is_space(char character) { return absl::ascii_isspace(static_cast<unsigned char>(character)); }
@@ -72,7 +83,26 @@ bool take_word(View& line, Bytes& out) {
 
 }  // namespace
 
+size_t parse_short_request(View input, const RequestLimits& limits, std::vector<View>& views) {
+  const char* at = input.data();
+  const char* const end = at + input.size();
+  size_t count = 0;
+  if (!read_short_number(at, end, '*', count) || count > std::min(kShortCountMax, limits.arguments)) return 0;
+  views.clear();
+  size_t weight = count * kArgumentOverheadBytes;
+  for (size_t length = 0; count > 0; --count, at += length + 2) {
+    if (!read_short_number(at, end, '$', length) || std::cmp_less(end - at, length + 2)) return 0;
+    if (View(at + length, 2) != "\r\n") return 0;
+    views.emplace_back(at, length);
+    weight += length;
+  }
+  return weight <= limits.bytes ? at - input.data() : 0;
+}
+
 RequestParser::Result RequestParser::parse(View input, const RequestLimits& limits, Arguments& out) {
+  if (is_between_requests()) {
+    if (const size_t bytes = parse_short_request(input, limits, out.views)) return {Found::kRequest, bytes};
+  }
   out.views.clear();
   if (skipping_) return skip(input);
   if (input.empty()) return {};

@@ -22,6 +22,10 @@ struct Arguments {
   Bytes unquoted;
 };
 
+// The length of the request at the start of `input`, if that is a whole array of a few short arguments, as nearly all
+// are. For all else it is 0, and `views` mean nothing.
+size_t parse_short_request(View input, const RequestLimits& limits, std::vector<View>& views);
+
 class RequestParser {
  public:
   enum class Found : uint8_t {
@@ -40,6 +44,7 @@ class RequestParser {
 
   // Makes later calls skip the incomplete request. False if it is inline, or too little of it has come.
   bool abandon();
+  bool is_between_requests() const { return scanned_ == 0 && !skipping_ && fault_ == Fault::kNone; }
   bool skipping() const { return skipping_; }
   size_t bytes_to_skip() const { return unskipped_; }  // at least
   size_t awaited_bytes() const { return awaited_; }    // the incomplete request is at least this long

@@ -101,7 +101,6 @@ class Clients final : public Home, private machine::Submitter, private machine::
   View hindrance() const override { return backend.hindrance(); }
   size_t spool_room() const override { return memory.spool().sure_room(); }
   void submit(Connection& connection, const machine::Request& request, uint64_t request_number) override;
-  Tally& own(Tally& tally) override { return tally; }
 
   uint64_t issue_ticket(Connection& connection, const Tickets::Holder& holder);
   size_t requests_in_flight() const override { return tickets_.size(); }

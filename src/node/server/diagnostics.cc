@@ -129,8 +129,8 @@ void Diagnostics::note_stall(View node, const machine::Request& request, const m
   if (!outcome.bounced) add_slow(length, Brief(request, true).words(), Bytes(node), {}, outcome.version);
 }
 
-void Diagnostics::Stopwatch::note_read(const Connection& connection, const machine::Request& request) {
-  diagnostics_.note_local(connection, elapsed(), [&] { return Brief(request, true).words(); });
+void Diagnostics::note_read(const Connection& connection, const machine::Request& request, Duration duration) {
+  note_local(connection, duration, [&] { return Brief(request, true).words(); });
 }
 
 void Diagnostics::Stopwatch::note_call(const Call& call, bool secret) {

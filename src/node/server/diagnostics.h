@@ -70,19 +70,18 @@ class Diagnostics {
     Stopwatch(Diagnostics& diagnostics, Tally& tally, bool fast)
         : diagnostics_(diagnostics),
           tally_(tally),
-          weight_(fast && !diagnostics.notes_fast_commands() ? tally.sample_weight() : 1) {
+          weight_(fast && !diagnostics.notes_fast_commands() ? tally.next_sample_weight() : 1) {
       if (weight_ > 0) started_ = diagnostics.loop_.now();
     }
     void count_wait_since(Instant arrival) { waited_ = std::max(started_, arrival) - arrival; }  // not in the slow log
     void stop(const Connection& connection, const machine::Request& request) {
-      if (weight_ > 0) note_read(connection, request);
+      if (weight_ > 0) diagnostics_.note_read(connection, request, elapsed());
     }
     void stop(const Call& call, bool secret) {
       if (weight_ > 0) note_call(call, secret);
     }
 
    private:
-    void note_read(const Connection& connection, const machine::Request& request);
     void note_call(const Call& call, bool secret);
     Duration elapsed();
 
@@ -95,6 +94,8 @@ class Diagnostics {
 
   explicit Diagnostics(io::Loop& loop) : loop_(loop) {}
 
+  // For a read that has run for so long. The caller sees to its tally.
+  void note_read(const Connection& connection, const machine::Request& request, Duration duration);
   // The requests of one batch share a clock read, and only its first slow one is noted: when the log is slow all are,
   // and noting them would add to the load. A try that has blocked is not noted. Gives how long it took.
   Duration note_applied(const Connection& connection, const InFlight& request, const machine::Outcome& outcome);

@@ -163,6 +163,11 @@ bool would_overtake_claim(Call& call) {
 
 }  // namespace
 
+bool lets_reads_pass(const Clients& clients, const Session& session) {
+  if (clients.waiters.handing_over(clients.coarse_now())) return false;
+  return !clients.waiters.any_awaited() || (session.pushes.keys.empty() && !session.pushes.are_hidden);
+}
+
 std::optional<Wait> wait_for_hand_over(Call& call) {
   if (const std::optional<Wait> reason = wait_for_own_push(call)) return reason;
   return would_overtake_claim(call) ? std::optional(Wait::kProgress) : std::nullopt;

@@ -12,5 +12,7 @@
 namespace lockstep::server {
 
 std::optional<Wait> wait_for_hand_over(Call& call);
+// Whether that would let any read of the session go on, and note nothing.
+bool lets_reads_pass(const Clients& clients, const Session& session);
 
 }  // namespace lockstep::server

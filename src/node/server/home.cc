@@ -3,9 +3,6 @@
 namespace lockstep::server {
 namespace {
 
-// Each of apply's disk reads takes a few turns, and one write may need several in a row. With turns of 5 ms, apply
-// fell so far behind that writes were held back while cores were idle.
-constexpr Duration kTurnMax = 500us;
 constexpr Duration kYieldedShare = 500us;  // of a turn, for all connections with long pipelines together
 
 }  // namespace
@@ -50,8 +47,6 @@ void Home::enqueue(Connection& connection, Wait reason) {
       return await(connection, reason);
   }
 }
-
-bool Home::turn_is_over() const { return turn_spent_ >= kTurnMax; }
 
 void Home::run_yielded() {
   turn_spent_ = 0us;

@@ -24,6 +24,7 @@ class Home {
 
   // As in machine::Backend. On a client thread any read may end as kLong, and then has to be run on the loop.
   virtual Read read(const machine::Request& request, resp::Reply& reply, Waiter& waiter, machine::Outcome& outcome) = 0;
+  machine::ColdReads* cold_reads() const { return cold_reads_.get(); }
   virtual bool confirm(const machine::ReadStamp& stamp, bool timely) = 0;
   virtual std::optional<machine::Refusal> read_refusal() = 0;
   virtual uint64_t request_barrier() = 0;
@@ -49,22 +50,26 @@ class Home {
   // A client thread adds its counts to the loop's from time to time.
   Counters counters;
   Diagnostics::Batch applied_batch;
-  virtual Tally& own(Tally& tally) = 0;        // this thread's part of one of the node's tallies
+  Tally& own(Tally& tally) {  // this thread's part of one of the node's tallies
+    return is_loop() ? tally : own_tallies_[&tally - node_tallies_.data()];
+  }
   void count_error(View text, Tally* failed);  // null if the command never started
   void sample_keys(const commands::Command& command, resp::Args args, int database) {
     sampler_.note(command, args, database, [this](uint64_t key) { count_key(key); });
   }
 
   // Scratch space, which only the connection that is running uses.
-  resp::Arguments arguments;
+  resp::Arguments arguments;        // of its first request
+  resp::Arguments other_arguments;  // of a read that is tried or run again
   Bytes discarded;
   Bytes trial_reply;
   machine::Operation rerun;
+  machine::Step rerun_step;
 
   RerunBudget rerun_budget;
 
   // Requests run for only so long in one turn, however many connections have some.
-  bool turn_is_over() const;
+  bool turn_is_over() const { return turn_spent_ >= kTurnMax; }
   void spend(Duration length);
   void wake(Connection& connection);   // it advances later in this turn
   void hurry(Connection& connection);  // it waits for a turn, and is the first to have the next
@@ -80,12 +85,21 @@ class Home {
 
   Home(io::Loop& own_loop, size_t own_number);
 
+  // Only on a client thread.
+  std::span<Tally> node_tallies_;
+  std::vector<Tally> own_tallies_;
+  std::shared_ptr<machine::ColdReads> cold_reads_;
+
   void pass_barrier(uint64_t barrier);
   void wake_all(Queue& queue);
   virtual void run_woken();
   void each_followed(Visitor<void(Connection&)> visit);  // which may end the following of that one
 
  private:
+  // Each of apply's disk reads takes a few turns, and one write may need several in a row. With turns of 5 ms, apply
+  // fell so far behind that writes were held back while cores were idle.
+  static constexpr Duration kTurnMax = 500us;
+
   virtual void count_key(uint64_t key) = 0;
   virtual void await(Connection& connection, Wait reason) = 0;  // something that only the loop can tell
   virtual void sweep_often() = 0;

@@ -2,6 +2,7 @@
 
 #include "common/base/check.h"
 #include "node/commands/arguments.h"
+#include "node/machine/plain_runner.h"
 #include "node/resp/reply_parser.h"
 #include "node/server/clients.h"
 
@@ -76,8 +77,10 @@ void Routes::each_tally(Visitor<void(const commands::Command&, Tally&)> visit) {
 }
 
 Routes::Routes() {
+  for (const commands::Family& family : commands::families()) tallies_.resize(tallies_.size() + family.commands.size());
   for (const commands::Family& family : commands::families()) {
-    for (const commands::Command& command : family.commands) routes_[&command].handler = usual_handler(command);
+    for (const commands::Command& command : family.commands)
+      routes_.emplace(&command, Route{.tally = tallies_[routes_.size()], .handler = usual_handler(command)});
   }
   for (const auto list :
        {client_handlers, cluster_handlers, command_handlers, config_handlers, diagnostic_handlers, hot_key_handlers,
@@ -88,6 +91,8 @@ Routes::Routes() {
   for (auto& [command, route] : routes_) {
     CHECK(!command->has(commands::kLocal) || route.handler.exists());
     route.reach = reach_of(*command, route.handler);
+    route.is_plain_read =
+        !route.handler.exists() && machine::is_plain_read(*command) && !command->has(commands::kSince6);
   }
 }
 

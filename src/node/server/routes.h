@@ -116,9 +116,10 @@ enum class Reach : uint8_t {
 };
 
 struct Route {
+  Tally& tally;
   Reach reach = Reach::kLoop;
-  Handler handler;  // if there is none, the command goes to the backend as it is
-  Tally tally;
+  bool is_plain_read = false;  // see connection/plain_reads.cc
+  Handler handler;             // if there is none, the command goes to the backend as it is
 };
 
 class Routes {
@@ -127,8 +128,10 @@ class Routes {
   Route& of(const commands::Command& command) { return routes_.find(&command)->second; }
   const Route& of(const commands::Command& command) const { return routes_.find(&command)->second; }
   void each_tally(Visitor<void(const commands::Command&, Tally&)> visit);  // in the table's order
+  std::span<Tally> tallies() { return tallies_; }
 
  private:
+  std::vector<Tally> tallies_;  // apart from the routes, which every thread reads
   absl::flat_hash_map<const commands::Command*, Route> routes_;
 };
 

@@ -61,6 +61,11 @@ struct Session {
   void on_strict_read() {
     if (has_local_reads && !chose_consistency) strict = false;
   }
+  // Each request gets one reply, and nothing else is sent.
+  bool is_ordinary() const {
+    return logged_in && port != Port::kSentinel && reply_mode == ReplyMode::kOn && !subscribed && !monitoring &&
+           !tracking && !rdb_only;
+  }
   bool is_watching() const { return transaction && transaction->bound; }
   // After each request, for CLIENT REPLY SKIP.
   void count_down_skip() {

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <utility>
 
 #include "common/base/bytes.h"
 
@@ -13,13 +14,16 @@ struct Tally {
   static constexpr size_t kBuckets = 25;  // the last one ends at 16 seconds, which no command takes
   static constexpr uint64_t bound_us(size_t bucket) { return uint64_t{1} << bucket; }
 
-  // For a command so quick that two clock reads would show: how many calls the present one is timed for, if any. The
+  // For a command so quick that two clock reads would show: how many calls its next run is timed for, if any. The
   // period is a prime, so that it does not fall in step with a client's loop.
-  uint32_t sample_weight() const {
+  uint32_t next_sample_weight() {
     constexpr uint32_t kPeriod = 61;
-    if (calls <= kPeriod) return 1;
-    return calls % kPeriod == 0 ? kPeriod : 0;
+    if (++runs <= kPeriod) return 1;
+    return runs % kPeriod == 0 ? kPeriod : 0;
   }
+
+  bool is_empty() const { return (calls | rejected | failed | timed) == 0; }
+  Tally take() { return std::exchange(*this, {.runs = runs}); }  // its counts. The sampling goes on as it was
 
   void add_time(Duration duration, uint32_t weight) {
     const auto micros = static_cast<uint64_t>(duration.count());
@@ -51,6 +55,7 @@ struct Tally {
   }
 
   uint64_t calls = 0;
+  uint64_t runs = 0;      // that might have been timed
   uint64_t rejected = 0;  // before it could start
   uint64_t failed = 0;
   uint64_t timed = 0;

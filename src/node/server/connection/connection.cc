@@ -17,9 +17,9 @@ constexpr size_t kLookAheadBytes = 4 * kMiB;
 // For memory. It leaves the time to read, and refuse, some megabytes that are pipelined behind that request.
 constexpr Duration kUploadWaitMax = 1200ms;
 constexpr size_t kDiscardedBytesMax = 256 * kKiB;  // in one turn
+constexpr size_t kLeastAppetite = Budget::kLeastBytes / 4;
 constexpr size_t kArgumentsKept = 4096;
 
-constexpr Duration kSocketCost = 8us;  // of a receive and a send, roughly
 // Beyond these a connection belongs on the loop, which keeps the deadlines and shares out the memory.
 constexpr uint8_t kStillSweepsMax = 5;
 constexpr size_t kThreadInputBytesMax = 512 * kKiB;
@@ -38,7 +38,13 @@ Connection::Connection(Clients& clients, std::unique_ptr<io::Socket> socket)
 
 void Connection::on_data(View bytes) {
   if (phase_ != Phase::kOpen) return;
-  receive(bytes, bytes.size() >= Budget::kLeastBytes / 4 && bytes.size() == appetite(), age_of_input());
+  if (is_idle_ && bytes.size() < kLeastAppetite && !WaitHook::is_linked() && !home().turn_is_over() &&
+      !clients().runs_late()) {
+    const Lone lone = run_lone_read(bytes);
+    if (lone == Lone::kAnswered) return clients().threads.place(*this);
+    if (lone == Lone::kReceived) return end_advance();
+  }
+  receive(bytes, bytes.size() >= kLeastAppetite && bytes.size() == appetite(), age_of_input());
   if (waits_for() != Wait::kSlice && waits_for() != Wait::kQuickSlice) return go_on();
   keep_input();
   account();
@@ -66,7 +72,7 @@ size_t Connection::appetite() const {
   if (inbox().rest().empty() && bytes_to_skip() > 0 && session().logged_in)
     return std::min(bytes_to_skip() + Budget::kLeastBytes, kDiscardedBytesMax);
   const size_t allowance = session().logged_in ? clients().memory.budget().allowance() : Budget::kLeastBytes;
-  return std::clamp(allowance - std::min(allowance, account_.bytes()), Budget::kLeastBytes / 4, Inbox::kChunkBytes);
+  return std::clamp(allowance - std::min(allowance, account_.bytes()), kLeastAppetite, Inbox::kChunkBytes);
 }
 
 void Connection::advance() {
@@ -81,6 +87,10 @@ void Connection::go_on() {
   replies_.release_invalidations();
   if (replies_.is_queued()) replies_.flush();
   run_requests();
+  end_advance();
+}
+
+void Connection::end_advance() {
   keep_input();
   if (home().arguments.views.capacity() > kArgumentsKept) home().arguments.views = std::vector<View>();
   if (!home().discarded.empty()) Bytes().swap(home().discarded);
@@ -174,8 +184,7 @@ void Connection::run_requests() {
   if (had_due_read || count > 1 || !inbox().rest().empty()) set_now(std::nullopt);
   const Duration took = now() - started;
   was_quick_ = took <= kSlice;
-  home().spend(took);
-  placement.account.charge(took + kSocketCost);
+  charge(took);
 }
 
 // Some clients read nothing until they have sent a whole pipeline. So behind unsent replies the connection goes on
@@ -315,9 +324,11 @@ void Connection::account() {
   if (account_.is_counted() || in_flight() > 0 || waits_for() != Wait::kInput || paused_ || !session().logged_in ||
       sweeps_to_await_reset_ > 0) {
     home().follow(*this);
+    is_idle_ = false;
   } else {
     SweepHook::unlink();
     still_sweeps_ = 0;
+    is_idle_ = !ending && !replies_.is_queued() && is_idle();
   }
 }
 

@@ -96,6 +96,7 @@ class Connection final : public WaitHook,
   Duration age_of_input() const;
   void go_on();  // as `advance`, but the clock has just been read
   void run_requests();
+  void end_advance();
   bool may_produce();
   void abandon_overdue_upload();
   bool may_read();
@@ -114,6 +115,7 @@ class Connection final : public WaitHook,
   uint8_t still_sweeps_ = 0;  // in a row, at which nothing more had been sent or something could not be
   uint8_t sweeps_to_await_reset_ = 0;
   Phase phase_ = Phase::kOpen;
+  bool is_idle_ = false;  // as of the last `account`. Whatever ends that from outside wakes the connection
   bool hung_up_ = false;
   bool was_owed_nothing_ = false;  // when its client hung up. Only noted if it has had a watch or a guard
   bool leaving_ = false;

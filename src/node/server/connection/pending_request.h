@@ -2,6 +2,7 @@
 // from one try to the next.
 #pragma once
 
+#include "node/server/connection/argument_places.h"
 #include "node/server/connection/tried_read.h"
 #include "node/server/limits.h"
 
@@ -47,8 +48,11 @@ struct PendingRequest {
 
   uint32_t bytes = 0;  // of input; 0 until it is whole
   bool first_try = true;
-  bool is_oversized = false;  // and not yet answered. The parser says so only once
-  bool set_back = false;      // it has met an error that is no headway
+  bool is_oversized = false;                   // and not yet answered. The parser says so only once
+  bool set_back = false;                       // it has met an error that is no headway
+  bool is_dispatched = false;                  // so it cannot take the path of plain reads, or has left it
+  const commands::Command* command = nullptr;  // if `places` are known
+  ArgumentPlaces places;
   std::unique_ptr<Job> job;
 
   // If its command has called `Pipeline::ask`.
@@ -68,7 +72,8 @@ struct PendingRequest {
 inline void PendingRequest::clear() {
   bytes = 0;
   first_try = true;
-  set_back = parts_failed = mid_reply = false;
+  set_back = is_dispatched = parts_failed = mid_reply = false;
+  places.clear();
   times_overtaken = 0;
   needed_bytes = 0;
   waiter.footing = machine::Backend::Footing::kSnapshot;

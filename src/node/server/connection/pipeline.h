@@ -4,7 +4,8 @@
 // Requests are started strictly in order. The first one in the inbox either gets going or stays there, and is
 // dispatched again when what it waits for has changed. requests.cc takes them one by one, pipeline.cc holds the rules
 // on what may run when, reads.cc runs a read that is first, trials.cc one that is not yet, reruns.cc answers one that
-// lies between two writes, and answers.cc takes what comes back from the log.
+// lies between two writes, and answers.cc takes what comes back from the log. plain_reads.cc is a short cut for the
+// commonest reads.
 #pragma once
 
 #include "node/server/buffers/reply_buffer.h"
@@ -21,6 +22,7 @@ namespace lockstep::server {
 
 class Clients;
 class Home;
+struct Route;
 
 constexpr View kNoMemory = "the node's client buffers are full";
 constexpr View kSlowDisk = "the node's disk is slow to answer";
@@ -178,8 +180,21 @@ class Pipeline {
   void look_ahead();                      // once it has to wait
   bool window_takes(size_t bytes) const;  // more of what is held behind requests in the log
   bool run_next();                        // returns whether the one behind it may follow
-  void recheck_lease() { serving_ = false; }
+  void recheck_lease() {
+    serving_ = false;
+    wall_.reset();
+  }
+  // All input has been answered, and nothing is left that a plain read would have to heed.
+  bool is_idle() const;
+  // For input that finds it so, and is too short to have filled a buffer.
+  enum class Lone : uint8_t {
+    kAnswered,  // it was one plain read, and the pipeline is idle still
+    kReceived,  // it was one, and has been run as by `receive` and `run_next`
+    kOther,     // nothing has changed
+  };
+  Lone run_lone_read(View bytes);
   void refuse_received() { cover_received(machine::Refusal::kTryAgain); }
+  void charge(Duration work);  // to its thread's turn, and to its account with the Balancer
   void drop_first() { first_.clear(); }
 
   void excuse(Duration length) { clock_.excuse(length, now()); }
@@ -208,17 +223,32 @@ class Pipeline {
   virtual void account() = 0;          // for the memory that it holds
 
   // requests.cc
+  void take_input(View bytes, bool filled_buffer, Duration age);
   Instant read_clock();
   Instant clock_start();
   void note_headway(Instant now);
   resp::RequestParser::Result parse_first(const commands::Command*& command);
+  resp::RequestParser::Result restore_first(const commands::Command*& command);
   bool answer_oversized();                                 // false if it has to wait
   Flow refuse_skipped(machine::Refusal cause, View text);  // the request that the parser skips
   void finish_request();
 
+  // plain_reads.cc
+  Route* plain_route(const machine::Step& step);
+  void count_call(const machine::Step& step, Route& route);
+  machine::PlainRead plain_read(const machine::Step& step) const;
+  machine::Backend::Read run_plain(machine::PlainRead& read, Tally& tally, Bytes& bytes,
+                                   machine::Backend::Waiter& waiter);
+  std::optional<Flow> run_if_plain(const machine::Step& step);
+  Flow end_plain_run(machine::Backend::Read result, const machine::PlainRead& read, Bytes& bytes, size_t start);
+  Flow end_plain_try(Flow flow, const machine::Step& step);
+
   // reads.cc
   Flow read(const machine::Request& request, const Intent& intent);
-  std::optional<Flow> run_read(const machine::Request& request);
+  Flow run_read(const machine::Request& request);
+  Flow await_hold();
+  Flow on_unfinished_read(machine::Backend::Read result, const machine::Request& request, Bytes& bytes, size_t start);
+  void end_reply(Bytes& bytes, size_t start);
   void end_read(const machine::Request& request, const machine::Outcome& outcome, Bytes& bytes, size_t start,
                 bool was_long);
   uint64_t end_of_first() const { return inbox_.offset() + first_.bytes; }
@@ -235,7 +265,10 @@ class Pipeline {
   void warm_next_keys();
   machine::Backend::Read run_briefly(machine::Request& request, TriedRead& read, View& reply,
                                      machine::Outcome& outcome);
-  void run_trial(machine::Request request, Tally& tally, std::unique_ptr<TriedRead>& trial);
+  TriedRead& begin_trial(std::unique_ptr<TriedRead>& trial);
+  bool end_trial(TriedRead& trial, machine::Backend::Read result, uint64_t units);
+  void run_trial(machine::Request request);
+  void run_trial(const machine::Step& step, Tally& tally, std::unique_ptr<TriedRead>& trial);
   bool has_short_trial(const machine::Request& request) const;
   bool use_trial(const machine::Request& request);
   Flow read_behind_writes(const machine::Request& request, const Intent& intent);
@@ -290,12 +323,15 @@ class Pipeline {
   Connection& connection_;
   ReplyBuffer& replies_;
   Arena arena_;
+  std::optional<Instant> now_;
+  std::optional<UnixMs> wall_;  // for plain reads, since `recheck_lease`
   Inbox inbox_;
   resp::RequestParser parser_;
   PendingRequest first_;
   Unanswered unanswered_;
   Wait wait_ = Wait::kInput;
-  bool serving_ = false;  // the backend has said so, since `recheck_lease`
+  bool serving_ = false;       // the backend has said so, since `recheck_lease`
+  uint8_t untimed_reads_ = 0;  // plain ones, since the clock was read
   bool doubted_ = false;
   bool made_headway_ = false;  // which the clock has yet to be told
   bool shut_out_ = false;      // see InFlightTable
@@ -312,7 +348,6 @@ class Pipeline {
   Relaxed<uint64_t> last_with_reads_behind_;  // the number of an InFlight
   ReplyRoom reply_room_;
   Preview preview_{inbox_, first_.bytes};
-  std::optional<Instant> now_;
 };
 
 }  // namespace lockstep::server

@@ -2,6 +2,7 @@
 
 #include "common/base/hash.h"
 #include "common/base/prefetch.h"
+#include "node/machine/plain_runner.h"
 #include "node/server/buffers/budget.h"
 #include "node/server/limits.h"
 
@@ -23,11 +24,7 @@ Ahead parse_ahead(View input) {
   return found == resp::RequestParser::Found::kRequest ? Ahead{consumed, arguments.views} : Ahead();
 }
 
-bool can_be_tried(const commands::Command* command) {
-  constexpr uint32_t kBarring = commands::kWrite | commands::kHidden | commands::kLocal | commands::kBlocking;
-  return command != nullptr && command->has(commands::kRead) && (command->flags & kBarring) == 0 &&
-         command->keys.first > 0;
-}
+bool can_be_tried(const commands::Command* command) { return command != nullptr && machine::is_plain_read(*command); }
 
 size_t bytes_of(const std::unique_ptr<TriedRead>& trial) { return trial ? sizeof *trial + trial->reply.size() : 0; }
 
@@ -48,10 +45,8 @@ Preview::Parsed& Preview::take_next() {
 
 void Preview::arguments_of(const Parsed& parsed, resp::Arguments& arguments) const {
   const View input = input_at(parsed.offset);
-  if (parsed.arguments == 0) return void(resp::RequestParser().parse(input, kLimitsOfAccepted, arguments));
-  arguments.views.clear();
-  for (const auto [start, bytes] : std::span(parsed.spans).first(parsed.arguments))
-    arguments.views.emplace_back(input.data() + start, bytes);
+  if (parsed.places.empty()) return void(resp::RequestParser().parse(input, kLimitsOfAccepted, arguments));
+  parsed.places.restore(input, arguments.views);
 }
 
 void Preview::shrink() {
@@ -74,11 +69,7 @@ bool Preview::parse_one() {
   parsed.command = commands::lookup(args);
   parsed.offset = offset;
   parsed.bytes = bytes;
-  if (args.size() <= parsed.spans.size() && input.front() == '*') {
-    for (const View arg : args)
-      parsed.spans[parsed.arguments++] = {static_cast<uint32_t>(arg.data() - input.data()),
-                                          static_cast<uint32_t>(arg.size())};
-  }
+  parsed.places.note(input, args);
   note(parsed.command, args, offset + bytes);
   return true;
 }
@@ -133,17 +124,16 @@ void Preview::visit_keys_from(size_t place, Warm visit) {
   for (size_t left = kWarmedTogether; left > 0 && (queue.first_unwarmed < queue.parsed.size() || parse_one()); --left) {
     const Parsed& parsed = queue.parsed[queue.first_unwarmed++];
     if (!can_be_tried(parsed.command) || parsed.trial) continue;
-    const size_t end = std::min<size_t>(parsed.arguments, parsed.command->keys.last < 0 ? SIZE_MAX : 2);
-    for (size_t key = 1; key < end; ++key)
-      hashes.push_back(hash64(input_at(parsed.offset).substr(parsed.spans[key].start, parsed.spans[key].bytes)));
+    const size_t end = std::min<size_t>(parsed.places.size(), parsed.command->keys.last < 0 ? SIZE_MAX : 2);
+    for (size_t key = 1; key < end; ++key) hashes.push_back(hash64(parsed.places.at(key, input_at(parsed.offset))));
   }
   if (hashes.size() > 1) visit(hashes);
 }
 
-void Preview::try_reads(Warm warm, Visitor<bool(const machine::Step&, std::unique_ptr<TriedRead>&)> run) {
+void Preview::try_reads(resp::Arguments& arguments, Warm warm,
+                        Visitor<bool(const machine::Step&, std::unique_ptr<TriedRead>&)> run) {
   if (!queue_ && !parse_one()) return;
   Queue& queue = *queue_;
-  resp::Arguments arguments;
   bool goes_on = true;
   const auto stays_cold = [&](Parsed& parsed) {
     if (parsed.trial && parsed.trial->waits()) return true;

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "node/resp/request_parser.h"
+#include "node/server/connection/argument_places.h"
 #include "node/server/connection/inbox.h"
 #include "node/server/connection/tried_read.h"
 
@@ -18,16 +19,10 @@ class Preview {
     std::unique_ptr<TriedRead> trial;
     uint64_t offset = 0;  // in the inbox
     uint32_t bytes = 0;
-    uint32_t arguments = 0;  // 0 if it is inline or has many, and so has to be parsed again
-    struct Span {
-      uint32_t start;
-      uint32_t bytes;
-    };
-    std::array<Span, 6> spans;
+    ArgumentPlaces places;
   };
   // The request that has just become the first, if it is in the queue. The caller takes its trial.
   Parsed* next() { return queue_ && queue_->first < queue_->parsed.size() ? &take_next() : nullptr; }
-  void arguments_of(const Parsed& parsed, resp::Arguments& arguments) const;
   void shrink();  // frees an empty queue
 
   bool write_follows();     // for certain
@@ -40,8 +35,9 @@ class Preview {
   void visit_next_keys(Warm visit);
 
   // `run` makes or continues a trial, for each read that has had none and each whose cold records have come. It may
-  // drop one. Once it has returned false, it is given no new reads.
-  void try_reads(Warm warm, Visitor<bool(const machine::Step&, std::unique_ptr<TriedRead>&)> run);
+  // drop one. Once it has returned false, it is given no new reads. `arguments` is scratch space.
+  void try_reads(resp::Arguments& arguments, Warm warm,
+                 Visitor<bool(const machine::Step&, std::unique_ptr<TriedRead>&)> run);
   void drop_trials();
   size_t held_bytes() const { return queue_ ? queue_->trial_bytes + queue_->parsed.size() * sizeof(Parsed) : 0; }
 
@@ -58,6 +54,7 @@ class Preview {
 
   uint64_t start() const { return inbox_.offset() + first_bytes_; }
   View input_at(uint64_t offset) const;
+  void arguments_of(const Parsed& parsed, resp::Arguments& arguments) const;
   Parsed& take_next();
   bool parse_one();
   void drop_taken();

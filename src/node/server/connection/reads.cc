@@ -38,15 +38,15 @@ Flow Pipeline::read(const machine::Request& request, const Intent& intent) {
   }
   if (first_.waiter.is_long()) first_.needed_bytes = first_.waiter.hold->ready_bytes();
   if (first_.needed_bytes > 0 && !has_room_for(first_.needed_bytes)) return wait_in_time(Wait::kMemory, kNoMemory);
-  if (!first_.waiter.hold || !first_.waiter.hold->waiting()) {
-    if (const std::optional<Flow> flow = run_read(request)) return *flow;
-  }
+  return first_.waiter.hold && first_.waiter.hold->waiting() ? await_hold() : run_read(request);
+}
+
+Flow Pipeline::await_hold() {
   return wait_in_time(Wait::kDisk,
                       first_.waiter.is_long() ? "this long read, or the others on its node, take too long" : kSlowDisk);
 }
 
-// Returns nothing if it has to wait for its hold.
-std::optional<Flow> Pipeline::run_read(const machine::Request& request) {
+Flow Pipeline::run_read(const machine::Request& request) {
   warm_next_keys();
   Bytes answer;
   Bytes& bytes = first_.asking ? answer : replies_.has_draft() ? replies_.draft() : out();
@@ -61,14 +61,8 @@ std::optional<Flow> Pipeline::run_read(const machine::Request& request) {
   own.timely = is_timely();
   const Read result = home_->read(own, writer, first_.waiter, outcome);
   if (!was_long && first_.waiter.is_long()) note_read(request, {}, false);  // so later changes invalidate its reply
-  if ((result == Read::kLong || first_.waiter.is_long()) && !require_loop()) return Flow::kLater;
-  if (result == Read::kCrowded) return refuse(Refusal::kTryAgain, kNoRoomForCheckpoint);
-  first_.mid_reply = result == Read::kPart && first_.waiter.footing == Footing::kRehearsed;
-  if (first_.mid_reply) return wait(Wait::kDisk);
-  if (result == Read::kPart && !replies_.has_draft()) replies_.begin_draft(bytes, start);
-  if (result == Read::kPart || result == Read::kCold) return std::nullopt;
-  if (result != Read::kDone) return begin_again(result, request);
-
+  if (result != Read::kDone) return on_unfinished_read(result, request, bytes, start);
+  if (first_.waiter.is_long()) require_loop();
   if (!replies_.has_draft() && bytes.size() - start > Budget::kLeastBytes && !admit_reply(bytes, start))
     return wait_in_time(Wait::kMemory, kNoMemory);
   if (!first_.first_try && !first_.asking) stopwatch.count_wait_since(clock_start());
@@ -77,20 +71,32 @@ std::optional<Flow> Pipeline::run_read(const machine::Request& request) {
   return Flow::kDone;
 }
 
+// What it has written, if anything, is the end of `bytes`.
+Flow Pipeline::on_unfinished_read(Read result, const machine::Request& request, Bytes& bytes, size_t start) {
+  if ((result == Read::kLong || first_.waiter.is_long()) && !require_loop()) return Flow::kLater;
+  if (result == Read::kCrowded) return refuse(Refusal::kTryAgain, kNoRoomForCheckpoint);
+  first_.mid_reply = result == Read::kPart && first_.waiter.footing == Footing::kRehearsed;
+  if (first_.mid_reply) return wait(Wait::kDisk);
+  if (result == Read::kPart && !replies_.has_draft()) replies_.begin_draft(bytes, start);
+  return result == Read::kPart || result == Read::kCold ? await_hold() : begin_again(result, request);
+}
+
 // Its reply is the end of `bytes`.
 void Pipeline::end_read(const machine::Request& request, const machine::Outcome& outcome, Bytes& bytes, size_t start,
                         bool was_long) {
-  if (!replies_.has_draft() && bytes[start] == '-') home_->count_error(View(bytes).substr(start + 1), session_.tally);
-  if (first_.asking) {
-    keep_answer(std::move(bytes), outcome);
-  } else if (replies_.has_draft()) {
-    replies_.send_draft();
-  } else if (bytes.size() - start > (clients_.memory.budget().calm() ? kQueuedReplyBytes : Budget::kSmallBytes) &&
-             (wrote_ || inbox_.rest().size() > first_.bytes)) {
-    // What lies in the socket's buffer cannot be spooled, and the client may have much more to send before it reads.
+  replies_.has_draft() && !first_.asking ? replies_.send_draft() : end_reply(bytes, start);
+  if (first_.asking) keep_answer(std::move(bytes), outcome);
+  note_read(request, outcome, was_long);
+}
+
+void Pipeline::end_reply(Bytes& bytes, size_t start) {
+  if (bytes[start] == '-') home_->count_error(View(bytes).substr(start + 1), session_.tally);
+  const size_t size = bytes.size() - start;
+  // What lies in the socket's buffer cannot be spooled, and the client may have much more to send before it reads.
+  if (size > Budget::kSmallBytes && (size > kQueuedReplyBytes || !clients_.memory.budget().calm()) && !first_.asking &&
+      (wrote_ || inbox_.rest().size() > first_.bytes)) {
     replies_.queue_reply(bytes, start);
   }
-  note_read(request, outcome, was_long);
 }
 
 Flow Pipeline::begin_again(Read cause, const machine::Request& request) {

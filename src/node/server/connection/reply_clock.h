@@ -23,7 +23,10 @@ class ReplyClock {
 
   void on_headway(Instant now) { restart(headway_at_ = now); }
   // These two are for the requests that have yet to start.
-  void restart(Instant now) { marks_.assign(1, {0, now}); }
+  void restart(Instant now) {
+    if (marks_.size() > 1) marks_.resize(1);
+    marks_.front() = {0, now};
+  }
   void excuse(Duration length, Instant now);  // that much of the wait so far does not count
 
   // `is_awaited`: no whole request was waiting. `filled_buffer`: so the socket probably holds more.
@@ -37,6 +40,8 @@ class ReplyClock {
   void on_end_of_requests() {
     if (!filled_buffer_) refused_.reset();
   }
+  // New input would only restart it. So it need not hear of a request that is answered as it arrives.
+  bool is_idle() const { return !backlog_ && !refused_ && !filled_buffer_; }
 
  private:
   struct Mark {

@@ -8,6 +8,7 @@ namespace {
 
 using Found = resp::RequestParser::Found;
 
+constexpr Duration kSocketCost = 8us;  // of a receive and a send, roughly
 constexpr Duration kWriteSliceWaitMax = kWriteWaitMax / 3 * 2;
 
 }  // namespace
@@ -21,6 +22,10 @@ Pipeline::Pipeline(Clients& clients, Connection& connection, ReplyBuffer& replie
 void Pipeline::receive(View bytes, bool filled_buffer, Duration age) {
   now_.reset();
   note_if_settled();
+  take_input(bytes, filled_buffer, age);
+}
+
+void Pipeline::take_input(View bytes, bool filled_buffer, Duration age) {
   home_->counters.input_bytes += bytes.size();
   session_.last_active = clients_.coarse_now();
   if (inbox_.rest().empty() && !parser_.skipping()) clock_.on_end_of_requests();
@@ -39,8 +44,7 @@ bool Pipeline::require_loop(Wait reason) {
 
 bool Pipeline::is_ordinary() const {
   const Transaction* transaction = session_.transaction.get();
-  return session_.logged_in && session_.port != Port::kSentinel && session_.reply_mode == ReplyMode::kOn &&
-         !session_.subscribed && !session_.monitoring && !session_.tracking && !session_.rdb_only &&
+  return session_.is_ordinary() &&
          (transaction == nullptr || (!transaction->logged_watch && !transaction->is_large())) &&
          !refusals_.bars_writes() && !covering() && !first_.job && !first_.answer && !first_.waiter.hold &&
          wait_ != Wait::kBarrier && !has_due_read();
@@ -73,7 +77,10 @@ size_t Pipeline::request_held_bytes() const {
          (session_.transaction ? session_.transaction->held_bytes() : 0);
 }
 
-Instant Pipeline::read_clock() { return now_.emplace(home_->loop.now()); }
+Instant Pipeline::read_clock() {
+  untimed_reads_ = 0;
+  return now_.emplace(home_->loop.now());
+}
 
 // Of the first request, which is sent with its last byte.
 Instant Pipeline::clock_start() {
@@ -93,17 +100,26 @@ bool Pipeline::is_pressed() {
   return preview_.write_may_follow() || (age >= kReplyMax && !preview_.begins_with_slow_local());
 }
 
+inline resp::RequestParser::Result Pipeline::restore_first(const commands::Command*& command) {
+  first_.places.restore(inbox_.rest(), home_->arguments.views);
+  command = first_.command;
+  return {Found::kRequest, first_.bytes};
+}
+
 resp::RequestParser::Result Pipeline::parse_first(const commands::Command*& command) {
+  if (!first_.places.empty()) return restore_first(command);
   // One that has been found whole may be in the log by now, so it is not held to limits that have fallen since.
   const resp::RequestLimits& limits = first_.bytes > 0     ? kLimitsOfAccepted
                                       : session_.logged_in ? clients_.options.request_limits
                                                            : kAnonymousLimits;
   if (Preview::Parsed* parsed = first_.bytes == 0 && !parser_.skipping() ? preview_.next() : nullptr) {
     first_.trial = std::move(parsed->trial);
-    if (parsed->arguments > 0 && parsed->bytes + parsed->arguments * resp::kArgumentOverheadBytes <= limits.bytes) {
-      preview_.arguments_of(*parsed, home_->arguments);
-      command = parsed->command;
-      return {Found::kRequest, parsed->bytes};
+    if (!parsed->places.empty() &&
+        parsed->bytes + parsed->places.size() * resp::kArgumentOverheadBytes <= limits.bytes) {
+      first_.bytes = parsed->bytes;
+      first_.command = parsed->command;
+      first_.places = parsed->places;
+      return restore_first(command);
     }
   }
   const resp::RequestParser::Result result = parser_.parse(inbox_.rest(), limits, home_->arguments);
@@ -128,8 +144,10 @@ bool Pipeline::run_next() {
     inbox_.take(std::exchange(first_.bytes, 0));
     return true;
   }
-  if (first_.waiter.hold && first_.waiter.hold->is_huge()) restart_clock();  // it takes as long as it needs
   was_let_in_ = was_let_in_ || session_.logged_in;
+  if (const std::optional<Flow> flow = run_if_plain({command, home_->arguments.views})) return flow == Flow::kDone;
+  first_.is_dispatched = true;
+  if (first_.waiter.hold && first_.waiter.hold->is_huge()) restart_clock();  // it takes as long as it needs
   const bool is_covered = covering().has_value();
   const bool is_only_queued =
       !unanswered_.empty() && first_.trial && first_.trial->verdict == TriedRead::Verdict::kShort;
@@ -227,6 +245,11 @@ bool Pipeline::owes_write() {
   const bool first_writes =
       first_.bytes > 0 && session_.last_command != nullptr && session_.last_command->has(commands::kWrite);
   return wrote_ || (session_.logged_in && (first_writes || preview_.write_may_follow()));
+}
+
+void Pipeline::charge(Duration work) {
+  home_->spend(work);
+  connection_.placement.account.charge(work + kSocketCost);
 }
 
 Flow Pipeline::wait(Wait reason) {

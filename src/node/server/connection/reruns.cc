@@ -29,7 +29,13 @@ TriedRead* as_open_read(Started* request) {
 // It lasts until the next call on this thread, and no longer than the read.
 machine::Request& request_of(const TriedRead& read, Home& home) {
   machine::Operation& operation = home.rerun;
-  CHECK(operation.decode(Decoder(read.request.view()).string()));
+  if (read.plain_command != nullptr) {
+    resp::RequestParser().parse(read.request.view(), kLimitsOfAccepted, home.other_arguments);
+    home.rerun_step = {read.plain_command, home.other_arguments.views};
+    operation.request = {.steps = {&home.rerun_step, 1}, .database = read.stamp.database, .privilege = read.privilege};
+  } else {
+    CHECK(operation.decode(Decoder(read.request.view()).string()));
+  }
   operation.request.protocol = read.protocol;
   operation.request.traced = read.traced;
   operation.request.timely = read.is_timely;

@@ -24,6 +24,12 @@ bool may_await_sweep(const machine::Step& step) {
   return step.command->name == "dbsize" || step.command->name == "randomkey";
 }
 
+Bytes& empty_trial_reply(Home& home) {
+  if (home.trial_reply.capacity() > kUnsentBytes) Bytes().swap(home.trial_reply);
+  home.trial_reply.clear();
+  return home.trial_reply;
+}
+
 }  // namespace
 
 // For the replies that are made ahead of time.
@@ -46,43 +52,68 @@ void Pipeline::warm_next_keys() {
 
 // The reply lasts until the next call on this thread.
 Read Pipeline::run_briefly(machine::Request& request, TriedRead& read, View& reply, machine::Outcome& outcome) {
-  Bytes& bytes = home_->trial_reply;
-  if (bytes.capacity() > kUnsentBytes) Bytes().swap(bytes);
-  bytes.clear();
-  resp::Reply writer(bytes, request.protocol);
+  resp::Reply writer(empty_trial_reply(*home_), request.protocol);
   request.brief = true;
   const Read result = home_->read(request, writer, read.waiter, outcome);
-  reply = bytes;
+  reply = home_->trial_reply;
   return result;
 }
 
-void Pipeline::run_trial(machine::Request request, Tally& tally, std::unique_ptr<TriedRead>& trial) {
+TriedRead& Pipeline::begin_trial(std::unique_ptr<TriedRead>& trial) {
   if (!trial) {
     trial.reset(new (arena_) TriedRead);
     trial->waiter.wake = first_.waiter.wake;
     trial->waiter.owner = this;
     if (&trial == &first_.trial) trial->waiter.seed = first_.waiter.seed;
   }
-  Diagnostics::Stopwatch stopwatch(clients_.diagnostics, home_->own(tally),
+  return *trial;
+}
+
+// Returns whether it is short, and so needs its stamp.
+bool Pipeline::end_trial(TriedRead& trial, Read result, uint64_t units) {
+  if (result == Read::kCold) return false;
+  const View reply = home_->trial_reply;
+  const bool fits = reply.size() <= Budget::kLeastBytes || preview_.held_bytes() + reply.size() <= window_bytes();
+  trial.verdict = result == Read::kDone && fits ? Verdict::kShort : Verdict::kLong;
+  trial.waiter.hold.reset();
+  if (trial.verdict == Verdict::kLong) return false;
+  trial.reply = {arena_, reply};
+  trial.units = units + 1;
+  return true;
+}
+
+// Of the first request, which has been dispatched.
+void Pipeline::run_trial(machine::Request request) {
+  TriedRead& trial = begin_trial(first_.trial);
+  Diagnostics::Stopwatch stopwatch(clients_.diagnostics, home_->own(*session_.tally),
                                    request.steps.size() == 1 && request.steps[0].command->has(commands::kFast));
   now_.reset();
   request.trial = true;
   request.timely = true;  // its stamp says for how long that is right
   View reply;
   machine::Outcome outcome;
-  const Read result = run_briefly(request, *trial, reply, outcome);
-  if (result == Read::kCold) return;
-  const bool fits = reply.size() <= Budget::kLeastBytes || preview_.held_bytes() + reply.size() <= window_bytes();
-  trial->verdict = result == Read::kDone && fits ? Verdict::kShort : Verdict::kLong;
-  trial->waiter.hold.reset();
-  if (trial->verdict == Verdict::kLong) return;
+  const Read result = run_briefly(request, trial, reply, outcome);
+  if (!end_trial(trial, result, outcome.units)) return;
   stopwatch.stop(connection_, request);
-  trial->reply = {arena_, reply};
-  trial->protocol = request.protocol;
-  trial->privilege = request.privilege;
-  trial->is_import_source = request.is_import_source;
-  trial->units = outcome.units + 1;
-  machine::stamp_read(request, outcome, trial->stamp);
+  trial.protocol = request.protocol;
+  trial.privilege = request.privilege;
+  trial.is_import_source = request.is_import_source;
+  machine::stamp_read(request, outcome, trial.stamp);
+}
+
+// Of a plain read, or of one further back that is likely to be plain.
+void Pipeline::run_trial(const machine::Step& step, Tally& tally, std::unique_ptr<TriedRead>& trial) {
+  TriedRead& tried = begin_trial(trial);
+  machine::PlainRead read = plain_read(step);
+  read.is_trial = read.is_timely = true;
+  const Read result = run_plain(read, tally, empty_trial_reply(*home_), tried.waiter);
+  if (!end_trial(tried, result, read.seen.units)) return;
+  tried.protocol = read.protocol;
+  tried.privilege = read.privilege;
+  tried.is_import_source = false;
+  tried.stamp.keys.clear();
+  machine::add_key_hashes(step, tried.stamp.keys);
+  machine::stamp_read(read.seen, read.database, tried.stamp);
 }
 
 // Trials keep memory, in the cache too, so they are only for a connection that will soon go on.
@@ -95,21 +126,17 @@ void Pipeline::look_ahead() {
   if (wait_ == Wait::kSlice) return;
   uint64_t units = 0;
   const auto warm_keys = [this](auto hashes) { warm(hashes); };
-  preview_.try_reads(warm_keys, [&](const machine::Step& step, std::unique_ptr<TriedRead>& trial) {
-    const auto may_go_on = [&] { return units < kUnitsAtOneGo && preview_.held_bytes() < window_bytes() / 2; };
-    if (!may_go_on()) {
-      trial.reset();
-      return false;
-    }
-    run_trial({.steps = {&step, 1},
-               .database = session_.database,
-               .privilege = session_.privilege,
-               .is_import_source = session_.is_import_source,
-               .protocol = session_.protocol},
-              clients_.routes.of(*step.command).tally, trial);
-    units += trial->verdict == Verdict::kLong ? kUnitsAtOneGo / 2 : trial->units + step.args.size();
-    return units < kUnitsOfNewTrials && may_go_on();
-  });
+  preview_.try_reads(
+      home_->other_arguments, warm_keys, [&](const machine::Step& step, std::unique_ptr<TriedRead>& trial) {
+        const auto may_go_on = [&] { return units < kUnitsAtOneGo && preview_.held_bytes() < window_bytes() / 2; };
+        if (!may_go_on()) {
+          trial.reset();
+          return false;
+        }
+        run_trial(step, clients_.routes.of(*step.command).tally, trial);
+        units += trial->verdict == Verdict::kLong ? kUnitsAtOneGo / 2 : trial->units + step.args.size();
+        return units < kUnitsOfNewTrials && may_go_on();
+      });
 }
 
 // One that was made further back in the queue had to guess what the commands ahead of it would do to the session.
@@ -132,7 +159,7 @@ bool Pipeline::use_trial(const machine::Request& request) {
   Bytes& bytes = out();
   const size_t start = bytes.size();
   bytes.append(trial->reply.view());
-  end_read(request, {}, bytes, start, false);
+  first_.is_dispatched ? end_read(request, {}, bytes, start, false) : end_reply(bytes, start);
   return true;
 }
 
@@ -142,7 +169,7 @@ Flow Pipeline::read_behind_writes(const machine::Request& request, const Intent&
   const TriedRead* trial = first_.trial.get();
   if (trial == nullptr || (trial->verdict != Verdict::kLong && !trial->waits() && !has_short_trial(request))) {
     warm_next_keys();
-    run_trial(request, *session_.tally, first_.trial);
+    first_.is_dispatched ? run_trial(request) : run_trial(request.steps[0], *session_.tally, first_.trial);
   }
   // The loop can run more kinds of reads, and longer ones.
   if (first_.trial->verdict == Verdict::kLong && preview_.write_follows() && !require_loop()) return Flow::kLater;
@@ -155,7 +182,7 @@ Flow Pipeline::read_behind_writes(const machine::Request& request, const Intent&
 // Puts the first request among the unanswered, if that helps a write, and if it can surely be answered there.
 bool Pipeline::let_pass(const machine::Request& request, bool is_timely, bool is_strict) {
   if (!has_short_trial(request) || !request.watches.empty() || !preview_.write_follows()) return false;
-  if (std::ranges::any_of(request.steps, may_await_sweep)) return false;
+  if (first_.is_dispatched && std::ranges::any_of(request.steps, may_await_sweep)) return false;
   TriedRead& read = *first_.trial;
   if (clients_.coarse_now() - start_of(unanswered_.first()) >= kLogSilence ||
       unanswered_.units_behind_last_logged() + read.units > kUnitsBetweenWritesMax ||
@@ -169,10 +196,15 @@ bool Pipeline::let_pass(const machine::Request& request, bool is_timely, bool is
   read.growth_bytes = bound.argument_bytes + (read.follows_modest ? Budget::kLeastBytes : 0);
   if (!window_takes(read.reserved_bytes() + write_bytes() + read.reply.size())) return false;
 
-  thread_local Bytes encoded;
-  machine::encode_request(request, encoded);
-  read.request = {arena_, encoded};
-  encoded.size() > kUnsentBytes ? Bytes().swap(encoded) : encoded.clear();
+  if (first_.is_dispatched) {
+    thread_local Bytes encoded;
+    machine::encode_request(request, encoded);
+    read.request = {arena_, encoded};
+    encoded.size() > kUnsentBytes ? Bytes().swap(encoded) : encoded.clear();
+  } else {
+    read.plain_command = request.steps[0].command;
+    read.request = {arena_, inbox_.rest().substr(0, first_.bytes)};
+  }
   read.is_cached = session_.tracking && clients_.tracker.caches(session_.id);
   read.tally = session_.tally;
   read.arrival = clock_start();

@@ -35,7 +35,9 @@ struct TriedRead final : Started {
   bool parts_failed = false;
   uint32_t growth_bytes = 0;
   keyspace::Version must_precede = UINT64_MAX;  // the first write behind it, once that has run
-  Arena::String request;                        // encoded as for the log
+  // Of a plain read, whose `request` is as its client sent it. That of any other is encoded as for the log.
+  const commands::Command* plain_command = nullptr;
+  Arena::String request;
 };
 
 }  // namespace lockstep::server

@@ -22,9 +22,12 @@ ClientThread::ClientThread(Clients& clients, io::Loop& own_loop, size_t own_numb
       from_loop(clients.loop, loop, [this](FromLoop& message) { on_message(message); }),
       to_loop(loop, clients.loop, std::move(on_loop)),
       clients_(clients),
-      cold_reads_(clients.backend.cold_reads(loop)),
       barrier_alarm_(loop.alarm([this] { to_loop.add(Barrier{++barriers_asked_}); })),
-      sweep_alarm_(loop.alarm([this] { sweep(); })) {}
+      sweep_alarm_(loop.alarm([this] { sweep(); })) {
+  node_tallies_ = clients.routes.tallies();
+  own_tallies_.resize(node_tallies_.size());
+  cold_reads_ = clients.backend.cold_reads(loop);
+}
 
 void ClientThread::on_message(FromLoop& message) {
   std::visit(Cases{[&](const Arrival& arrival) {
@@ -108,7 +111,14 @@ void ClientThread::submit(Connection& connection, const machine::Request& reques
 
 void ClientThread::send_counts() {
   counts_->counters = std::exchange(counters, {});
+  for (Tally& tally : node_tallies_) {
+    if (!own(tally).is_empty()) counts_->tallies.emplace_back(&tally, own(tally).take());
+  }
   to_loop.add(std::exchange(counts_, std::make_unique<Counts>()));
+}
+
+void ClientThread::restart_sampling() {
+  for (Tally& tally : own_tallies_) tally.runs = 0;
 }
 
 void ClientThread::sweep_often() {

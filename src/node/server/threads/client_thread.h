@@ -3,7 +3,6 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/node_hash_map.h>
 
 #include <variant>
 
@@ -26,7 +25,7 @@ class ClientThread final : public Home {
   };
   struct Counts {
     Counters counters;
-    absl::node_hash_map<Tally*, Tally> tallies;  // by the node's tally that each belongs to
+    std::vector<std::pair<Tally*, Tally>> tallies;  // with the node's tally that each belongs to
     std::vector<uint64_t> sampled_keys;
   };
   using FromLoop = std::variant<Arrival, Notice, Barrier>;
@@ -45,6 +44,7 @@ class ClientThread final : public Home {
   void give_back(Connection& connection);
   void let_go(Connection& connection);  // without a word to the loop. It may be on its way here, or have left
   void send_counts();
+  void restart_sampling();  // since the node's tallies may be about to be reset
 
   Read read(const machine::Request& request, resp::Reply& reply, Waiter& waiter, machine::Outcome& outcome) override;
   bool confirm(const machine::ReadStamp& stamp, bool timely) override;
@@ -57,7 +57,6 @@ class ClientThread final : public Home {
   View hindrance() const override { return {}; }
   size_t spool_room() const override;
   void submit(Connection& connection, const machine::Request& request, uint64_t request_number) override;
-  Tally& own(Tally& tally) override { return counts_->tallies[&tally]; }
 
  private:
   bool is_strict_by_default() const override;
@@ -73,7 +72,6 @@ class ClientThread final : public Home {
   void sweep();
 
   Clients& clients_;
-  std::shared_ptr<machine::ColdReads> cold_reads_;
   absl::flat_hash_map<uint64_t, Connection*> connections_;
   std::unique_ptr<Counts> counts_ = std::make_unique<Counts>();
   Bytes operation_;

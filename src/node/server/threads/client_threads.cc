@@ -126,6 +126,7 @@ void ClientThreads::fetch_all() {
 void ClientThreads::collect_counts() {
   for (const Runner& runner : runners_) {
     runner.home->send_counts();
+    runner.home->restart_sampling();
     runner.home->to_loop.retract([this](const ClientThread::ToLoop& message) {
       const auto* counts = std::get_if<std::unique_ptr<ClientThread::Counts>>(&message);
       if (counts != nullptr) add_counts(**counts);

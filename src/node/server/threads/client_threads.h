@@ -41,6 +41,7 @@ class ClientThreads {
   ~ClientThreads();
 
   WriteRelay writes;
+  io::Chaos& chaos() const { return chaos_; }
 
   const Conditions& conditions() const { return conditions_; }  // for any thread
   void publish_conditions();
