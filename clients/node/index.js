@@ -19,6 +19,7 @@ const REPLY_MS = 6000; // a node that is alive answers sooner, unless the comman
 const PAUSE_MS_MIN = 5; // before the next node is tried
 const PAUSE_MS_MAX = 250;
 const SHUT_OUT = "this user was turned away while a write was retried";
+const MAY_STILL_RUN = "a write was refused, but an earlier attempt of it may still take effect";
 const FIXED_OPTIONS = {
   protocol: 2,
   retryStrategy: null,
@@ -265,8 +266,17 @@ class Lockstep extends Commands {
     this.#options = options;
   }
 
-  take(command) {
-    this.#run(command).then(command.resolve, command.reject);
+  /** For one write or transaction that must run once for this key, whichever process sends it until that time. */
+  once(key, untilMs) {
+    const given = ["ONCE", "UNTIL", Number(untilMs), key, 1];
+    const keyed = new Commands(this.keyPrefix);
+    keyed.take = (command) => this.take(command, given);
+    keyed.multi = (commands) => this.#transaction([], commands, given);
+    return keyed;
+  }
+
+  take(command, given) {
+    this.#run(command, given).then(command.resolve, command.reject);
     return command.promise;
   }
 
@@ -287,7 +297,7 @@ class Lockstep extends Commands {
     this.#link?.close();
   }
 
-  async #run(command) {
+  async #run(command, given) {
     refuseConnectionState(command);
     const words = wordsOf(command);
     const start = performance.now();
@@ -299,12 +309,12 @@ class Lockstep extends Commands {
       const [reply] = await link.send([[...prefix, ...words]], mayBeLong || flags.includes("blocking"));
       link.level ||= flags.includes("readonly") && !flags.includes("write");
       return reply;
-    }, RUNS_SCRIPT.test(words[command.name === "strict" ? 1 : 0]));
+    }, RUNS_SCRIPT.test(words[command.name === "strict" ? 1 : 0]), given);
   }
 
-  #transaction(watches, given) {
+  #transaction(watches, queued, given) {
     const attempt = (commands) => (link, number) => link.send([...watches, ["MULTI"], ...commands, [...number(), "EXEC"]]);
-    return new Transaction(this.keyPrefix, async (commands) => (await this.#numbered(attempt(commands))).at(-1), given);
+    return new Transaction(this.keyPrefix, async (commands) => (await this.#numbered(attempt(commands), false, given)).at(-1), queued);
   }
 
   /** An id takes no new write while its oldest one is near falling out of the server's window. */
@@ -316,16 +326,18 @@ class Lockstep extends Commands {
     return { words: ["ONCE", id.name, sequence], release: () => id.open.delete(sequence) };
   }
 
-  /** `attempt` calls its second argument for the words that number a write. */
-  async #numbered(attempt, runsScript = false) {
-    let taken;
+  /** `attempt` calls its second argument for the words that number a write, which may be `given`. */
+  async #numbered(attempt, runsScript, given) {
+    let taken = given && { words: given, release() {} };
     let sent = 0;
     const number = () => (sent++, (taken ??= this.#takeNumber()).words);
     const run = () => this.#retry((link) => attempt(link, number), () => sent > 0, runsScript);
     try {
       return await run();
     } catch (error) {
-      if (sent < 2 || !USES_NO_NUMBER.test(error.message) || (await this.#withdraw(taken.words))) throw error;
+      if (sent < 2 || !USES_NO_NUMBER.test(error.message)) throw error;
+      if (given) throw new GaveUp(MAY_STILL_RUN, { cause: error }); // its sender will use it again
+      if (await this.#withdraw(taken.words)) throw error;
       return await run().catch((cause) => {
         throw /^NOPERM /.test(cause.message) ? new GaveUp(SHUT_OUT, { cause }) : cause;
       });
@@ -350,7 +362,7 @@ class Lockstep extends Commands {
         cause = error;
       }
     }
-    throw new GaveUp("a write was refused, but an earlier attempt of it may still take effect", { cause });
+    throw new GaveUp(MAY_STILL_RUN, { cause });
   }
 
   /** While `isInDoubt`, an error from logging in would pass for the write's own, and so for proof that it has not run. */

@@ -32,6 +32,7 @@ _NODES_MARK = "(connect again)"  # ends each of those on an ordered connection, 
 _OTHERS_ID = "ONCE id belongs to another user"
 _REPLY_ERRORS = (redis.ResponseError, redis.AuthenticationError)
 _ANSWERS = (redis.ResponseError, redis.BusyLoadingError)
+_MAY_STILL_RUN = "a write was refused, but an earlier attempt of it may still take effect"
 _USED = ("already used for another command", "STALESEQ")
 _EMPTY = "EMPTY_RESPONSE"  # redis-py's option for a command that is not to be sent, with its value
 _RAW = "NEVER_DECODE"  # and for one whose reply is no text
@@ -47,6 +48,8 @@ _CONNECTION_STATE = {
     "unwatch",
     "watch",
 }
+
+_Once = Sequence[Any]  # the words that number a write
 
 
 class _Id:
@@ -236,12 +239,16 @@ class Lockstep(redis.Redis):  # type: ignore[misc]
         another._moves += 1  # it may start at a node that lacks this one's writes
         return another
 
+    def once(self, key: str | bytes, until_ms: int) -> redis.Redis:
+        """For one write or transaction that must run once for this key, whichever process sends it until that time."""
+        return _Keyed(self, ("ONCE", "UNTIL", until_ms, key, 1))
+
     def close(self) -> None:
         super().close()
         for node in getattr(self, "_nodes", []):
             node.disconnect()
 
-    def _run(self, args: Sequence[Any], options: dict[str, Any], strict: bool) -> Any:
+    def _run(self, args: Sequence[Any], options: dict[str, Any], strict: bool, given: _Once | None = None) -> Any:
         words = _words(args)
         _refuse_connection_state(words)
         if _EMPTY in options:
@@ -252,7 +259,7 @@ class Lockstep(redis.Redis):  # type: ignore[misc]
         name = words[1] if words[0].lower() == "strict" and len(words) > 1 else words[0]
         script = _text(name).lower().startswith(("eval", "fcall"))
         if "write" in flags:
-            reply = self._write(lambda node, once: node.execute_command(*once, *words, **sent), blocks, script)
+            reply = self._write(lambda node, once: node.execute_command(*once, *words, **sent), blocks, script, given)
         else:
             read = partial(self._read, words=words, options=sent, strict=strict, reads_data="readonly" in flags)
             if blocks:
@@ -315,13 +322,20 @@ class Lockstep(redis.Redis):  # type: ignore[misc]
         return self._flags.get(subcommand, self._flags.get(name, {"write"}))  # it may be newer than the table
 
     def _write(
-        self, send: Callable[[Any, tuple[str, str, int]], Any], blocks: bool = False, script: bool = False
+        self, send: Callable[[Any, _Once], Any], blocks: bool = False, script: bool = False, given: _Once | None = None
     ) -> Any:
-        def attempt(once: tuple[str, str, int], node: Any) -> Any:
+        def attempt(once: _Once, node: Any) -> Any:
             sent.append(once)
             return send(node, once)
 
-        sent: list[tuple[str, str, int]] = []
+        sent: list[_Once] = []
+        if given:  # its sender will use it again, so it is never withdrawn
+            try:
+                return self._retry(partial(attempt, given), blocks, script)
+            except _REPLY_ERRORS as error:
+                if len(sent) > 1 and _uses_no_number(error):
+                    raise GaveUp(_MAY_STILL_RUN) from error
+                raise
         while True:
             with self._number() as once:
                 try:
@@ -337,7 +351,7 @@ class Lockstep(redis.Redis):  # type: ignore[misc]
                     if was_retried:  # the first may have run, under the user of that time
                         raise GaveUp("the user was changed while a write was retried") from error
 
-    def _withdraw(self, once: tuple[str, str, int]) -> bool:
+    def _withdraw(self, once: _Once) -> bool:
         """Some refusals leave a number free for an earlier attempt that is still on its way.
 
         This uses it up, and returns False if it had been.
@@ -350,10 +364,10 @@ class Lockstep(redis.Redis):  # type: ignore[misc]
                 if any(text in str(error) for text in _USED):
                     return False
                 cause = error
-        raise GaveUp("a write was refused, but an earlier attempt of it may still take effect") from cause
+        raise GaveUp(_MAY_STILL_RUN) from cause
 
     @contextmanager
-    def _number(self) -> Iterator[tuple[str, str, int]]:
+    def _number(self) -> Iterator[_Once]:
         """An id has one write under way at a time, so a slow one never falls out of the server's window."""
         idle = _idle_ids.setdefault((os.getpid(), self._cluster), [])
         others = []
@@ -401,11 +415,27 @@ class Lockstep(redis.Redis):  # type: ignore[misc]
         return reply
 
 
+class _Keyed(redis.Redis):  # type: ignore[misc]
+    """A client's commands, with the same number for every write."""
+
+    def __init__(self, client: Lockstep, once: _Once):
+        super().__init__(connection_pool=client.connection_pool)
+        self._client = client
+        self._once = once
+
+    def execute_command(self, *args: Any, **options: Any) -> Any:
+        return self._client._run(args, options, strict=False, given=self._once)
+
+    def pipeline(self, transaction: bool = True, shard_hint: Any = None) -> Transaction:
+        return Transaction(self._client, self._once)
+
+
 class Transaction(redis.client.Pipeline):  # type: ignore[misc]
     """Used as redis-py's Pipeline is. It holds no connection: its watches go with it to whichever node runs it."""
 
-    def __init__(self, client: Lockstep):
+    def __init__(self, client: Lockstep, once: _Once | None = None):
         self._client = client
+        self._once = once
         super().__init__(client.connection_pool, client.response_callbacks, True, None)
         self.reset()
 
@@ -456,7 +486,7 @@ class Transaction(redis.client.Pipeline):  # type: ignore[misc]
         raw = {_RAW: True} if any(_RAW in options for _, options in queued) else {}
         self.reset()
         replies = self._client._write(
-            lambda node, once: _send(node, [*watches, ["MULTI"], *commands, [*once, "EXEC"]], **raw)
+            lambda node, once: _send(node, [*watches, ["MULTI"], *commands, [*once, "EXEC"]], **raw), given=self._once
         )[-1]
         if replies is None:
             raise redis.WatchError("Watched variable changed.")

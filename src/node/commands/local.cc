@@ -100,7 +100,7 @@ constexpr Command kNode[] = {
           "Runs a read that reflects every write acknowledged anywhere before it."),
     local("consistency", 2, "STRICT|SESSION|ORDERED",
           "Sets whether this connection's reads are strict, or that nothing runs behind a refusal.", kFast),
-    local("once", -4, "client-id sequence command [argument ...]",
+    local("once", -4, "[UNTIL unix-ms] client-id sequence command [argument ...]",
           "Runs a command at most once, however often and wherever it is sent.", kWrite),
     local("lockstep|position", 2, "", "Gives the log position that this node has applied.", kFast),
     local("lockstep|await", 3, "position", "Waits until this node has applied a position."),

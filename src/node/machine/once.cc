@@ -148,16 +148,6 @@ void convert(Context& context, View record_name, const OnceName& name) {
   old.erase();
 }
 
-StrongHash strong_hash_of(const Request& request) {
-  StrongHasher hasher;
-  hasher.add(request.database * 2 + (request.transaction ? 1 : 0));
-  for (const Step& step : request.steps) {
-    hasher.add(step.args.size()).add(step.command->name);
-    for (const View arg : step.args.subspan(1)) hasher.add(arg);
-  }
-  return hasher.finish();
-}
-
 bool is_reply_to(const KeptReply& reply, const Request& request) {
   return std::visit(Cases{[&](uint64_t fingerprint) { return fingerprint == fingerprint_of(request); },
                           [&](const StrongHash& hash) { return hash == strong_hash_of(request); }},
@@ -173,6 +163,27 @@ uint64_t fingerprint_of(const Request& request) {
     for (const View arg : step.args.subspan(1)) sum = hash64(arg, sum);
   }
   return sum;
+}
+
+StrongHash strong_hash_of(const Request& request) {
+  StrongHasher hasher;
+  hasher.add(request.database * 2 + (request.transaction ? 1 : 0));
+  for (const Step& step : request.steps) {
+    hasher.add(step.args.size()).add(step.command->name);
+    for (const View arg : step.args.subspan(1)) hasher.add(arg);
+  }
+  return hasher.finish();
+}
+
+void give_kept_reply(View kept, const Request& request, resp::Reply& reply) {
+  const KeptReply first = KeptReply::decode(kept);
+  if (kept.empty()) {
+    reply.error("STALESEQ this number is too old, or its reply too large, for the reply to be known; it was not run");
+  } else if (!is_reply_to(first, request)) {
+    reply.error(OnceLedger::kReusedError);
+  } else {
+    reply.raw(first.resp2, first.resp3);
+  }
 }
 
 OnceLedger::OnceLedger(Context& context, const Request& request, const Once& once)
@@ -209,20 +220,12 @@ std::optional<View> OnceLedger::find() {
 
 bool OnceLedger::replay(resp::Reply& reply) {
   if (user_ && user_->has_rules && id_.owner.value_or(user_->name) != user_->name) {
-    reply.error("NOPERM this ONCE id belongs to another user");
+    reply.error(kOthersError);
     return true;
   }
   const std::optional<View> found = find();
-  if (!found) return false;
-  const KeptReply first = KeptReply::decode(*found);
-  if (found->empty()) {
-    reply.error("STALESEQ this number is too old, or its reply too large, for the reply to be known; it was not run");
-  } else if (!is_reply_to(first, request_)) {
-    reply.error(kReusedError);
-  } else {
-    reply.raw(first.resp2, first.resp3);
-  }
-  return true;
+  if (found) give_kept_reply(*found, request_, reply);
+  return found.has_value();
 }
 
 void OnceLedger::admit() const {

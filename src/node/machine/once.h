@@ -12,12 +12,16 @@
 namespace lockstep::machine {
 
 uint64_t fingerprint_of(const Request& request);  // of its commands and its database. A client can make two alike
+StrongHash strong_hash_of(const Request& request);
+// For a number that has run. `kept` is empty if its reply has been forgotten.
+void give_kept_reply(View kept, const Request& request, resp::Reply& reply);
 
 class OnceLedger {
  public:
   static constexpr size_t kSmallReplyBytesMax = kKiB;
   static constexpr size_t kReplyBytesMax = kMiB;  // a larger reply is given once and then forgotten
   static constexpr View kReusedError = "ERR this ONCE id and number were already used for another command";
+  static constexpr View kOthersError = "NOPERM this ONCE id belongs to another user";
 
   OnceLedger(keyspace::Context& context, const Request& request, const Once& once);
 

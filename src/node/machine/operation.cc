@@ -73,6 +73,22 @@ void encode_terms(const Terms& terms, Encoder& out) {
   if (terms.plan) encode_plan(*terms.plan, out);
 }
 
+Once decode_once(Decoder& in) {
+  Once once{in.string(), in.varint()};
+  if (once.sequence != 0) return once;
+  once.until = static_cast<UnixMs>(std::min<uint64_t>(in.varint(), INT64_MAX - 1));
+  once.sequence = in.varint();
+  return once;
+}
+
+// It stands last, as a command of no words.
+View decode_user(Decoder& in) {
+  const bool is_user = in.varint() == 0;
+  const View user = in.string();
+  if (!is_user || !in.empty()) in.fail();
+  return user;
+}
+
 Guard decode_guard(Decoder& in) {
   Guard guard{in.fixed<uint64_t>(), std::nullopt, in.fixed<uint64_t>(), in.varint(),
               static_cast<uint32_t>(in.varint())};
@@ -134,7 +150,11 @@ void encode_request(const Request& request, Bytes& out) {
   if (more != 0) body.fixed(more);
   if ((more & kHasHighDatabase) != 0) body.fixed<uint8_t>(request.database);
   if (request.terms) encode_terms(*request.terms, body);
-  if (request.once) body.string(request.once->client).varint(request.once->sequence);
+  if (request.once) {
+    body.string(request.once->client);
+    if (request.once->until != 0) body.varint(0).varint(request.once->until);
+    body.varint(request.once->sequence);
+  }
   if (user) body.fixed(user->name);
   if (!request.watches.empty()) body.varint(request.watches.size());
   for (const keyspace::Watch& watch : request.watches) {
@@ -144,6 +164,7 @@ void encode_request(const Request& request, Bytes& out) {
   if (!request.note.empty()) body.string(request.note);
   if (!request.rules.empty()) body.string(request.rules);
   encode_steps(request.steps, step_bytes, out);
+  if (!request.user.empty()) body.varint(0).string(request.user);
   const size_t bytes = out.size() - start - length_bytes;
   if (bytes < 0x80) return void(out[start] = static_cast<char>(bytes));
   Bytes length;
@@ -239,7 +260,7 @@ bool Operation::decode(View bytes) {
   request.transaction = (flags & kIsTransaction) != 0;
   if ((flags & kHasTerms) != 0 && decode_terms(in, (more & kHasLinksSeen) != 0, request.terms.emplace()))
     request.terms->plan = decode_plan(in);
-  if ((flags & kHasOnce) != 0) request.once = Once{in.string(), in.varint()};
+  if ((flags & kHasOnce) != 0) request.once = decode_once(in);
   if ((more & kHasUser) != 0) {
     if (!request.once) return false;
     request.once->user = {in.fixed<uint64_t>(), (more & kUserHasRules) != 0};
@@ -253,6 +274,10 @@ bool Operation::decode(View bytes) {
   if ((flags & kHasNote) != 0) request.note = in.string();
   if ((who & kHasRules) != 0) request.rules = in.string();
   while (!in.empty()) {
+    if (in.rest().front() == 0) {
+      request.user = decode_user(in);
+      break;
+    }
     for (size_t left = counts_.emplace_back(in.count()); left > 0; --left) {
       const View arg = in.string();
       args_.emplace_back(arg.data(), arg.size());  // a copy of the whole view would stall on its two stores
@@ -285,7 +310,8 @@ bool PlainOperation::decode(View bytes, const commands::Command* command) {
   const size_t count = in.varint();
   if (count > kArgsMax || terms.heavy() || privilege > commands::Privilege::kAdmin) return false;
   for (View& arg : std::span(args_).first(count)) arg = in.string();
-  if (!in.finished()) return false;
+  if (!in.empty()) decode_user(in);
+  if (!in.ok()) return false;
   step.args = std::span(args_).first(count);
   step.command = command != nullptr ? command : commands::lookup(step.args);
   return step.command != nullptr && step.command->run != nullptr;

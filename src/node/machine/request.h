@@ -24,6 +24,7 @@ struct Once {
     bool has_rules = false;
   };
   std::optional<User> user;
+  UnixMs until = 0;  // of ONCE UNTIL, from behaviour 6
 };
 
 // What ties a transaction to the watches of watch_table.h. Only from behaviour 4.
@@ -50,6 +51,7 @@ struct Request {
   bool has_waited = false;        // see commands::Scope
   bool counts_receivers = false;  // a lone PUBLISH does, as one in a transaction always would
   bool is_import_source = false;  // see keyspace::Context. Only from behaviour version 6
+  View user;                      // its name, for those who search the log. Likewise
   resp::Protocol protocol = resp::Protocol::kResp2;
   // If not empty, shown to every node's Observer in log order; it changes no data. A request may be just a note.
   View note;

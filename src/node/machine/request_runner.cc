@@ -2,7 +2,7 @@
 
 #include "node/data/keyspace/cluster_mode.h"
 #include "node/data/keyspace/subscribers.h"
-#include "node/machine/once.h"
+#include "node/machine/brief_once.h"
 #include "node/machine/request_parts.h"
 #include "node/machine/work_limits.h"
 
@@ -22,7 +22,8 @@ void charge_for_copies(const Request& request, const keyspace::Context& context)
 }  // namespace
 
 void RequestRunner::run(const Request& request, keyspace::Context& context, resp::Reply& reply, Outcome& outcome) {
-  if (request.once) return run_once(request, *request.once, context, reply, outcome);
+  if (request.once && request.once->until != 0) return run_once<BriefOnceLedger>(request, context, reply, outcome);
+  if (request.once) return run_once<OnceLedger>(request, context, reply, outcome);
   run_bounded(request, context, reply, outcome);
   if (request.note.empty() || !request.steps.empty()) return;
   keyspace::record_cluster_mode(context, request.note);
@@ -33,15 +34,15 @@ void RequestRunner::run(const Request& request, keyspace::Context& context, resp
   }
 }
 
-void RequestRunner::run_once(const Request& request, const Once& once, keyspace::Context& context, resp::Reply& reply,
-                             Outcome& outcome) {
+template <typename Ledger>
+void RequestRunner::run_once(const Request& request, keyspace::Context& context, resp::Reply& reply, Outcome& outcome) {
   const cache::WorkLimit limit = txn_.limit();
   const cache::Txn::Savepoint start = txn_.mark();
   const cache::SpaceSize before = txn_.total();
   outcome.database = request.database;
   try {
     txn_.lift_limit();
-    OnceLedger ledger(context, request, once);
+    Ledger ledger(context, request, *request.once);
     reply.limit_weight(UINT64_MAX);
     if (ledger.replay(reply)) {
       outcome.reply_weight = UINT64_MAX - reply.room();

@@ -28,8 +28,8 @@ class RequestRunner {
   script::Engine& scripts() { return steps_.scripts(); }
 
  private:
-  void run_once(const Request& request, const Once& once, keyspace::Context& context, resp::Reply& reply,
-                Outcome& outcome);
+  template <typename Ledger>
+  void run_once(const Request& request, keyspace::Context& context, resp::Reply& reply, Outcome& outcome);
   void run_bounded(const Request& request, keyspace::Context& context, resp::Reply& reply, Outcome& outcome);
   void undo(const Request& request, cache::Txn::Savepoint to, keyspace::Context& context, Outcome& outcome);
   void on_reply_growth(size_t bytes);

@@ -2,8 +2,8 @@
 
 #include "node/data/types/sorted_set_repair.h"
 #include "node/machine/backdating.h"
+#include "node/machine/brief_once.h"
 #include "node/machine/named_keys.h"
-#include "node/machine/once.h"
 #include "node/machine/work_limits.h"
 
 namespace lockstep::machine {
@@ -163,6 +163,7 @@ Runner::End Runner::try_run(const Request* request, const Run& how, resp::Reply&
       outcome.sweeps_on = keyspace::sweep_pass(context, how.sweep_pass);
       if (how.sweep_pass == 0) {
         convert_old_once_ids(context);
+        remove_overdue_once_numbers(context);
         types::repair_sorted_sets(context);
       }
     } catch (const cache::OverWorkLimit&) {  // NOLINT(bugprone-empty-catch): it has met enough cold records for one run

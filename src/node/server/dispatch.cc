@@ -10,10 +10,14 @@ namespace {
 
 constexpr Duration kReportWaitMax = kReplyMax - 1s;  // a node is slow to see such a crowd arrive, and to refuse it
 
+size_t words_of_once(resp::Args args) { return args.size() > 1 && commands::is_word(args[1], "until") ? 5 : 3; }
+
 // Whatever is wrong with it, its client takes the transaction to be over.
 bool is_exec(resp::Args args) {
   for (;;) {
-    const size_t prefix = commands::is_word(args[0], "strict") ? 1 : commands::is_word(args[0], "once") ? 3 : 0;
+    const size_t prefix = commands::is_word(args[0], "strict") ? 1
+                          : commands::is_word(args[0], "once") ? words_of_once(args)
+                                                               : 0;
     if (prefix == 0 || prefix >= args.size()) return commands::is_word(prefix == 0 ? args[0] : args.back(), "exec");
     args = args.subspan(prefix);
   }
@@ -184,17 +188,26 @@ Flow strict(Call& call) {
 }
 
 Flow once(Call& call) {
-  const int64_t sequence = parse_integer(call.args[2]).value_or(0);
+  const size_t words = words_of_once(call.args);
+  if (call.args.size() <= words) return reject(call, commands::wrong_arity("once"));
+  const View id = call.args[words - 2];
+  const int64_t sequence = parse_integer(call.args[words - 1]).value_or(0);
   if (call.once) return reject(call, "ERR ONCE cannot wrap itself");
   if (sequence < 1) return reject(call, "ERR ONCE takes a sequence number from 1");
-  if (call.args[1].size() > kOnceClientBytesMax) {
+  if (id.size() > kOnceClientBytesMax)
     return reject(call, fmt::format("ERR a ONCE client id is at most {} bytes", kOnceClientBytesMax));
+  call.once = machine::Once{id, static_cast<uint64_t>(sequence)};
+  if (words > 3) {
+    const std::optional<int64_t> until = parse_integer(call.args[2]);
+    if (!until || *until > keyspace::Header::kIndexedTimeMax)
+      return reject(call, "ERR ONCE UNTIL takes a Unix time in milliseconds");
+    if (call.connection.home().behaviour() < 6) return reject(call, "ERR ONCE UNTIL needs every node at release 0.7.0");
+    call.once->until = std::max<int64_t>(*until, 1);
   }
-  call.once = machine::Once{call.args[1], static_cast<uint64_t>(sequence)};
   if (call.clients.users.required()) {
     call.once->user = {hash64(call.session.user), call.session.rules != nullptr};
   }
-  call.args = call.args.subspan(3);
+  call.args = call.args.subspan(words);
   return route(call, commands::lookup(call.args));
 }
 

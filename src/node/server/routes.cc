@@ -42,6 +42,12 @@ View Call::rules_for(std::span<const machine::Step> steps) const {
   return session.rules->text();
 }
 
+View Call::logged_user() const {
+  constexpr size_t kNameBytesMax = 128;
+  if (!clients.users.required() || connection.home().behaviour() < 6) return {};
+  return View(session.user).substr(0, kNameBytesMax);
+}
+
 void Call::run(void (*handler)(Call&), size_t held_bytes) {
   constexpr size_t kRoomLeast = 64 * kKiB;  // INFO is wanted most when memory is short
   const Budget& budget = clients.memory.budget();

@@ -36,11 +36,13 @@ struct Call {
             .privilege = session.privilege,
             .rules = rules_for(steps),
             .is_import_source = session.is_import_source,
+            .user = steps.empty() ? View() : logged_user(),
             .protocol = session.protocol,
             .traced = session.tracking || monitored};
   }
   Intent intent(bool writes = false) const { return {.writes = writes || once, .strict = strict || session.strict}; }
   View rules_for(std::span<const machine::Step> steps) const;  // empty if `dispatch` has checked all that they do
+  View logged_user() const;                                    // empty if there are no users
   bool more_has_arrived() const;                               // than this request
   Flow forward(const Answer& answer) const {
     connection.out().append(answer.reply);

@@ -9,6 +9,8 @@ namespace lockstep::keyspace {
 enum class Share : uint8_t {
   kOnceShelfSpace = 1,  // each of four
   kEvaluatedScripts = 1,
+  kBriefOnceReplies = 1,
+  kBriefOnceNumbers = 2,
   kScripts = 2,
   kFunctions = 2,
   kNewOnceIds = 3,

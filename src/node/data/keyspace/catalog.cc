@@ -45,6 +45,7 @@ Bytes Catalog::encode() const {
   if (behaviour >= 2) bytes += serialize(since2);
   if (behaviour >= 3) bytes += serialize(settings.default_consistency) + serialize(since3);
   if (behaviour >= 6) bytes += serialize(settings.import_mode) + serialize(since6);
+  if (brief_once.numbers != 0) bytes += serialize(brief_once);
   if (behaviour < 3 && !since3.skips.made.empty()) bytes += serialize(since3.skips);
   return bytes;
 }
@@ -70,6 +71,7 @@ Result<Catalog> Catalog::decode(View bytes) {
   if (format >= 6) {
     Serial<bool>::get(in, catalog.settings.import_mode);
     Serial<Since6>::get(in, catalog.since6);
+    if (!in.empty()) Serial<BriefOnce>::get(in, catalog.brief_once);
   }
   catalog.settings.databases = std::clamp(catalog.database_count(), kDatabasesMin, kDatabasesMax);
   if (!in.finished() || catalog.database_count() != catalog.settings.databases ||

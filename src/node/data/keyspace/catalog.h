@@ -52,6 +52,15 @@ struct OnceSpaces {
   FIELDS(ids, small_replies, large_replies, converted_to)
 };
 
+// The same for ONCE UNTIL (machine/brief_once.h).
+struct BriefOnce {
+  Space numbers = 0;
+  Space replies = 0;
+  uint64_t last_page = 0;
+  UnixMs first_until = kNever;
+  FIELDS(numbers, replies, last_page, first_until)
+};
+
 // How far sweeps are with the sorted sets that behaviour 2 may have damaged (types/sorted_set_repair.h).
 struct SortedSetRepair {
   enum class Stage : uint32_t { kOver, kListing, kChecking };
@@ -124,6 +133,7 @@ struct Catalog {
     UnixMs imported_at = 0;  // when import mode began, or an import source last wrote. It tells of one that has died
     FIELDS(imported_at)
   } since6;
+  BriefOnce brief_once;  // encoded only once it is in use
 
   Capacity capacity;  // not encoded: the applier derives it
 
