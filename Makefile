@@ -38,7 +38,8 @@ install: build
 
 uninstall:
 	cd "$(DESTDIR)$(PREFIX)" && rm -rf bin/lockstep share/lockstep share/doc/lockstep \
-	  lib/systemd/system/lockstep-log.service lib/systemd/system/lockstep-node.service lib/sysusers.d/lockstep.conf
+	  lib/systemd/system/lockstep-log.service lib/systemd/system/lockstep-node.service \
+	  lib/systemd/system/lockstep-backup.service lib/sysusers.d/lockstep.conf
 
 deb: build
 	packaging/make-deb build/lockstep build

@@ -30,6 +30,7 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [From 47,000 towards 100,000 pooled requests a second](towards-the-prototype.md)
 - [One budget for the background](one-budget-for-the-background.md)
 - [Fewer dry runs](fewer-dry-runs.md)
+- [Repairs from a backup, rotation, and ONCE UNTIL](repairs-and-rotation.md)
 
 ### The log
 

@@ -9,7 +9,7 @@ import pytest
 import yaml
 
 from chart.api import MEMBERS, Api
-from harness import ROOT, lockstep
+from harness import PROGRAM, ROOT, Process, lockstep, wait_until
 from history import network
 
 CHART = ROOT / "packaging/chart"
@@ -140,3 +140,13 @@ def test_pods_form_a_cluster_that_survives_new_addresses_and_scaling(tmp_path):
     manifests = helm("template", "game", CHART, "--namespace", "default")
     life = subprocess.run(command, input=manifests, text=True, cwd=ROOT / "tests")
     assert life.returncode == 0, "".join(f"--- {log.name}\n{log.read_text()}" for log in sorted(tmp_path.glob("*.log")))
+
+
+@needs_helm
+def test_the_backup_pod_makes_backups(make_cluster, tmp_path):
+    manifests = filter(None, yaml.safe_load_all(helm("template", "game", CHART, "--set", "backup.volumeGb=50")))
+    (pod,) = (each["spec"]["template"]["spec"] for each in manifests if each["metadata"]["name"] == "game-backup")
+    flags = [word.replace("/var/lib/lockstep", str(tmp_path)) for word in pod["containers"][0]["command"][1:]]
+    flags.remove("--config=/etc/lockstep/config/lockstep.conf")
+    with Process([PROGRAM, *flags, *make_cluster(logs=1, nodes=1).admin_flags], tmp_path / "backup.log") as backup:
+        wait_until(lambda: "following the log" in backup.output())

@@ -153,7 +153,8 @@ def test_prometheus_answers_every_query_and_raises_the_alerts(watched, tmp_path)
         with Counting(lambda thread: watched.client(thread % 3)):
             for expression in queries:
                 wait_until(lambda: query(expression), expression)
-            wait_until(lambda: raised() <= {"WritesAreSlow"}, "a sound cluster to raise nothing")
+            wait_until(lambda: raised() <= {"WritesAreSlow", "HasNoBackup"}, "a sound cluster to raise nothing")
+            wait_until(lambda: "HasNoBackup" in raised(), "the lack of a backup")
         for log in watched.logs[1:]:
             log.kill()
         watched.nodes[0].wait_for("cut_off")

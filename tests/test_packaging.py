@@ -57,4 +57,7 @@ def test_the_units_commands_run_a_cluster(install, tmp_path):
         job = ["--nodes", f"127.0.0.1:{ports['6379']}", "--players", "2000"]
         run(program, "bench", "load", *job)
         run(program, "bench", "run", *job, "--seconds", "1", "--warm-up", "0")
+        with service("backup") as backup:
+            wait_until(lambda: "following the log" in backup.output())
+            assert backup.stop() == 0
         assert (node.stop(), log.stop()) == (0, 0)

@@ -43,3 +43,15 @@ node:
   nodeSelector: {}
   tolerations: []
   settings: {}
+
+# A pod that follows the log into backups, and begins a new one after each span.
+backup:
+  # Gains a restore to any recent moment. Off at 0, since only you know the size: it needs room for one more copy of the
+  # data than it keeps, and for all that is written meanwhile. Set it unless backups run elsewhere
+  # (journal/repairs-and-rotation.md).
+  volumeGb: 0
+  storageClass: ""
+  rotate: 1d
+  keep: 3
+  nodeSelector: {}
+  tolerations: []

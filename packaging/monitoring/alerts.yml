@@ -111,10 +111,17 @@ groups:
         annotations:
           summary: "Logins to {{ $labels.instance }} keep failing."
           description: "Look for a client with a withdrawn password, or a stranger."
-      # A replica forgets the figure when it restarts, so this looks back. It is silent if no backup was ever taken.
+      # A replica forgets the figure when it restarts, so this looks back.
       - alert: LockstepBackupIsOld
         expr: time() - max(max_over_time(lockstep_log_backed_up_to_seconds[14d]) > 0) > 26 * 3600
         labels: {severity: warning}
         annotations:
           summary: "The last backup is {{ $value | humanizeDuration }} old."
           description: "Read the output of `lockstep backup`, and run it again. For a following backup, lower this rule's 26 hours."
+      - alert: LockstepHasNoBackup
+        expr: max(max_over_time(lockstep_log_backed_up_to_seconds[14d])) == 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "No backup has been made in 14 days, or ever."
+          description: "Start the service lockstep-backup on one machine, or set the chart's backup.volumeGb."

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "common/base/glob.h"
 #include "node/data/keyspace/field_deadlines.h"
 #include "node/data/keyspace/string.h"
 #include "node/data/types/any.h"
@@ -19,7 +20,8 @@ class Exporter {
   // All but the checksum. Returns the number of keys.
   Result<uint64_t> write() {
     RETURN_IF_ERROR(scan(source_.catalog.functions, [&](View name, View value) {
-      if (const auto library = script::Libraries::in_record(name, value)) writer_.library(library->source);
+      const auto library = script::Libraries::in_record(name, value);
+      if (library && source_.patterns.empty()) writer_.library(library->source);
       return Status();
     }));
     for (uint64_t database = 0; database < source_.catalog.databases.size(); ++database) {
@@ -47,7 +49,9 @@ class Exporter {
 
   Status write_key(Key key, store::Space pages, View record) {
     const auto header = keyspace::Header::read(record);
-    if (header.expired(source_.now)) return {};
+    const auto matches = [&](View pattern) { return glob_match(pattern, key.name); };
+    if (header.expired(source_.now) || !(source_.patterns.empty() || std::ranges::any_of(source_.patterns, matches)))
+      return {};
     if (header.deadline != keyspace::kNoDeadline) key.deadline = header.deadline;
     ++keys_;
     writer_.key(key);

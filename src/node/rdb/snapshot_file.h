@@ -12,6 +12,7 @@ struct Source {
   const keyspace::Catalog& catalog;
   UnixMs now = 0;
   Visitor<Status(uint64_t keys)> go_on;  // asked after each record, and each item of a stream's groups
+  std::span<const Bytes> patterns = {};  // if there are any, only keys that match one are written, and no library
 };
 
 // Returns the number of keys. The file is synced.

@@ -50,6 +50,27 @@ Flag Flags::text(View name, Bytes& value, View help) {
   return custom(name, "TEXT", value, help, [&value](View text) { return assign<Bytes>(value, Bytes(text)); });
 }
 
+// CLI11's own lists would take "[ab]", which is a pattern too, for a list in brackets.
+Flag Flags::texts(View name, std::vector<Bytes>& values, View help) {
+  return Flag(app_.add_option(Bytes(name), values, Bytes(help))
+                  ->allow_extra_args(false)
+                  ->type_size(1, CLI::detail::expected_max_vector_size)
+                  ->expected(1)
+                  ->multi_option_policy(CLI::MultiOptionPolicy::TakeAll));
+}
+
+Flag Flags::span(View name, Duration& span, View help) {
+  return custom(name, "SPAN", "", help, [&span](View text) {
+    const std::map<View, Duration> units = {{"s", 1s}, {"m", 1min}, {"h", 1h}, {"d", 24h}};
+    uint16_t count = 0;
+    const auto [end, error] = std::from_chars(text.begin(), text.end(), count);
+    const auto unit = units.find(View(end, text.end()));
+    if (error != std::errc() || count == 0 || unit == units.end())
+      return failure("that is not a span like 30s, 5m, 12h or 1d, with a number from 1 to 65535");
+    return assign<Duration>(span, count * unit->second);
+  });
+}
+
 Flag Flags::path(View name, Bytes& value, View help) {
   return custom(name, name.ends_with("dir") ? "DIR" : "FILE", value, help, [&value](View text) {
     return text.empty() ? failure("the path is empty") : assign<Bytes>(value, Bytes(text));

@@ -42,6 +42,8 @@ class Flags {
 
   Flag toggle(View name, bool& value, View help);
   Flag text(View name, Bytes& value, View help);
+  Flag texts(View name, std::vector<Bytes>& values, View help);  // all the words behind each use of it
+  Flag span(View name, Duration& span, View help);
   Flag path(View name, Bytes& value, View help);  // not empty
   Flag size(View name, uint64_t& bytes, View help, uint64_t least = 0);
   Flag real(View name, double& value, View help, double least = 0, double most = std::numeric_limits<double>::max());

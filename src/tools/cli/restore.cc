@@ -46,9 +46,9 @@ class Restore final : public Verb, private transfer::Guard {
  public:
   void declare(Flags& flags) override {
     flags.path("--from", options_.backup, "The backup.").shown_as("DIR").required();
-    flags.path("--dir", options_.directory,
-               "An empty directory for a data node. Without it, the backup is only described.");
+    flags.path("--dir", options_.directory, "An empty directory for a data node, on which to form a new cluster.");
     flags.text("--find", command_, "List each time that this command was sent, for --before.").shown_as("COMMAND");
+    flags.texts("--find-key", options_.sought, "List each write that changed a key which matches.").shown_as("PATTERN");
     position_given_ = flags.integer("--position", position_, "Stop after this position, not at the backup's end.");
     flags.custom("--time", "TIME", "", "Stop after this time.", into(options_.time, parse_time));
     flags.custom("--before", "POSITION.INDEX", "", "Stop just before this command.",
@@ -57,17 +57,22 @@ class Restore final : public Verb, private transfer::Guard {
     // write. Turn it on for a mistaken command, or one that the nodes skipped
     // (journal/bugs/restore-skip-loses-other-writes.md).
     declare_skip(flags, options_.skipped, "Operations to leave out, such as those that the nodes were told to skip.");
-    flags.path("--rdb", options_.rdb_path, "Also write the result as an RDB file.");
+    flags.path("--rdb", options_.rdb_path, "Write the result as an RDB file.");
+    flags.texts("--match", options_.matched, "Put only the keys that match in that file.").shown_as("PATTERN");
+    flags.path("--scratch-dir", options_.scratch_directory, "Holds the data during --find-key; $TMPDIR by default.");
     flags.size("--memory", options_.memory_bytes, "About how much to use.", 32 * kMiB);
   }
 
   Result<int> run() override {
     if (position_given_.given()) options_.position = position_;
-    const bool restoring = !options_.directory.empty();
-    if (restoring && !command_.empty()) return misuse("--find only searches, so leave out --dir");
-    if (!restoring && (options_.position || options_.time || options_.before || !options_.skipped.empty() ||
-                       !options_.rdb_path.empty())) {
-      return misuse("--dir is needed, to restore into");
+    if (replays() && !command_.empty()) return misuse("--find only searches, so leave out --dir, --rdb and --find-key");
+    if (!replays() && (options_.position || options_.time || options_.before || !options_.skipped.empty()))
+      return misuse("--dir or --rdb is needed, to restore into");
+    if (!options_.matched.empty() && options_.rdb_path.empty()) return misuse("--match needs --rdb, for those keys");
+    if (options_.scratch_directory.empty() && !options_.sought.empty()) {
+      std::error_code missing;
+      options_.scratch_directory = std::filesystem::temp_directory_path(missing);
+      if (missing) return failure("$TMPDIR is not a directory: give --scratch-dir");
     }
     if (options_.skipped.empty()) return restore(nullptr);
     const Result<Trial::Side> side = trial_.emplace().split();
@@ -76,21 +81,22 @@ class Restore final : public Verb, private transfer::Guard {
     if (const std::optional<int> status = trial_->status()) return *status;
     log_warning("what is to be skipped crashes or hangs here too, so the restore begins again without trying it");
     std::error_code error;
-    std::filesystem::remove_all(options_.directory + "/store", error);
+    if (!options_.directory.empty()) std::filesystem::remove_all(options_.directory + "/store", error);
     if (error) return failure("cannot empty {}: {}", options_.directory, error.message());
     return restore(nullptr);
   }
 
  private:
+  bool replays() const { return !options_.directory.empty() || !options_.rdb_path.empty() || !options_.sought.empty(); }
+
   Result<int> restore(Guard* guard) {
-    const bool restoring = !options_.directory.empty();
     explain_crashes();
     Status verdict;
     RETURN_IF_ERROR(transfer::Errand::run(*io::make_system(), [&](transfer::Errand& errand) {
-      if (!restoring) return search_backup(errand, options_.backup, command_);
+      if (!replays()) return search_backup(errand, options_.backup, command_);
       verdict = run_restore(errand, options_, guard);
     }));
-    if (restoring) RETURN_IF_ERROR(hand_to_owner(options_.directory));
+    if (!options_.directory.empty()) RETURN_IF_ERROR(hand_to_owner(options_.directory));
     RETURN_IF_ERROR(verdict);
     return 0;
   }
@@ -107,9 +113,11 @@ class Restore final : public Verb, private transfer::Guard {
 
 const Registration<Restore> kRestore(
     {.name = "restore",
-     .summary = "Make a data node's directory from a backup, as of any moment in it, to start a new cluster on.",
+     .summary = "Search a backup, or get all of its data or some keys as of any moment in it.",
      .example = "lockstep restore --from backups/monday --find flushall\n"
-                "lockstep restore --from backups/monday --before 81234.2 --dir data/node0"});
+                "lockstep restore --from backups/monday --before 81234.2 --dir data/node0\n"
+                "lockstep restore --from backups/monday --find-key 'wallet:*'\n"
+                "lockstep restore --from backups/monday --before 81234.2 --match wallet:7 'bag:7:*' --rdb old.rdb"});
 
 }  // namespace
 }  // namespace lockstep::cli

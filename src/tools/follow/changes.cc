@@ -2,25 +2,16 @@
 
 #include <absl/strings/escaping.h>
 
-#include <boost/locale/utf.hpp>
 #include <nlohmann/json.hpp>
 
 #include "common/base/logging.h"
+#include "common/base/utf8.h"
 #include "tools/follow/key_commands.h"
 #include "tools/follow/printed.h"
 #include "tools/follow/stale_keys.h"
 
 namespace lockstep::follow {
 namespace {
-
-bool is_utf8(View word) {
-  namespace utf = boost::locale::utf;
-  for (const char* at = word.begin(); at != word.end();) {
-    const utf::code_point point = utf::utf_traits<char>::decode(at, word.end());
-    if (point == utf::illegal || point == utf::incomplete) return false;
-  }
-  return true;
-}
 
 void write_word(View word, Bytes& out) {
   out += is_utf8(word) ? nlohmann::json(word).dump()

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "tools/transfer/origin.h"
+#include "tools/transfer/scratch.h"
 
 namespace lockstep::transfer {
 
@@ -11,7 +12,8 @@ void run_export(Origin origin, View to);
 // Follows a link, and throws if something other than a file is there.
 Bytes file_to_replace(View path);
 
-// The file appears whole or not at all.
-void write_rdb(Errand& errand, View store_directory, View path);
+// The file appears whole or not at all. `scratch` is beside it. For `patterns`, see rdb::Source.
+void write_rdb(Errand& errand, const Scratch& scratch, View store_directory, View path,
+               std::span<const Bytes> patterns = {});
 
 }  // namespace lockstep::transfer

@@ -8,6 +8,7 @@
 #include "tools/transfer/archive.h"
 #include "tools/transfer/export.h"
 #include "tools/transfer/hindsight.h"
+#include "tools/transfer/key_search.h"
 
 namespace lockstep::transfer {
 namespace {
@@ -69,8 +70,13 @@ class Replay final : private machine::Machine::Listener {
   }
 
   void run(const RestoreOptions& options) {
+    if (!options.sought.empty()) {
+      search_.emplace(options.sought, machine_->state().version);
+      machine_->applier().record_into(search_->effects());
+    }
     if (!done(options)) archive_.replay([&](feed::Entry entry) { return take(std::move(entry), options); });
     catch_up();
+    if (search_) fmt::print("found {} such writes up to position {}\n", search_->found(), received_);
   }
 
   void save() {
@@ -101,7 +107,8 @@ class Replay final : private machine::Machine::Listener {
       if (id.position == entry.position) log_warning("skipping operation {}, as told", id);
     }
     machine::each_operation(entry, roster_,
-                            [&](machine::OperationId operation_id, feed::Incarnation /*origin*/, View /*bytes*/) {
+                            [&](machine::OperationId operation_id, feed::Incarnation origin, View bytes) {
+                              if (search_) search_->expect(operation_id, entry.time, origin, bytes);
                               if (options.before && operation_id >= *options.before) left_out.insert(operation_id);
                             });
     machine_->applier().skip(std::move(left_out));
@@ -130,6 +137,7 @@ class Replay final : private machine::Machine::Listener {
     errand_.wait([&] {
       must(damage_);
       if (hindsight_ != nullptr) hindsight_->check();
+      if (search_) search_->print_applied(machine_->state().version);
       machine_->set_memory(memory_bytes_ / 4 * 3);
       fit_disk();
       return reached();
@@ -162,6 +170,7 @@ class Replay final : private machine::Machine::Listener {
   uint64_t more_disk_bytes_ = 0;
   uint64_t written_bytes_ = 0;
   Instant moved_at_;  // the store was last seen to write, or to have room
+  std::optional<KeySearch> search_;
   std::unique_ptr<machine::Machine> machine_;
   feed::Roster roster_;
   Position received_;
@@ -190,6 +199,21 @@ Restored make_new_cluster(Errand& errand, const store::Options& options) {
   return {state.cluster, state.position, state.time};
 }
 
+void finish_directory(Errand& errand, const store::Options& store, const RestoreOptions& options) {
+  io::Disk& disk = errand.env().disk;
+  const Restored restored = make_new_cluster(errand, store);
+  must(node::Identity{.cluster = restored.cluster}.write(disk, options.directory));
+  must(disk.remove(fmt::format("{}/{}", store.directory, node::Identity::kRestoringFileName)));
+  must(disk.sync_directory(store.directory));
+  must(io::write_sealed(disk, options.directory, node::Identity::kRestoredFileName, serialize(restored)));
+  fmt::print("restored position {} ({}) into {}\n", restored.position, format_time(restored.time), options.directory);
+  if (!options.rdb_path.empty()) return;
+  fmt::print(
+      "Next, start empty log replicas, run `lockstep init --from {0}`, start any other nodes, and then a node with "
+      "--dir {0}.\n",
+      options.directory);
+}
+
 }  // namespace
 
 Result<Restored> Restored::read(io::Disk& disk, View directory) {
@@ -210,19 +234,27 @@ Status run_restore(Errand& errand, const RestoreOptions& options, Guard* guard) 
   const Bytes rdb_path = options.rdb_path.empty() ? Bytes() : file_to_replace(options.rdb_path);
   std::optional<Hindsight> hindsight;
   if (!options.skipped.empty()) hindsight.emplace(errand, archive, options.skipped, guard != nullptr);
-  must(disk.make_directory(options.directory));
-  if (std::ranges::any_of(must(disk.list(options.directory)), [](View name) { return name != "lost+found"; }))
-    fail("{} is not empty", options.directory);
-  must(disk.lock_directory(options.directory));
+  std::optional<Scratch> scratch;
+  if (options.directory.empty()) {
+    scratch.emplace(errand, rdb_path.empty() ? options.scratch_directory + "/lockstep-restore" : rdb_path);
+  } else {
+    must(disk.make_directory(options.directory));
+    if (std::ranges::any_of(must(disk.list(options.directory)), [](View name) { return name != "lost+found"; }))
+      fail("{} is not empty", options.directory);
+    must(disk.lock_directory(options.directory));
+  }
+  const Bytes directory = scratch ? scratch->directory() : options.directory;
+  if (!options.sought.empty()) fmt::print("{} can restore {}\n", options.backup, archive.describe());
 
-  const store::Options store = store_in(options.directory + "/store", options.memory_bytes);
+  const store::Options store = store_in(directory + "/store", options.memory_bytes);
   // Until the end, the store passes for a copy of the old cluster's, which it need not be.
   must(disk.make_directory(store.directory));
   must(io::write_sealed(disk, store.directory, node::Identity::kRestoringFileName, {}));
   if (hindsight && hindsight->rehearsal()) {
     copy_snapshot(errand, archive, store.directory);
-    hindsight->begin_rehearsal(disk, options.directory);
+    hindsight->begin_rehearsal(disk, directory);
     RestoreOptions as_it_was = options;
+    as_it_was.sought.clear();
     as_it_was.skipped = hindsight->rehearsal()->skipped;
     as_it_was.position = std::min(hindsight->rehearsal()->to, options.position.value_or(UINT64_MAX));
     Replay(errand, archive, store, &*hindsight, guard).run(as_it_was);
@@ -234,23 +266,13 @@ Status run_restore(Errand& errand, const RestoreOptions& options, Guard* guard) 
   {
     Replay replay(errand, archive, store, hindsight ? &*hindsight : nullptr);
     replay.run(options);
-    replay.save();
+    if (!scratch || !rdb_path.empty()) replay.save();
     if (hindsight) hindsight->check();
   }
-  const Restored restored = make_new_cluster(errand, store);
-  must(node::Identity{.cluster = restored.cluster}.write(disk, options.directory));
-  must(disk.remove(fmt::format("{}/{}", store.directory, node::Identity::kRestoringFileName)));
-  must(disk.sync_directory(store.directory));
-  must(io::write_sealed(disk, options.directory, node::Identity::kRestoredFileName, serialize(restored)));
-  fmt::print("restored position {} ({}) into {}\n", restored.position, format_time(restored.time), options.directory);
-  if (rdb_path.empty()) {
-    fmt::print(
-        "Next, start empty log replicas, run `lockstep init --from {0}`, start any other nodes, and then a node with "
-        "--dir {0}.\n",
-        options.directory);
-  } else {
-    write_rdb(errand, store.directory, rdb_path);
-  }
+  if (!scratch) finish_directory(errand, store, options);
+  if (!rdb_path.empty())
+    write_rdb(errand, scratch ? *scratch : scratch.emplace(errand, rdb_path), store.directory, rdb_path,
+              options.matched);
   return hindsight ? hindsight->verdict() : Status();
 }
 

@@ -1,4 +1,5 @@
-// From a backup to the directory of a data node, on which a new cluster is then formed.
+// From a backup to the directory of a data node, on which a new cluster is then formed. Or to some of its keys, or to
+// a list of the writes that changed them.
 #pragma once
 
 #include "node/machine/apply/applier.h"
@@ -8,8 +9,12 @@ namespace lockstep::transfer {
 
 struct RestoreOptions {
   Bytes backup;
+  // Each is optional. Without a directory, the data is kept beside the file meanwhile, or else in `scratch_directory`.
   Bytes directory;
-  Bytes rdb_path;  // optional
+  Bytes rdb_path;
+  Bytes scratch_directory;
+  std::vector<Bytes> matched;  // patterns of the keys for the file
+  std::vector<Bytes> sought;   // and of those whose writes are listed
   uint64_t memory_bytes = 256 * kMiB;
   std::set<machine::OperationId> skipped;
   // At most one; with none, all of the backup.
