@@ -1,14 +1,16 @@
 """Jobs that Valkey does in about a second run at the default settings, on nodes that are held to their memory."""
 
 import json
+import re
 import time
 from contextlib import closing
 
 import pytest
 
-from harness import Cluster, Error, wait_until
-from harness.busy_machine import outcome
+from harness import Cluster, Error, free_port, wait_until
+from harness.busy_machine import outcome, outcome_in_time
 from test_change_feed import await_output, exporter, feed, finish
+from test_operations import fetch
 
 JOB = "i .. string.rep('j', 1000)"
 
@@ -123,3 +125,54 @@ def test_followers_pass_on_a_write_that_is_larger_than_their_memory(make_cluster
         finish(export)
     (line,) = (json.loads(line) for line in changes.output().split("\n") if line.startswith("{"))
     assert line["commands"] == [[0, "SET", str(key), "v" * 20_000] for key in range(1, 4001)]
+
+
+DELETE_BY_PATTERN = "for _, key in ipairs(redis.call('KEYS', 'player:*[1-5]7')) do redis.call('DEL', key) end"
+
+
+@pytest.mark.parametrize(
+    "job, reply",
+    [(("EVAL", DELETE_BY_PATTERN, 0), None), (("SORT", "players", "BY", "player:*", "ALPHA", "STORE", "all"), 300_000)],
+    ids=["script", "sort"],
+)
+def test_a_restarted_node_serves_through_a_job_that_a_warm_one_takes(make_cluster, job, reply):
+    cluster = make_cluster(logs=1, node_flags=["--read-delay-ms", 1])
+    client, restarted = cluster.client(), cluster.nodes[2]
+    for first in range(0, 300_000, 500):
+        players = range(first, first + 500)
+        client("MSET", *(word for player in players for word in (f"player:{player}", player)))
+        client("SADD", "players", *players)
+    cluster.agreed_digest()
+    assert restarted.stop() == 0
+    restarted.start()
+    restarted.wait_for("serving")
+    assert outcome(client, *job) == reply
+    cluster.agreed_digest()
+    assert restarted.client().info("lockstep")["leases_lost"] == "0"
+
+
+def test_finished_jobs_are_pruned_at_the_first_try(make_cluster):
+    """As BullMQ does it when removeOnComplete is lowered. It sends no script again."""
+    prune = """
+        for _, id in ipairs(redis.call('ZREVRANGE', KEYS[1], 100, -1)) do
+          local job = 'mail:' .. id
+          if not redis.call('HMGET', job, 'parentKey', 'deid')[1] then
+            redis.call('DEL', job, job .. ':logs', job .. ':dependencies', job .. ':processed', job .. ':failed',
+                       job .. ':unsuccessful')
+          end
+        end
+        return redis.call('ZREMRANGEBYRANK', KEYS[1], 0, -101)"""
+    port = free_port()
+    cluster = make_cluster(logs=1, log_flags=["--http-listen", f"127.0.0.1:{port}"])
+
+    def logged_bytes():
+        return int(re.search(r"^lockstep_log_bytes_written_total (\d+)", fetch(port, "/metrics")[1], re.M)[1])
+
+    client = cluster.client()
+    for body in ("'HSET', 'mail:' .. i, 'data', string.rep('d', 200), 'finishedOn', i", "'ZADD', 'completed', i, i"):
+        for_each(lambda *command: outcome(client, *command), 50_000, body, 5000)
+    cluster.agreed_digest()
+    before = logged_bytes()
+    assert outcome_in_time(cluster, client, "EVAL", prune, 1, "completed") == 49_900
+    assert logged_bytes() - before < 50_000 * len("mail:12345")  # it has not run dry to its end, to list them all
+    assert client("DBSIZE") == 101

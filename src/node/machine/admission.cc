@@ -41,7 +41,8 @@ Admission::Admission(const DryRun::Ground& ground, Listener& listener)
       listener_(listener),
       chaos_(ground.env.chaos),
       turns_(ground, *this),
-      preflighter_(ground, [this] { alarm_->this_turn(); }),
+      preflighter_(
+          ground, [this] { alarm_->this_turn(); }, [this] { return are_all_nodes_warm(); }),
       draws_(ground.state),
       recent_removals_(ground.cache, ground.state.catalog, ground.state.version),
       alarm_(ground.env.loop.alarm([this] { advance(); })) {
@@ -114,6 +115,18 @@ bool Admission::needs_preflight(const Request& request) {
 
 // Else links cost nothing.
 bool Admission::may_meet_cold_records() const { return preflighter_.ground().may_meet_cold_records(); }
+
+bool Admission::are_all_nodes_warm() {
+  if (may_meet_cold_records()) return false;
+  if (warm_nodes_.has_all_but(incarnation(), state_.roster, loop_.now())) return true;
+  tell_if_warm(true);
+  return false;
+}
+
+void Admission::tell_if_warm(bool asks) {
+  if (state_.catalog.behaviour >= 6 && !may_meet_cold_records() && warm_nodes_.should_tell(loop_.now()))
+    say(Warm{asks});
+}
 
 bool Admission::was_crowded_out(const Submission& own) const {
   return own.kind && link_needs_.needs_preflight(*own.kind, loop_.now());
@@ -273,6 +286,10 @@ void Admission::on_heavy(feed::Incarnation origin, Duration took) {
 
 void Admission::on_word(feed::Incarnation origin, Word word) {
   if (const auto* fence = std::get_if<Fence>(&word); fence != nullptr && origin == incarnation()) on_fence(*fence);
+  if (const auto* warm = std::get_if<Warm>(&word)) {
+    warm_nodes_.on_told(loop_.now(), origin, state_.roster);
+    if (warm->asks && origin != incarnation()) tell_if_warm(false);
+  }
   turns_.on_word(origin, std::move(word));
   if (!queues_.empty()) alarm_->this_turn();
 }

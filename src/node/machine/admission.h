@@ -17,6 +17,7 @@
 #include "node/machine/senders.h"
 #include "node/machine/slower_nodes.h"
 #include "node/machine/turns.h"
+#include "node/machine/warm_nodes.h"
 
 namespace lockstep::machine {
 
@@ -119,6 +120,8 @@ class Admission final : private Turns::Owner {
   void note_pace(uint64_t units, Instant began_at);
   uint64_t window_units(Instant now) const;  // for all nodes together
   bool may_meet_cold_records() const;
+  bool are_all_nodes_warm();  // if that is not known, it asks them
+  void tell_if_warm(bool asks);
   void on_return(Submission& own, std::optional<uint64_t> units);
   void queue_if_others_lag(Submission& own, uint64_t units);
   Queue& queue_of(uint32_t connection);
@@ -174,6 +177,7 @@ class Admission final : private Turns::Owner {
   Pace pace_;
   Senders senders_;
   SlowerNodes slower_nodes_;
+  WarmNodes warm_nodes_;
   Instant paces_links_until_;
   Operation operation_;
   std::unique_ptr<io::Alarm> alarm_;

@@ -150,6 +150,89 @@ TEST_F(Admitted, AQuickScriptOverManyLargeHotKeysNeedsNoTurn) {
   EXPECT_EQ(rig.machine->admission().counters().heavy_writes, 0);
 }
 
+// All is in this node's memory. A second member, with incarnation 2, may have another cache.
+class JobBesideAnotherNode : public Admitted {
+ protected:
+  static constexpr size_t kKeys = 20'000;
+
+  JobBesideAnotherNode() {
+    const auto join = std::make_shared<const Bytes>(serialize(raft::Control(raft::Join{
+        "other", 2, serialize(feed::Member{.disk_bytes = 10 * kGiB, .behaviour_version = kBehaviourVersion})})));
+    log.entries.push_back({.position = log.entries.size() + 1, .time = ++log.now, .storage = join});
+    log.entries.back().control = *join;
+    const Bytes fill = fmt::format("for i = 1, {} do redis.call('SET', i, 1) end", kKeys);
+    rig.outbox.add(testing::Parsed({{"EVAL", fill, "0"}}).request, 0);
+    world.run_for(1s);
+    rig.on_proposal = [this, propose = std::move(rig.on_proposal)](Bytes payload) mutable {
+      Decoder operations(payload);
+      while (!operations.empty()) hear(operations.string());
+      propose(std::move(payload));
+    };
+    world.chaos().force("a long operation pauses", 1);
+  }
+
+  void hear(View operation) {
+    if (kind_of(operation) != Kind::kAdmission) return;
+    const Word word = *deserialize<Word>(operation.substr(1));
+    if (const auto* warm = std::get_if<Warm>(&word)) {
+      said.push_back(warm->asks);
+      if (other_is_warm) rig.machine->admission().on_word(2, Warm{});
+    } else if (const auto* list = std::get_if<List>(&word)) {
+      for (View rest = list->footprint; !rest.empty(); ++listed)
+        rest = cache::Footprint::read(rest, [](const auto&) {}, [](const auto&) {});
+    }
+  }
+
+  // It reads each key so many times, and meets the last of them near its end.
+  void run_job(int reads) {
+    const uint64_t job =
+        send({{"EVAL",
+               "for i = 1, ARGV[1] do for j = 1, ARGV[2] do redis.call('GET', i) end end return redis.call('INCR', 1)",
+               "0", std::to_string(kKeys), std::to_string(reads)}});
+    ASSERT_TRUE(world.run_until([&] { return replies.contains(job); }, 600s));
+    EXPECT_EQ(replies[job], "2");
+  }
+
+  bool other_is_warm = false;
+  std::vector<bool> said;  // whether it asked, each time that this node said that it is warm
+  size_t listed = 0;
+};
+
+TEST_F(JobBesideAnotherNode, ListsAllItsRecordsUnlessThatSaysThatItIsWarm) {
+  run_job(20);
+  EXPECT_GE(listed, kKeys);
+}
+
+TEST_F(JobBesideAnotherNode, IsNotRunTwiceIfBothAreWarm) {
+  other_is_warm = true;
+  run_job(8);
+  EXPECT_LT(listed, kKeys / 2);
+}
+
+TEST_F(JobBesideAnotherNode, NorForOneColdRecord) {
+  other_is_warm = true;
+  rig.go_cold();
+  rig.outbox.add(testing::Parsed(
+                     {{"EVAL", fmt::format("for i = 1, {} do redis.call('GET', i == 500 and 1 or i) end", kKeys), "0"}})
+                     .request,
+                 0);
+  world.run_for(200s);
+  ASSERT_EQ(rig.machine->cache().cold_records(), 1);
+  run_job(8);
+  EXPECT_LT(listed, kKeys / 2);
+}
+
+TEST_F(JobBesideAnotherNode, OnlyAWarmNodeAnswersAndOnlyAQuestion) {
+  rig.submit(testing::Parsed({{"SET", "k", "v"}}).request, ++tickets);
+  for (const bool asks : {false, true, true}) rig.machine->admission().on_word(2, Warm{asks});
+  world.run_for(2s);
+  EXPECT_EQ(said, std::vector{false});
+  rig.go_cold();
+  rig.machine->admission().on_word(2, Warm{true});
+  world.run_for(1s);
+  EXPECT_EQ(said.size(), 1);
+}
+
 #if COSTS_ARE_REAL
 // Simulated time does not pass for work that is not charged, so these go by the processor's.
 class UnchargedWork : public Admitted {

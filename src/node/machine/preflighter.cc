@@ -13,9 +13,7 @@ constexpr size_t kLongBegunMax = 4;
 constexpr int kRerunsMax = 64;   // a short chain at the start of a long write costs little for each miss
 constexpr Duration kKept = 10s;  // without anybody who waits for it
 constexpr Duration kKeptWhileOthersWait = 500ms;  // for its client to send the write again
-constexpr uint64_t kColdRecordsOfNoAccount = 4096;
-constexpr uint64_t kUnitsPerRecordIfFew = 32;
-constexpr cache::WorkLimit kWarmWork{.units = 1'000'000, .bytes = 48 * kMiB};
+constexpr cache::WorkLimit kLargeWork{.units = 1'000'000, .bytes = 48 * kMiB};
 constexpr size_t kFirstMarksMax = 256;  // of its keys, and as many again of its records
 
 std::vector<cache::Mark> first_marks_of(const Request& request, View footprint, const keyspace::Catalog& catalog) {
@@ -172,7 +170,7 @@ Preflighter::Preflight* Preflighter::choose_long(Instant now) {
     };
     // A large job that others of its kind wait behind may let their preflights be cut short.
     const bool may_lead = (*least_wanted)->sliced_ &&
-                          (*least_wanted)->sliced_->lane.runner().txn().units() > kWarmWork.units &&
+                          (*least_wanted)->sliced_->lane.runner().txn().units() > kLargeWork.units &&
                           std::ranges::all_of(long_, [&](const PreflightPtr& other) {
                             return is_begun(other) || other->kind_ == (*least_wanted)->kind_;
                           });
@@ -238,22 +236,19 @@ void Preflighter::run_a_slice(Preflight& preflight, Instant deadline) {
 
 const Preflighter::Preflight* Preflighter::large_one_like(const Preflight& preflight) const {
   const auto found = std::ranges::find_if(long_, [&](const PreflightPtr& other) {
-    return other.use_count() == 1 && other->kind_ == preflight.kind_ && other->findings &&
-           other->findings->units > kWarmWork.units;
+    return other.use_count() == 1 && other->findings && !other->findings->allows_anything() &&
+           other->findings->units > kLargeWork.units && other->resembles(preflight);
   });
   return found != long_.end() ? found->get() : nullptr;
 }
 
-bool Preflighter::is_needless(Preflight& preflight) const {
+bool Preflighter::is_needless(Preflight& preflight) {
   const cache::Txn& txn = preflight.sliced_->lane.runner().txn();
+  if (ground_.state.catalog.behaviour < 4) return false;
+  if (txn.units() <= Allowances::kOrdinaryUnits && txn.peak_bytes() <= kLargeWork.bytes) return false;
+  // After an earlier try, a miss shows that this one goes another way.
   const bool has_missed = txn.cold() || preflight.sliced_->has_waited || preflight.run_->hold().waits() > 0;
-  if (ground_.state.catalog.behaviour < 4 || has_missed) return false;
-  if (txn.units() > Allowances::kOrdinaryUnits && large_one_like(preflight) != nullptr) return true;
-  if (ground_.cache.cold_records() > kColdRecordsOfNoAccount) return false;  // the log might wait for each of them
-  // Another node may have just started, and need the list of a write that meets much.
-  const bool meets_little = !ground_.may_meet_cold_records() && txn.records_met() < txn.units() / kUnitsPerRecordIfFew;
-  return txn.units() > (meets_little ? Allowances::kOrdinaryUnits : kWarmWork.units) ||
-         txn.peak_bytes() > kWarmWork.bytes;
+  return (!has_missed && large_one_like(preflight) != nullptr) || are_all_nodes_warm_();
 }
 
 void Preflighter::finish(Preflight& preflight) {

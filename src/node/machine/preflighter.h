@@ -4,9 +4,9 @@
 // records only one by one it sleeps at each. That may take longer than a write may wait, so it goes on for a while
 // after its client has been refused, and the same write sent again takes it over.
 //
-// Running a large job twice would take it past its deadline. So while nothing is cold, a preflight that goes on and on
-// is cut short, and its write may then meet any records. So is one that follows a like preflight which ended too late,
-// as when a worker tries the same script again with a new time.
+// Running a large job twice would take it past its deadline. So while nothing is cold on any node, the preflight of
+// a heavy write is cut short, and the write may then meet any records. So is one that follows a like preflight which
+// ended too late, as when a worker tries the same script again with a new time. It takes that one's footprint.
 //
 // Such a try cannot take over the first one's preflight, its *forerunner*, but keeps that going, and reads ahead by it
 // once it has ended. If its own preflight is too late even so, as in a job larger than the cache, the next try
@@ -64,9 +64,12 @@ class Preflighter {
   };
   using PreflightPtr = std::shared_ptr<Preflight>;
 
-  // `on_found` is called when some preflight has its findings.
-  Preflighter(const DryRun::Ground& ground, Task on_found)
-      : ground_(ground), on_found_(std::move(on_found)), alarm_(ground.env.loop.alarm([this] { advance(); })) {}
+  // `on_found` is called when some preflight has its findings. `are_all_nodes_warm` is asked again and again.
+  Preflighter(const DryRun::Ground& ground, Task on_found, Callback<bool()> are_all_nodes_warm)
+      : ground_(ground),
+        on_found_(std::move(on_found)),
+        are_all_nodes_warm_(std::move(are_all_nodes_warm)),
+        alarm_(ground.env.loop.alarm([this] { advance(); })) {}
 
   // A long one is worth its time only if the writes before it have run, since they may change its way.
   // One that must draw with `seed` is shared with no other, but may take over one that has been left with that seed, or
@@ -104,11 +107,12 @@ class Preflighter {
   Preflight* bulky() const;
   void run_a_slice(Preflight& preflight, Instant deadline);
   const Preflight* large_one_like(const Preflight& preflight) const;
-  bool is_needless(Preflight& preflight) const;
+  bool is_needless(Preflight& preflight);
   void finish(Preflight& preflight);
 
   DryRun::Ground ground_;
   Task on_found_;
+  Callback<bool()> are_all_nodes_warm_;
   std::deque<std::weak_ptr<Preflight>> due_;  // short ones
   std::list<PreflightPtr> long_;
   Operation operation_;

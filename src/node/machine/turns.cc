@@ -36,7 +36,8 @@ void Turns::claim_right_of_way() {
 }
 
 void Turns::on_word(feed::Incarnation origin, Word word) {
-  std::visit(Cases{[](const Fence&) {}, [&](const Call&) { calls_.push_back({origin, ground_.state.version}); },
+  std::visit(Cases{[](const Fence&) {}, [](const Warm&) {},
+                   [&](const Call&) { calls_.push_back({origin, ground_.state.version}); },
                    [&](List& list) { on_list(std::move(list), false); },
                    [&](const Still& still) { on_list({still.call, {}}, true); },
                    [&](const Reading& reading) {

@@ -15,6 +15,12 @@ struct Fence {
   FIELDS(connection, bounced)
 };
 
+// From behaviour 6. Its node has all the data in memory (warm_nodes.h).
+struct Warm {
+  bool asks = false;  // which others do
+  FIELDS(asks)
+};
+
 // The rest belong to turns.h. A call is known by its version.
 struct Call {};
 struct List {
@@ -40,6 +46,6 @@ struct Halt {  // from behaviour 5. Its node logs no further write until the tur
 };
 struct Pass {};  // the caller has no use for its turn
 
-using Word = std::variant<Fence, Call, Ready, Pass, List, Reading, Still, Halt>;
+using Word = std::variant<Fence, Call, Ready, Pass, List, Reading, Still, Halt, Warm>;
 
 }  // namespace lockstep::machine
