@@ -3,8 +3,10 @@
 import os
 import resource
 import secrets
+import select
 import socket
 import ssl
+import struct
 import subprocess
 import threading
 import time
@@ -207,6 +209,51 @@ def test_as_many_tls_clients_as_may_connect_fit_the_memory(make_cluster, tmp_pat
             socket.socket.sendall(client.socket, b"\x17\x03\x03\x40\x00" + bytes(16_000))  # most of a record
         assert watcher("ECHO", "still") == b"still"
         assert node.resident_bytes() < 80 << 20
+
+
+def test_a_crowds_handshakes_leave_the_loop_to_other_clients(make_cluster, tmp_path):
+    certificate, key = make_certificate(tmp_path, "node", "rsa:4096")
+    trust = ssl.create_default_context(cafile=certificate)
+    flags = ["--tls-cert-file", certificate, "--tls-key-file", key]
+    (node,) = make_cluster(logs=1, nodes=1, node_flags=flags, client_options={"tls": trust}).nodes
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+
+    class Arrival:
+        def __init__(self):
+            self.socket = stack.enter_context(socket.create_connection(("127.0.0.1", node.port), timeout=60))
+            self.received, self.unsent = ssl.MemoryBIO(), ssl.MemoryBIO()
+            self.tls = trust.wrap_bio(self.received, self.unsent, server_hostname="127.0.0.1")
+            with pytest.raises(ssl.SSLWantReadError):
+                self.tls.do_handshake()
+
+        def complete(self, call):
+            while True:
+                try:
+                    return call()
+                except ssl.SSLWantReadError:
+                    self.socket.sendall(self.unsent.read())
+                    self.received.write(self.socket.recv(65536) or pytest.fail("closed"))
+
+    with ExitStack() as stack:
+        player = stack.enter_context(node.client())
+        crowd, greeted = [Arrival() for _ in range(190)], select.poll()
+        for arrival in crowd:
+            greeted.register(arrival.socket, select.POLLIN)
+        for arrival in crowd:
+            arrival.socket.sendall(arrival.unsent.read())
+        # A write takes several turns of the loop. If that signed, the first write would be behind the whole crowd.
+        assert player("INCR", "gold") == 1
+        assert len(greeted.poll(0)) < len(crowd)
+        for arrival in crowd:
+            arrival.complete(arrival.tls.do_handshake)
+            arrival.tls.write(b"PING\r\n")  # in one packet with the end of the handshake
+            assert arrival.complete(arrival.tls.read) == b"+PONG\r\n"
+
+        for arrival in [Arrival() for _ in range(50)]:  # these leave while theirs is computed
+            arrival.socket.sendall(arrival.unsent.read())
+            arrival.socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+            arrival.socket.close()
+        assert node.client()("GET", "gold") == b"1"
 
 
 def test_neither_monitor_nor_the_slow_log_shows_a_password(make_cluster):

@@ -23,7 +23,9 @@ class ClientNetwork final : public io::Network {
         shared_{env.loop, nullptr, "does the client use TLS, and trust the certificate?",
                 "-ERR this port takes only TLS connections\r\n"},
         files_(env, {certificate_file_, key_file_},
-               [this](const std::vector<Bytes>& texts) { return take(texts[0], texts[1]); }) {}
+               [this](const std::vector<Bytes>& texts) { return take(texts[0], texts[1]); }) {
+    shared_.worker = env.loop.worker("handshakes", io::Urgency::kPrompt);
+  }
   Status start() { return files_.start(); }
 
   Result<std::unique_ptr<io::Listener>> listen(View address, io::Traffic traffic, Accept accept) override {

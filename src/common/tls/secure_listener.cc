@@ -17,6 +17,8 @@ constexpr size_t kHandshakesMax = 192;
 // But a client may open its whole pool at once, and does not try again as members do. So its handshake keeps its place
 // for all its time, and others wait. The newest of those goes first, since any number of strangers may be ahead of it.
 constexpr Duration kPatienceWithClients = kHandshakeLimit;
+// Enough to keep the worker busy. With more, handshakes that have begun would use up their time in its queue.
+constexpr size_t kComputingMax = 16;
 
 class SecureListener final : public io::Listener {
  public:
@@ -60,6 +62,12 @@ class SecureListener final : public io::Listener {
       listener_.admit_->this_turn();
     }
 
+    void on_handshake_computing(bool computing) override {
+      if (computing) return void(listener_.computing_.insert(number_));
+      listener_.computing_.erase(number_);
+      listener_.admit_->this_turn();
+    }
+
     void on_handshake_ended(const Status& outcome) override {
       if (absl::IsPermissionDenied(outcome)) {
         listener_.refusals_.warn(listener_.shared_.loop.now(), "refused a connection: {}", message_of(outcome));
@@ -78,7 +86,7 @@ class SecureListener final : public io::Listener {
 
   void admit() {
     const Instant now = shared_.loop.now();
-    while (!waiting_.empty()) {
+    while (!waiting_.empty() && computing_.size() < kComputingMax) {
       if (handshakes_.size() >= kHandshakesMax) {
         const auto [oldest, begun] = *std::ranges::min_element(handshakes_, {}, [](auto& each) { return each.second; });
         if (now < begun + patience_) return admit_->after(begun + patience_ - now);
@@ -92,6 +100,7 @@ class SecureListener final : public io::Listener {
 
   void drop(uint64_t number) {
     waiting_.erase(number);
+    computing_.erase(number);
     if (handshakes_.erase(number) > 0 && !waiting_.empty()) admit_->this_turn();
     arrivals_.erase(number);
   }
@@ -103,6 +112,7 @@ class SecureListener final : public io::Listener {
   std::map<uint64_t, Arrival> arrivals_;
   std::set<uint64_t> waiting_;
   std::map<uint64_t, Instant> handshakes_;  // and when each began
+  std::set<uint64_t> computing_;            // among those
   uint64_t arrivals_seen_ = 0;
   ThrottledWarning refusals_;
   std::unique_ptr<io::Listener> inner_;

@@ -14,7 +14,27 @@ constexpr size_t kWaitingBytesMax = 2 * kKiB;
 constexpr char kAlertRecord = SSL3_RT_ALERT;
 constexpr char kHandshakeRecord = SSL3_RT_HANDSHAKE;
 
+// Goes on with a handshake as far as the bytes so far allow. Gives whether it is complete, or OpenSSL's error.
+Result<bool> advance_handshake(SSL* ssl) {
+  const int result = SSL_do_handshake(ssl);
+  if (result == 1 || SSL_get_error(ssl, result) == SSL_ERROR_WANT_READ) return result == 1;
+  return failure("failed the TLS handshake ({})", last_error());
+}
+
+Bytes take_all(BIO* memory) {
+  Bytes bytes(BIO_ctrl_pending(memory), '\0');
+  BIO_read(memory, bytes.data(), static_cast<int>(bytes.size()));
+  return bytes;
+}
+
 }  // namespace
+
+// One call of `advance_handshake` on the worker. It may outlast its socket.
+struct SecureSocket::Step {
+  SecureSocket* socket = nullptr;
+  Owned<SSL, SSL_free> ssl;
+  Result<bool> is_complete = false;
+};
 
 Context make_context() {
   OPENSSL_init_ssl(OPENSSL_INIT_NO_LOAD_CONFIG, nullptr);  // the machine's file is for its own build of OpenSSL
@@ -69,7 +89,10 @@ SecureSocket::SecureSocket(Shared& shared, std::unique_ptr<io::Socket> inner, Do
   if (Status begun = shake_hands(); !begun.ok()) end(std::move(begun));
 }
 
-SecureSocket::~SecureSocket() { end_session(); }
+SecureSocket::~SecureSocket() {
+  if (step_) step_->socket = nullptr;
+  end_session();
+}
 
 void SecureSocket::finish_sending() {
   end_session();
@@ -85,13 +108,19 @@ void SecureSocket::end_session() {
 
 void SecureSocket::open_session() {
   ssl_.reset(SSL_new(shared_.context.get()));
+  CHECK(ssl_);
+  SSL_set_app_data(ssl_.get(), this);
+  doorkeeper_ == nullptr ? SSL_set_connect_state(ssl_.get()) : SSL_set_accept_state(ssl_.get());
+  if (doorkeeper_ == nullptr || !shared_.worker) return use_transport();
+  SSL_set_bio(ssl_.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));  // the worker must not touch this socket
+}
+
+void SecureSocket::use_transport() {
   BIO* bio = BIO_new(transport());
-  CHECK(ssl_ && bio != nullptr);
+  CHECK(bio != nullptr);
   BIO_set_data(bio, this);
   BIO_set_init(bio, 1);
   SSL_set_bio(ssl_.get(), bio, bio);
-  SSL_set_app_data(ssl_.get(), this);
-  doorkeeper_ == nullptr ? SSL_set_connect_state(ssl_.get()) : SSL_set_accept_state(ssl_.get());
 }
 
 void SecureSocket::begin_handshake() {
@@ -174,17 +203,21 @@ void SecureSocket::on_data(View bytes) {
   }
 
   if (Status progress = shake_hands(); !progress.ok()) return end(std::move(progress));
-  if (!established_) return;
+  if (established_) on_established();
+}
+
+void SecureSocket::on_established() {
   encrypt();
   decrypt(early_);
   pause_reading(paused_);
   if (doorkeeper_ != nullptr) std::exchange(doorkeeper_, nullptr)->on_handshake_ended(absl::OkStatus());
 }
 
+Status SecureSocket::denial(View what) const {
+  return absl::PermissionDeniedError(fmt::format("{} {}; {}", peer_address(), what, shared_.hint));
+}
+
 Status SecureSocket::shake_hands() {
-  const auto denial = [this](View what) {
-    return absl::PermissionDeniedError(fmt::format("{} {}; {}", peer_address(), what, shared_.hint));
-  };
   if (handshake_bytes_ == 0 && !arriving_.empty() && arriving_[0] != kHandshakeRecord && arriving_[0] != kAlertRecord) {
     if (doorkeeper_ != nullptr) inner_->output() += shared_.plain_refusal;
     return denial("does not speak TLS");
@@ -197,11 +230,42 @@ Status SecureSocket::shake_hands() {
     return absl::OkStatus();
   }
   handshake_bytes_ += arriving_.size();
+  if (doorkeeper_ != nullptr && shared_.worker) {
+    begin_step();
+    return absl::OkStatus();
+  }
+  const Result<bool> is_complete = advance_handshake(ssl_.get());
+  if (!is_complete.ok()) return denial(message_of(is_complete.status()));
+  established_ = *is_complete;
+  return absl::OkStatus();
+}
 
-  const int result = SSL_do_handshake(ssl_.get());
-  established_ = result == 1;
-  if (established_ || SSL_get_error(ssl_.get(), result) == SSL_ERROR_WANT_READ) return absl::OkStatus();
-  return denial(fmt::format("failed the TLS handshake ({})", last_error()));
+void SecureSocket::begin_step() {
+  CHECK(!step_);
+  inner_->pause_reading(true);
+  const View bytes = std::exchange(arriving_, {});
+  BIO_write(SSL_get_rbio(ssl_.get()), bytes.data(), static_cast<int>(bytes.size()));
+  SSL_up_ref(ssl_.get());
+  step_ = std::make_shared<Step>(Step{this, Owned<SSL, SSL_free>(ssl_.get())});
+  doorkeeper_->on_handshake_computing(true);
+  shared_.worker->run([step = step_] { step->is_complete = advance_handshake(step->ssl.get()); },
+                      [step = step_] {
+                        if (step->socket != nullptr) step->socket->end_step();
+                      });
+}
+
+void SecureSocket::end_step() {
+  const Result<bool> is_complete = std::exchange(step_, nullptr)->is_complete;
+  doorkeeper_->on_handshake_computing(false);
+  if (failed_) return;
+  inner_->output() += take_all(SSL_get_wbio(ssl_.get()));
+  if (!is_complete.ok()) return end(denial(message_of(is_complete.status())));
+  if (!*is_complete) return inner_->pause_reading(false);
+  established_ = true;
+  const Bytes rest = take_all(SSL_get_rbio(ssl_.get()));
+  arriving_ = rest;
+  use_transport();
+  on_established();
 }
 
 void SecureSocket::decrypt(Bytes& into) {

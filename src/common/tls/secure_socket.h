@@ -29,13 +29,17 @@ class SecureSocket final : public io::Socket, public io::ChainLink, io::Socket::
     Bytes hint;           // what to check, when a handshake fails
     Bytes plain_refusal;  // sent to a peer that connects without TLS
     io::Chain<SecureSocket> sockets;
+    // If set, it computes the handshakes of accepted connections. A certificate's signature takes milliseconds, for
+    // which the loop would serve nobody. The context must then have no callbacks.
+    std::unique_ptr<io::Worker> worker;
   };
 
   // Follows an accepted connection's handshake. The last call may destroy the socket.
   class Doorkeeper {
    public:
     virtual ~Doorkeeper() = default;
-    virtual void on_handshake_wanted() = 0;  // it waits for `begin_handshake`
+    virtual void on_handshake_wanted() = 0;                   // it waits for `begin_handshake`
+    virtual void on_handshake_computing(bool computing) = 0;  // on the worker
     virtual void on_handshake_ended(const Status& outcome) = 0;
   };
 
@@ -69,6 +73,8 @@ class SecureSocket final : public io::Socket, public io::ChainLink, io::Socket::
   Bytes local_address() const override { return inner_->local_address(); }
 
  private:
+  struct Step;
+
   static const BIO_METHOD* transport();
   void on_data(View bytes) override;
   size_t appetite() const override;
@@ -77,8 +83,13 @@ class SecureSocket final : public io::Socket, public io::ChainLink, io::Socket::
 
   void make_alarms(io::Loop& loop);
   void open_session();
+  void use_transport();
   void end_session();
+  Status denial(View what) const;
   Status shake_hands();
+  void begin_step();
+  void end_step();
+  void on_established();
   void decrypt(Bytes& into);
   void encrypt();
   void report();
@@ -88,6 +99,7 @@ class SecureSocket final : public io::Socket, public io::ChainLink, io::Socket::
   Doorkeeper* doorkeeper_;
   io::Socket::Handler* handler_ = nullptr;
   Owned<SSL, SSL_free> ssl_;
+  std::shared_ptr<Step> step_;  // meanwhile only the worker may use `ssl_`
   std::unique_ptr<io::Alarm> encrypt_;
   std::unique_ptr<io::Alarm> report_;
   View arriving_;  // what OpenSSL has yet to take of the bytes in `on_data`

@@ -12,6 +12,7 @@ namespace lockstep::tls {
 Result<std::unique_ptr<io::Network>> make_member_network(io::Env& env, View secret_file);
 
 // For clients: listeners for Traffic::kClients show a certificate, with TLS 1.2 or later. The rest passes through.
+// Their handshakes are computed on a worker.
 Result<std::unique_ptr<io::Network>> make_client_network(io::Env& env, View certificate_file, View key_file);
 
 // For a client: connections use TLS 1.2 or later, and the server must show a certificate for the address's host that
