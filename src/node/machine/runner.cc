@@ -142,6 +142,7 @@ Runner::End Runner::try_run(const Request* request, const Run& how, resp::Reply&
   if (how.purpose == Purpose::kRead && is_lone(request, commands::kNoScript)) context.stretch = &stretch_;
   context.total_before = txn_.total_before();
   context.has_script = request != nullptr && has_script(*request);
+  if (request != nullptr && context.writable) context.data_units = units_for_data_of(*request);
   const cache::WorkLimit limit = how.purpose == Purpose::kPrepare ? kPrepareLimit : work_limit_of(context);
   const cache::WorkLimit setting = catalog_->settings.work;
   txn_.begin(within(limit, how.allowance), how.hold);

@@ -1,6 +1,7 @@
 #include "node/machine/work_limits.h"
 
-#include "node/machine/request.h"
+#include "node/machine/named_keys.h"
+#include "node/machine/request_parts.h"
 
 namespace lockstep::machine {
 namespace {
@@ -8,9 +9,10 @@ namespace {
 // A logged operation holds up all others. This was the most that it could be given in behaviour 3.
 constexpr cache::WorkLimit kLoggedLimit{.bytes = 128 * kMiB};
 
-// A command always ends, so a larger cluster, with larger data, lets it go on for longer. A script may never end, and
-// so gets only what takes Valkey about a second, unless the setting gives it more.
-constexpr uint64_t kScriptUnits = 5'000'000;
+// A script may never end, and a write holds up all others. So they get only what takes Valkey about a second, however
+// large the nodes are, unless the setting gives them more. Until behaviour 6 that held only for scripts.
+constexpr uint64_t kDefaultUnits = 5'000'000;
+constexpr uint64_t kUnboundedUnits = UINT64_MAX / 2;
 // A unit of work may leave a few bytes that are not charged, such as those of an event.
 constexpr uint64_t kMemoryBytesPerUnit = 48;
 // On a smaller node the program and its buffers leave an operation no more than `work_bytes_in`.
@@ -46,9 +48,7 @@ cache::WorkLimit limit_of_lone_read(const cache::WorkLimit& limit, const keyspac
   return {std::max(limit.units, cache::WorkLimit().units), std::max(limit.bytes, bytes_min)};
 }
 
-}  // namespace
-
-cache::WorkLimit usual_work_limit(const keyspace::Catalog& catalog, cache::SpaceSize total) {
+cache::WorkLimit limit_by_settings(const keyspace::Catalog& catalog, cache::SpaceSize total) {
   const cache::WorkLimit& setting = catalog.settings.work;
   if (catalog.behaviour < 2) return setting;
   if (catalog.behaviour < 4) return {or_automatic(setting.units, kLoggedLimit.units), catalog.work_bytes()};
@@ -57,13 +57,37 @@ cache::WorkLimit usual_work_limit(const keyspace::Catalog& catalog, cache::Space
   return {or_automatic(setting.units, automatic.units), std::max(bytes, catalog.work_bytes())};
 }
 
+bool has_default_for_writes(const keyspace::Catalog& catalog) {
+  return catalog.behaviour >= 6 && catalog.settings.work.units == keyspace::Settings::kAutomatic;
+}
+
+}  // namespace
+
+cache::WorkLimit usual_work_limit(const keyspace::Catalog& catalog, cache::SpaceSize total) {
+  cache::WorkLimit limit = limit_by_settings(catalog, total);
+  if (has_default_for_writes(catalog)) limit.units = std::min(limit.units, kDefaultUnits);
+  return limit;
+}
+
+// A RESTORE's value may be compressed, a commit's commands lie in a list, and an import source cannot split the writes
+// that it repeats. So the size of those says nothing.
+uint64_t units_for_data_of(const Request& request) {
+  const bool copies = request.is_import_source || std::ranges::any_of(request.steps, [](const Step& step) {
+                        return is_commit(*step.command) || step.command->name == "restore";
+                      });
+  return copies ? kUnboundedUnits : argument_bytes(request);
+}
+
 cache::WorkLimit work_limit_of(const keyspace::Context& context) {
   const keyspace::Catalog& catalog = context.catalog;
-  cache::WorkLimit limit = usual_work_limit(catalog, context.total_before);
+  cache::WorkLimit limit = limit_by_settings(catalog, context.total_before);
   if (context.stretch != nullptr) return limit_of_lone_read(limit, catalog);
   if (catalog.behaviour >= 4) {
-    if (context.has_script)
-      limit.units = or_automatic(catalog.settings.work.units, std::min(limit.units, kScriptUnits));
+    if (context.has_script) {
+      limit.units = or_automatic(catalog.settings.work.units, std::min(limit.units, kDefaultUnits));
+    } else if (context.writable && has_default_for_writes(catalog)) {
+      limit.units = std::min(limit.units, kDefaultUnits + context.data_units);
+    }
     if (context.writable && catalog.settings.work.units != keyspace::Settings::kAutomatic)
       limit.units = std::min(limit.units, automatic_limit(catalog.capacity, {}).units);
     return limit;
@@ -83,6 +107,13 @@ void choose_accounting(const keyspace::Context& context, bool may_give_up) {
 
 Bytes over_limit_error(const keyspace::Context& context) {
   const cache::WorkLimit limit = work_limit_of(context);
+  if (context.catalog.behaviour >= 6) {
+    return fmt::format(
+        "ERR too much work for one command, transaction or script (the limit is {} units and {} bytes held at once, "
+        "half of them for the reply), so it had no effect. Split it, or read with SCAN or in ranges. An operator can "
+        "change work-limit-units and work-limit-bytes, as far as the smallest --memory allows",
+        limit.units, limit.bytes);
+  }
   if (context.catalog.behaviour >= 4) {
     return fmt::format(
         "ERR too much work for one command, transaction or script (the limit is {} units and {} bytes held at once, "

@@ -5,10 +5,14 @@
 
 namespace lockstep::machine {
 
+struct Request;
+
 // The limit is the same on every node, and every node has room for an operation that keeps to it.
 cache::WorkLimit work_limit_of(const keyspace::Context& context);
-// What the settings come to for a command, without regard to whether it reads or writes. `total` is the data's size.
+// What the settings come to for a short command that writes. `total` is the data's size.
 cache::WorkLimit usual_work_limit(const keyspace::Catalog& catalog, cache::SpaceSize total);
+// What a write without a script gets on top of the default, so that data can be loaded in requests of any size.
+uint64_t units_for_data_of(const Request& request);
 // Says how a transaction that has just begun counts a request's bytes. One that may give up does so in a quicker way.
 void choose_accounting(const keyspace::Context& context, bool may_give_up);
 Bytes over_limit_error(const keyspace::Context& context);

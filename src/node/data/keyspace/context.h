@@ -46,6 +46,7 @@ struct Context {
   cache::SpaceSize total_before;  // the size of all data
   bool writable = false;          // a local read changes nothing, not even an expired key
   bool has_script = false;        // its request has
+  uint64_t data_units = 0;        // see machine::units_for_data_of
   bool dry = false;               // it will be undone
   // Its client repeats another server's writes, which that server made before the keys expired. So in import mode it
   // finds the keys and fields that are overdue, and may store deadlines that have passed. Others still find none.
