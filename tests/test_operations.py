@@ -1,5 +1,6 @@
 """Watching a cluster, restarting it in use, and putting HAProxy in front."""
 
+import itertools
 import json
 import os
 import re
@@ -14,7 +15,7 @@ from urllib.parse import urlencode
 
 import pytest
 
-from harness import PROGRAM, ROOT, Client, Process, free_port, lockstep, wait_until
+from harness import PROGRAM, ROOT, Client, Error, Process, free_port, lockstep, wait_until
 from harness.counting import Counting
 from harness.faults import read_beside_a_write
 
@@ -99,6 +100,39 @@ def test_metrics_count_and_cover_the_dashboard_and_alerts(watched):
     offered = {name.split("{")[0] for name in [*after, *metrics(watched.logs[0])]}
     for file in (MONITORING / "dashboard.json", MONITORING / "alerts.yml", ROOT / "docs/reference/monitoring.md"):
         assert set(re.findall(r"lockstep_(?:node|log)_\w+", file.read_text())) <= offered, file
+
+
+@pytest.mark.parametrize("flag, size", [("--disk", "280mb"), ("--memory", "96mb")])
+def test_status_names_a_small_node_until_it_is_larger(watched, flag, size):
+    first, small = watched.nodes[0], watched.nodes[2]
+    usual = list(small.command)
+    for command, is_small in (([*usual, flag, size], True), (usual, False)):
+        assert small.stop() == 0
+        small.command = command
+        small.start()
+        small.wait_for("serving")
+        wait_until(lambda: metrics(first)["lockstep_node_has_small_node"] == is_small, "the node to count")
+        wait_until(lambda: len(watched.status()["problems"]) == is_small, "status to agree")
+        for problem in watched.status()["problems"]:
+            assert problem.startswith(f"{small.peer_address} has only {size[:-2]}") and f" of {flag}," in problem
+
+
+def test_status_says_when_new_once_ids_are_refused(make_cluster):
+    cluster = make_cluster(logs=1, nodes=1, node_flags=["--disk", "32mb"])
+    client = cluster.client()
+    ids = itertools.count()
+
+    def is_refused():
+        replies = client.pipeline([("ONCE", next(ids), 1, "SET", "receipt", "r" * 900, "GET") for _ in range(50)])
+        return any(isinstance(reply, Error) and reply.prefix == "OOM" for reply in replies)
+
+    assert not is_refused()
+    assert 0 < int(client.info("lockstep")["once_ids_percent"]) < 10
+    wait_until(lambda: cluster.status()["problems"] == [], "all to be well")
+    assert any(is_refused() for _ in range(200))
+    assert client.info("lockstep")["once_ids_percent"] == "100"
+    (problem,) = cluster.status()["problems"]
+    assert problem.startswith("ONCE ids have used up their share")
 
 
 def test_the_leader_names_a_node_that_is_absent_until_it_is_removed(watched):

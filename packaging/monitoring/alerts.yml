@@ -77,6 +77,20 @@ groups:
         annotations:
           summary: "The data has reached {{ $value | humanizePercentage }} of its limit."
           description: "Raise --disk on every node, or delete keys."
+      - alert: LockstepSmallNodeSetsTheLimits
+        expr: max(lockstep_node_has_small_node) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A node with much less --disk or --memory than most lowers the limits of the whole cluster."
+          description: "`lockstep status` names it. Restart it with more, or stop and remove it."
+      - alert: LockstepOnceIdsNearTheirLimit
+        expr: max(lockstep_node_once_ids_percent) > 85
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "ONCE ids take {{ $value }}% of their room. At 100%, new ones get OOM."
+          description: "Have clients use their ids again, or raise --disk and --memory on every node."
       - alert: LockstepImportHasStopped
         expr: min(lockstep_node_import_idle_seconds) > 60
         for: 1m

@@ -4,6 +4,7 @@
 #include "log/feed/protocol.h"
 #include "log/raft/campaign.h"
 #include "log/replica/census.h"
+#include "log/replica/room.h"
 
 namespace lockstep::log {
 
@@ -139,24 +140,6 @@ struct Outcome {
   Bytes message;
   FIELDS(code, message)
 };
-// What a data node says, unasked, on Service::kRoom. Past the limit, writes that add data are refused.
-struct Room {
-  uint64_t stored_bytes = 0;
-  uint64_t limit_bytes = 0;
-  std::optional<uint64_t> import_idle_seconds;  // only in import mode: since an import source last wrote
-};
 using AdminReply = std::variant<Standing, Outcome, Room>;
 
 }  // namespace lockstep::log
-
-// The last field has no flag, so that a room without it is that of release 0.6.0.
-template <>
-struct lockstep::Serial<lockstep::log::Room> {
-  static void put(Encoder& out, const log::Room& room) {
-    out.varint(room.stored_bytes).varint(room.limit_bytes);
-    if (room.import_idle_seconds) out.varint(*room.import_idle_seconds);
-  }
-  static void get(Decoder& in, log::Room& room) {
-    room = {in.varint(), in.varint(), in.empty() ? std::nullopt : std::optional(in.varint())};
-  }
-};

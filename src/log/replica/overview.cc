@@ -251,19 +251,7 @@ void Overview::explain_nodes(std::vector<Bytes>& problems) const {
         "Bring them back, or drop those that are gone with `lockstep remove-node`.",
         some_of(not_checkpointed)));
   }
-  if (room_ && room_->stored_bytes > room_->limit_bytes) {
-    problems.push_back(fmt::format(
-        "The cluster is full: it stores {} of the {} allowed, and refuses writes that add data. Delete keys, or "
-        "restart the smallest nodes with a larger --disk.",
-        rough_size(room_->stored_bytes), rough_size(room_->limit_bytes)));
-  }
-  constexpr uint64_t kImportIdleSecondsMax = 60;  // a running import or export writes every few seconds
-  if (room_ && room_->import_idle_seconds > kImportIdleSecondsMax) {
-    problems.push_back(fmt::format(
-        "Import mode is on, but no import or export has written for {} s, and keys that have expired keep their room. "
-        "Start it again, or end the mode with `CONFIG SET import-mode no`.",
-        *room_->import_idle_seconds));
-  }
+  if (room_) explain_room(*room_, problems);
   if (leader_ != nullptr && nodes_.empty()) problems.emplace_back("There is no data node. Start one: `lockstep node`.");
   const auto note = [&](const std::vector<Bytes>& addresses, View what) {
     if (!addresses.empty()) problems.push_back(fmt::format("{}: {}", some_of(addresses), what));
@@ -297,6 +285,34 @@ void Overview::explain_nodes(std::vector<Bytes>& problems) const {
   note(by_state["catching_up"], "catching up, and answering LOADING until then.");
   if (leader_ != nullptr)
     note(by_state["cut_off"], "cut off from the log or far behind it. Check the network and the load.");
+}
+
+void Overview::explain_room(const Room& room, std::vector<Bytes>& problems) {
+  if (room.stored_bytes > room.limit_bytes) {
+    problems.push_back(fmt::format(
+        "The cluster is full: it stores {} of the {} allowed, and refuses writes that add data. Delete keys, or "
+        "restart the smallest nodes with a larger --disk.",
+        rough_size(room.stored_bytes), rough_size(room.limit_bytes)));
+  }
+  constexpr uint64_t kImportIdleSecondsMax = 60;  // a running import or export writes every few seconds
+  if (room.import_idle_seconds > kImportIdleSecondsMax) {
+    problems.push_back(fmt::format(
+        "Import mode is on, but no import or export has written for {} s, and keys that have expired keep their room. "
+        "Start it again, or end the mode with `CONFIG SET import-mode no`.",
+        *room.import_idle_seconds));
+  }
+  if (room.refuses_once_ids) {
+    problems.emplace_back(
+        "ONCE ids have used up their share of the capacity, so new ones get OOM. Have clients use their ids again, or "
+        "restart the smallest nodes with a larger --disk and --memory.");
+  }
+  for (const SmallNode& node : room.small_nodes) {
+    problems.push_back(fmt::format(
+        "{0} has only {1} of {2}, where most nodes have {3} or more, and so lowers the whole cluster's {4}. Restart it "
+        "with more, or stop it and run `lockstep remove-node {0}`.",
+        node.address, rough_size(node.bytes), node.is_memory ? "--memory" : "--disk", rough_size(node.usual_bytes),
+        node.is_memory ? "limits on keys, requests and work" : "capacity"));
+  }
 }
 
 std::vector<Bytes> Overview::problems() const {

@@ -39,6 +39,7 @@ class Overview {
   void explain_no_leader(std::vector<Bytes>& problems) const;
   void explain_replicas(std::vector<Bytes>& problems) const;
   void explain_nodes(std::vector<Bytes>& problems) const;
+  static void explain_room(const Room& room, std::vector<Bytes>& problems);
 
   Survey survey_;
   const Standing* leader_;

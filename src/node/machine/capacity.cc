@@ -13,6 +13,22 @@ bool differs(const std::map<Bytes, uint64_t>& counted, const Bytes& address, uin
   return found == counted.end() || found->second != bytes;
 }
 
+std::optional<log::SmallNode> small_among(const std::map<Bytes, uint64_t>& sizes, bool is_memory) {
+  if (sizes.empty()) return std::nullopt;
+  std::vector<uint64_t> sorted;
+  sorted.reserve(sizes.size());
+  for (const auto& [address, bytes] : sizes) sorted.push_back(bytes);
+  std::ranges::sort(sorted);
+  const uint64_t usual = sorted[sorted.size() / 2];
+  const auto least = std::ranges::min_element(sizes, {}, [](const auto& size) { return size.second; });
+  if (least->second >= usual / 4 * 3) return std::nullopt;
+  return log::SmallNode{least->first, is_memory, least->second, usual};
+}
+
+uint64_t percent_of(uint64_t used, uint64_t room) {
+  return used == 0 ? 0 : static_cast<uint64_t>(__uint128_t{used - 1} * 100 / std::max<uint64_t>(room, 1));
+}
+
 }  // namespace
 
 // A node counts as it is only once it has the data, or one that is too small for that would stop all writes before it
@@ -36,6 +52,20 @@ void measure_capacity(Checkpoint& state) {
 
 void follow_members(Checkpoint& state, size_t members_before) {
   if (state.catalog.behaviour < 3 || state.roster.seats().size() < members_before) measure_capacity(state);
+}
+
+std::vector<log::SmallNode> small_nodes(const keyspace::Catalog& catalog) {
+  std::vector<log::SmallNode> nodes;
+  if (auto node = small_among(catalog.since3.disk_bytes, false)) nodes.push_back(*std::move(node));
+  if (auto node = small_among(catalog.since2.memory_bytes, true)) nodes.push_back(*std::move(node));
+  return nodes;
+}
+
+uint64_t once_ids_percent(const keyspace::Catalog& catalog, const cache::Cache& cache) {
+  if (catalog.since2.once.ids == 0) return 0;
+  const cache::SpaceSize size = cache.sizes()[catalog.since2.once.ids];
+  const keyspace::Capacity room = catalog.capacity.share(keyspace::Share::kNewOnceIds);
+  return std::max(percent_of(size.stored_bytes(), room.stored_bytes), percent_of(size.index_bytes(), room.index_bytes));
 }
 
 bool wants_memory(const Checkpoint& state, feed::Incarnation member, uint64_t memory_bytes) {

@@ -2,6 +2,7 @@
 // before this one must be able to read. Its memory comes after, as the detail of a kUpgrade operation.
 #pragma once
 
+#include "log/replica/room.h"
 #include "node/machine/checkpoint.h"
 
 namespace lockstep::machine {
@@ -19,6 +20,11 @@ inline bool is_smaller_than_all(const Checkpoint& state, uint64_t memory_bytes) 
 inline bool is_newcomer(const Checkpoint& state, const Bytes& address) {
   return state.catalog.behaviour >= 2 && !state.catalog.since2.memory_bytes.contains(address);
 }
+
+// The node with the least disk, and the one with the least memory, if that is much less than most have.
+std::vector<log::SmallNode> small_nodes(const keyspace::Catalog& catalog);
+// How much of their share of the capacity ONCE ids take. From 100 on, new ones are refused.
+uint64_t once_ids_percent(const keyspace::Catalog& catalog, const cache::Cache& cache);
 
 // Whether that member should say how much memory it has, which also makes its disk count.
 bool wants_memory(const Checkpoint& state, feed::Incarnation member, uint64_t memory_bytes);

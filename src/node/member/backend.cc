@@ -1,4 +1,5 @@
 // What a node does for its server.
+#include "node/machine/capacity.h"
 #include "node/machine/dump.h"
 #include "node/machine/request_parts.h"
 #include "node/machine/work_limits.h"
@@ -332,6 +333,8 @@ std::vector<machine::Figure> Node::figures() const {
                      {"lockstep", "stored_limit_bytes", applier.capacity_bytes()},
                      {"lockstep", "lasting_bytes", lasting_bytes(catalog, cache)},
                      {"lockstep", "once_records", once_records(catalog, cache)},
+                     {"lockstep", "once_ids_percent", machine::once_ids_percent(catalog, cache)},
+                     {"lockstep", "has_small_node", !machine::small_nodes(catalog).empty()},
                      {"lockstep", "capacity_bytes", catalog.capacity.stored_bytes},
                      {"lockstep", "least_memory_bytes", catalog.capacity.memory_bytes},
                      {"lockstep", "databases", catalog.databases.size()},

@@ -6,6 +6,7 @@
 #include "log/feed/origin.h"
 #include "log/replica/admin.h"
 #include "node/machine/behaviour.h"
+#include "node/machine/capacity.h"
 #include "node/member/checkpoint_mark.h"
 #include "node/member/directory.h"
 #include "node/member/older_members.h"
@@ -82,8 +83,12 @@ Status Node::start() {
   endpoint_.serve(wire::Service::kRoom, [this](std::unique_ptr<wire::Link> link) {
     if (!usable()) return;
     machine::Machine& machine = copy_->machine();
-    log::tell_room(std::move(link), {machine.cache().stored_bytes(), machine.applier().capacity_bytes(),
-                                     machine.state().import_idle_seconds()});
+    const keyspace::Catalog& catalog = machine.state().catalog;
+    log::tell_room(std::move(link), {.stored_bytes = machine.cache().stored_bytes(),
+                                     .limit_bytes = machine.applier().capacity_bytes(),
+                                     .import_idle_seconds = machine.state().import_idle_seconds(),
+                                     .refuses_once_ids = machine::once_ids_percent(catalog, machine.cache()) >= 100,
+                                     .small_nodes = machine::small_nodes(catalog)});
   });
   slowdown_requester_.begin(env_.loop.now());
   join();
