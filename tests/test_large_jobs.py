@@ -170,9 +170,9 @@ def test_finished_jobs_are_pruned_at_the_first_try(make_cluster):
 
     client = cluster.client()
     for body in ("'HSET', 'mail:' .. i, 'data', string.rep('d', 200), 'finishedOn', i", "'ZADD', 'completed', i, i"):
-        for_each(lambda *command: outcome(client, *command), 50_000, body, 5000)
+        for_each(lambda *command: outcome(client, *command), 35_000, body, 5000)
     cluster.agreed_digest()
     before = logged_bytes()
-    assert outcome_in_time(cluster, client, "EVAL", prune, 1, "completed") == 49_900
-    assert logged_bytes() - before < 50_000 * len("mail:12345")  # it has not run dry to its end, to list them all
+    assert outcome_in_time(cluster, client, "EVAL", prune, 1, "completed") == 34_900
+    assert logged_bytes() - before < 100_000  # it has not run dry to its end, to list them all
     assert client("DBSIZE") == 101

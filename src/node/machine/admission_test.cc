@@ -3,6 +3,8 @@
 
 #include <set>
 
+#include "log/raft/membership.h"
+#include "node/machine/behaviour.h"
 #include "node/resp/reply_parser.h"
 #include "testing/costs.h"
 #include "testing/known_fault.h"
@@ -217,7 +219,7 @@ TEST_F(JobBesideAnotherNode, NorForOneColdRecord) {
                      .request,
                  0);
   world.run_for(200s);
-  ASSERT_EQ(rig.machine->cache().cold_records(), 1);
+  ASSERT_EQ(rig.machine->cache().cold_records(), 2);  // that key, and the script that made them
   run_job(8);
   EXPECT_LT(listed, kKeys / 2);
 }

@@ -161,6 +161,21 @@ TEST_F(ALargeWrite, MakesRoomForItsCommitALittleAtATime) {
   cache.on_growth(nullptr);
 }
 
+TEST_F(ALargeWrite, ReadsNoDiskForAbsentKeysWhileAllIsInMemory) {
+  log.write({split("LOCKSTEP SET work-limit-bytes 0"), split("FLUSHALL"),
+             script("for i = 1, 5000 do redis.call('SET', 'job' .. i, 1) end")});
+  rig.play(log);
+  rig.checkpoint();
+  const uint64_t misses = rig.machine->cache().counters().misses;
+  Bytes payload;
+  testing::Parsed prune({script("for i = 1, 50000 do redis.call('DEL', 'absent' .. i) end")});
+  prune.request.terms = {.connection = 1, .scale = Terms::kUnlimitedScale};
+  encode_request(prune.request, payload);
+  log.propose(std::move(payload));
+  rig.play(log);
+  EXPECT_EQ(rig.machine->cache().counters().misses, misses);
+}
+
 TEST(AUnionOfLongMembers, PaysForHashingAndComparingThem) {
   sim::World world(1);
   WrittenLog log;

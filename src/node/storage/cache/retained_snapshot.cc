@@ -77,7 +77,8 @@ Snapshot::Found RetainedSnapshot::locate(const store::Key& key, Lookup lookup, F
     if (state == nullptr) return {.known_absent = true};
     item = state->table.find(key.hash, key.name, lookup.bytes, number());
     if (item == nullptr && fetcher.explores() && !known_absent && cache().may_be_stored(key)) return {};
-    if (item == nullptr) item = cache().admit(*state, key, known_absent);
+    // The store's filters pass some absent keys, and one miss would make a long operation run twice.
+    if (item == nullptr) item = cache().admit(*state, key, known_absent || state->is_all_cached());
     if (item->unread != 0 && !cache().load_erased(*item)) fail(fetcher);
     state->table.note_opened(*item);
   } while (item->loading != 0 && fetcher.wait_for(key, lookup.expect));
