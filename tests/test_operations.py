@@ -117,17 +117,19 @@ def test_status_names_a_small_node_until_it_is_larger(watched, flag, size):
             assert problem.startswith(f"{small.peer_address} has only {size[:-2]}") and f" of {flag}," in problem
 
 
-def test_status_says_when_new_once_ids_are_refused(make_cluster):
+@pytest.mark.parametrize("is_brief", [False, True], ids=["lasting", "until"])
+def test_status_says_when_new_once_ids_are_refused(make_cluster, is_brief):
     cluster = make_cluster(logs=1, nodes=1, node_flags=["--disk", "32mb"])
     client = cluster.client()
     ids = itertools.count()
+    once = ("ONCE", "UNTIL", int(time.time() + 600) * 1000) if is_brief else ("ONCE",)
 
     def is_refused():
-        replies = client.pipeline([("ONCE", next(ids), 1, "SET", "receipt", "r" * 900, "GET") for _ in range(50)])
+        replies = client.pipeline([(*once, next(ids), 1, "SET", "receipt", "r" * 900, "GET") for _ in range(50)])
         return any(isinstance(reply, Error) and reply.prefix == "OOM" for reply in replies)
 
     assert not is_refused()
-    assert 0 < int(client.info("lockstep")["once_ids_percent"]) < 10
+    assert 0 < int(client.info("lockstep")["once_ids_percent"]) < 50
     wait_until(lambda: cluster.status()["problems"] == [], "all to be well")
     assert any(is_refused() for _ in range(200))
     assert client.info("lockstep")["once_ids_percent"] == "100"

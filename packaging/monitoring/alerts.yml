@@ -90,7 +90,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "ONCE ids take {{ $value }}% of their room. At 100%, new ones get OOM."
-          description: "Have clients use their ids again, or raise --disk and --memory on every node."
+          description: "Have clients use their ids again or give them an early UNTIL, or raise --disk and --memory on every node."
       - alert: LockstepImportHasStopped
         expr: min(lockstep_node_import_idle_seconds) > 60
         for: 1m

@@ -303,8 +303,8 @@ void Overview::explain_room(const Room& room, std::vector<Bytes>& problems) {
   }
   if (room.refuses_once_ids) {
     problems.emplace_back(
-        "ONCE ids have used up their share of the capacity, so new ones get OOM. Have clients use their ids again, or "
-        "restart the smallest nodes with a larger --disk and --memory.");
+        "ONCE ids have used up their share of the capacity, so new ones get OOM. Have clients use their ids again or "
+        "give them an early UNTIL, or restart the smallest nodes with a larger --disk and --memory.");
   }
   for (const SmallNode& node : room.small_nodes) {
     problems.push_back(fmt::format(

@@ -25,6 +25,7 @@ std::optional<log::SmallNode> small_among(const std::map<Bytes, uint64_t>& sizes
   return log::SmallNode{least->first, is_memory, least->second, usual};
 }
 
+// It reaches 100 only past the room, since that is when a share refuses.
 uint64_t percent_of(uint64_t used, uint64_t room) {
   return used == 0 ? 0 : static_cast<uint64_t>(__uint128_t{used - 1} * 100 / std::max<uint64_t>(room, 1));
 }
@@ -62,10 +63,17 @@ std::vector<log::SmallNode> small_nodes(const keyspace::Catalog& catalog) {
 }
 
 uint64_t once_ids_percent(const keyspace::Catalog& catalog, const cache::Cache& cache) {
-  if (catalog.since2.once.ids == 0) return 0;
-  const cache::SpaceSize size = cache.sizes()[catalog.since2.once.ids];
-  const keyspace::Capacity room = catalog.capacity.share(keyspace::Share::kNewOnceIds);
-  return std::max(percent_of(size.stored_bytes(), room.stored_bytes), percent_of(size.index_bytes(), room.index_bytes));
+  using keyspace::Share;
+  cache::SpaceSizes sizes = cache.sizes();
+  const auto percent = [&](keyspace::Space space, Share share) {
+    const cache::SpaceSize size = space == 0 ? cache::SpaceSize() : sizes[space];
+    const keyspace::Capacity room = catalog.capacity.share(share);
+    return std::max(percent_of(size.stored_bytes(), room.stored_bytes),
+                    percent_of(size.index_bytes(), room.index_bytes));
+  };
+  return std::max({percent(catalog.since2.once.ids, Share::kNewOnceIds),
+                   percent(catalog.brief_once.numbers, Share::kBriefOnceNumbers),
+                   percent(catalog.brief_once.replies, Share::kBriefOnceReplies)});
 }
 
 bool wants_memory(const Checkpoint& state, feed::Incarnation member, uint64_t memory_bytes) {
