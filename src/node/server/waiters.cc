@@ -37,6 +37,11 @@ Effect effect_of(const keyspace::Event& event, keyspace::EventClass kind, bool g
   return grouped ? Effect::kMayHaveData : Effect::kHasNone;  // a group's readers learn that the stream has gone
 }
 
+// In import mode these bring back a key that was hidden for being overdue, with all that it has got meanwhile.
+bool moves_deadline(const keyspace::Event& event) {
+  return event.kind == keyspace::kGeneric && (View(event.text) == "expire" || View(event.text) == "persist");
+}
+
 }  // namespace
 
 Waiters::Local::Local(Waiters& waiters, Connection& connection, keyspace::EventClass kind, View group,
@@ -293,8 +298,9 @@ void Waiters::on_events(std::span<const keyspace::Event> events) {
     if (event.kind == keyspace::kMessage || event.kind == keyspace::kShardMessage) continue;
     const auto key = keys_.at(event.database).find(event.subject);
     if (key == keys_[event.database].end()) continue;
+    const bool may_revive = moves_deadline(event) && backend_.settings().import_mode;
     for (Queue& queue : key->second) {
-      const Effect effect = effect_of(event, queue.kind, queue.grouped());
+      const Effect effect = may_revive ? Effect::kMayHaveData : effect_of(event, queue.kind, queue.grouped());
       if (effect == Effect::kMayHaveData && queue.listeners && !queue.listed) keep_state_for(queue);
       if (effect == Effect::kMayHaveData) mark_ready(queue, key->first);
       if (effect == Effect::kHasNone && !queue.listeners) queue.ready_since.reset();
