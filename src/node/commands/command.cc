@@ -168,6 +168,10 @@ std::optional<Bytes> forbidden(const Command& command, Privilege privilege) {
   return fmt::format("NOPERM this user has no permissions to run the '{}' command", command.name);
 }
 
+void Scope::refuse_if_any_failed() const {
+  if (failures && !failures->empty() && !context.txn.cold()) refuse(failures->error());
+}
+
 bool run(const Command& command, Args args, Scope& scope, resp::Reply& reply) {
   keyspace::Context& context = scope.context;
   const cache::Txn::Savepoint savepoint = context.txn.mark();
@@ -210,6 +214,7 @@ bool run(const Command& command, Args args, Scope& scope, resp::Reply& reply) {
     if (context.effects != nullptr) context.effects->undo_to(effects_before);
     reply.rewind(reply_start);
     reply.error(error.text);
+    if (scope.failures) scope.failures->note_error(error.text);
     context.txn.charge_pass(kBytesPerError);
     return false;
   }

@@ -3,6 +3,7 @@
 
 #include <optional>
 
+#include "node/commands/failures.h"
 #include "node/commands/receivers.h"
 #include "node/commands/script_trace.h"
 #include "node/data/keyspace/database.h"
@@ -54,6 +55,12 @@ struct Scope {
   bool is_compound = false;      // a transaction or script
   bool has_waited = false;       // a blocking command's later try, for which a key of another type is as good as none
   Receivers receivers;
+  std::unique_ptr<Failures> failures;  // only in an atomic transaction
+
+  void note_failed(uint64_t step) const {
+    if (failures) failures->note_step(step);
+  }
+  void refuse_if_any_failed() const;  // after the last step
 };
 
 // One running command. It refuses by throwing CommandError.

@@ -1,4 +1,6 @@
 // Commands on whole databases and the cluster, and the few that touch no data but may run in a transaction or script.
+#include <ranges>
+
 #include "node/commands/arguments.h"
 #include "node/commands/families.h"
 
@@ -17,18 +19,35 @@ void check_flush_mode(Args args) {
   }
 }
 
+bool has_records(const keyspace::Context& context) {
+  return std::ranges::any_of(std::views::iota(0, context.catalog.database_count()), [&](int index) {
+    return context.txn.size(context.catalog.databases[index].keys).records > 0;
+  });
+}
+
+// If another client empties the cluster, import mode ends. So its source fails, and does not take the copy for whole.
+void flush(Call& call, int first, int end) {
+  keyspace::Context& context = call.context();
+  const bool has_copy = context.catalog.settings.import_mode && !context.is_import_source && has_records(context);
+  for (int index = first; index < end; ++index) Database(context, index).flush();
+  if (has_copy && !has_records(context)) {
+    keyspace::Settings settings = context.catalog.settings;
+    settings.import_mode = false;
+    keyspace::assign(call.txn(), context.catalog.settings, settings);
+  }
+  call.reply.ok();
+}
+
 void flushdb(Call& call) {
   check_flush_mode(call.args);
-  call.db.flush();
-  call.reply.ok();
+  flush(call, call.db.index(), call.db.index() + 1);
 }
 
 void flushall(Call& call) {
   check_flush_mode(call.args);
   if (call.context().catalog.behaviour >= 5)
     call.txn().charge(call.context().catalog.database_count() / kDatabasesPerUnit);
-  for (int index = 0; index < call.context().catalog.database_count(); ++index) Database(call.context(), index).flush();
-  call.reply.ok();
+  flush(call, 0, call.context().catalog.database_count());
 }
 
 void swapdb(Call& call) {
@@ -64,7 +83,17 @@ bool says_admitted(const Call& call) {
          is_word(call.args[3], "yes");
 }
 
+// So does `atomic yes`: see failures.h.
+bool says_atomic(const Call& call) {
+  return call.context().catalog.behaviour >= 6 && call.scope.is_compound && call.args.size() == 4 &&
+         is_word(call.args[2], "atomic") && is_word(call.args[3], "yes");
+}
+
 void set_settings(Call& call) {
+  if (says_atomic(call)) {
+    if (!call.scope.failures) call.scope.failures = std::make_unique<Failures>();
+    return call.reply.ok();
+  }
   if (says_admitted(call)) {
     call.context().full = false;
     return call.reply.ok();

@@ -185,9 +185,18 @@ void count_by(Call& call) {
   reply_count(call, interval.ranks(SortedSet(call.db, call.args[1])).count);
 }
 
+// Or else a range of members is not defined, and another server has removed others.
+void expect_equal_scores(const SortedSet& set) {
+  if (set.size() == 0) return;
+  double least = 0;
+  set.each({0, 1}, kForward, [&](View /*member*/, double score) { least = score; });
+  if (set.count_up_to(least) < set.size()) refuse("ERR the scores are not all equal");
+}
+
 void remove_by(Call& call, By by, View event) {
   const Interval interval(by, kForward, call.args[2], call.args[3]);
   SortedSet set(call.db, call.args[1]);
+  if (by == By::kLex && call.scope.failures) expect_equal_scores(set);
   const Range range = interval.ranks(set);
   if (range.count > 0) {
     set.erase(range);

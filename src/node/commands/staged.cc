@@ -1,5 +1,7 @@
 // LOCKSTEP COMMIT runs a transaction that is too large for one request. Its commands were *staged* beforehand: encoded
 // as a client would send them, and pushed onto a list in pieces, which may be cut anywhere.
+#include <deque>
+
 #include "node/commands/arguments.h"
 #include "node/commands/families.h"
 #include "node/commands/rules.h"
@@ -14,7 +16,7 @@ constexpr size_t kBytesPerArgument = 48;
 constexpr size_t kCopies = 2;  // of what is in the buffer, which doubles as it grows
 constexpr View kWrongCount = "ERR the list does not hold exactly that many commands";
 
-// Takes the commands off the list. Only the piece that is being read is in memory.
+// Takes the commands off the list. Only the piece that is being read is in memory, unless the list is about to go.
 class StagedCommands {
  public:
   StagedCommands(const keyspace::Database& db, View key) : db_(db), key_(key) {
@@ -22,7 +24,7 @@ class StagedCommands {
     limits_.arguments = limits_.bytes / kBytesPerArgument;
   }
 
-  // The arguments last until the next call of any method.
+  // The arguments last until the next call of this or of `is_at_end`.
   std::optional<Args> next() {
     using Found = resp::RequestParser::Found;
     while (true) {
@@ -36,7 +38,7 @@ class StagedCommands {
   }
 
   void take_all_pieces() {
-    while (take_piece()) continue;
+    while (pop()) continue;
     is_list_gone_ = true;
   }
 
@@ -47,17 +49,28 @@ class StagedCommands {
     cache::Txn& txn = db_.context().txn;
     txn.refund_lasting_bytes(kCopies * parsed_);
     bytes_.erase(0, std::exchange(parsed_, 0));
-    const size_t before = bytes_.size();
-    if (!is_list_gone_) txn.run_part([&] { pop(txn); });
-    return bytes_.size() > before;  // a cold piece is empty
+    if (popped_.empty() && !pop()) return false;
+    txn.count_bytes((kCopies - 1) * popped_.front().size());
+    bytes_ += popped_.front();
+    popped_.pop_front();
+    return true;
   }
 
-  void pop(cache::Txn& txn) {
+  bool pop() {
+    cache::Txn& txn = db_.context().txn;
+    Bytes piece;
+    if (!is_list_gone_) txn.run_part([&] { pop_into(piece, txn); });
+    if (piece.empty()) return false;  // as a cold one is
+    popped_.push_back(std::move(piece));
+    return true;
+  }
+
+  void pop_into(Bytes& into, cache::Txn& txn) {
     types::List list(db_, key_);
     if (!list) return;
     const View piece = list.at(0);
-    txn.count_bytes(kCopies * piece.size());
-    bytes_ += piece;
+    txn.count_bytes(piece.size());
+    into = piece;
     txn.charge_pass(piece.size());
     txn.charge(1);
     list.erase({0, 1});
@@ -70,6 +83,7 @@ class StagedCommands {
   resp::RequestLimits limits_;
   resp::RequestParser parser_;
   resp::Arguments arguments_;
+  std::deque<Bytes> popped_;  // each counts once, and only until its commands have run
   Bytes bytes_;
   size_t parsed_ = 0;
   bool is_list_gone_ = false;  // so whatever has its name now is something else
@@ -105,16 +119,12 @@ void commit(Call& call) {
     std::optional<Args> args = staged.next();
     if (!args) refuse(kWrongCount);
     const Command& command = admit(*args, scope, rules);
-    if (may_remove_list(command)) {
-      const std::vector<Bytes> words(args->begin(), args->end());
-      staged.take_all_pieces();
-      run(command, std::vector<View>(words.begin(), words.end()), scope, call.reply);
-    } else {
-      run(command, *args, scope, call.reply);
-    }
+    if (may_remove_list(command)) staged.take_all_pieces();
+    if (!run(command, *args, scope, call.reply)) scope.note_failed(done);
     if (scope.context.met_full) refuse(kFullError);  // the whole operation will be undone
   }
   if (!staged.is_at_end()) refuse(kWrongCount);
+  scope.refuse_if_any_failed();
 }
 
 constexpr auto kCommands = std::to_array<Command>({

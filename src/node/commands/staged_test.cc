@@ -63,6 +63,41 @@ TEST_P(StagedTest, RunsNothingUnlessAllCanRun) {
   EXPECT_EQ(redis("KEYS *"), R"(["list"])");
 }
 
+TEST_P(StagedTest, WhatFollowsAFlushCountsOnceAgainstTheMemory) {
+  const Bytes value(100'000, 'x');
+  const auto commit = [&](View first) {
+    stage({first});
+    for (int key = 0; key < 40; ++key) stage({fmt::format("SET {} {}", key, value)}, 200'000);
+    redis.catalog.settings.work.bytes = 7 * kMiB;
+    const Bytes reply = redis("LOCKSTEP COMMIT list 41");
+    redis("FLUSHALL");
+    return reply;
+  };
+  ASSERT_THAT(commit("DEL a"), StartsWith("[0, OK"));
+  EXPECT_THAT(commit("FLUSHALL"), StartsWith("[OK, OK"));
+}
+
+TEST_P(StagedTest, AnAtomicOneIsUndoneByAnyFailureAndListsThem) {
+  stage({"LOCKSTEP SET atomic yes", "SET a 1", "LPUSH a 2", "INCR b", "SET b"});
+  EXPECT_THAT(redis("LOCKSTEP COMMIT list 5"), HasSubstr("wrong number"));
+  redis("DEL list");
+  stage({"LOCKSTEP SET atomic yes", "SET a 1", "LPUSH a 2", "INCR b", "INCRBY b x"});
+  EXPECT_THAT(redis("LOCKSTEP COMMIT list 5"), HasSubstr("commands failed: 2 4: WRONGTYPE"));
+  EXPECT_EQ(redis("KEYS *"), R"(["list"])");
+}
+
+TEST_P(StagedTest, InAnAtomicOneWhatMayDifferFromASourceFails) {
+  for (const View command :
+       {"ZADD level 1 a 1 b", "ZADD mixed 1 a 2 b", "XADD jobs 1 a b", "XGROUP CREATE jobs team 0"})
+    redis(command);
+  stage({"LOCKSTEP SET atomic yes", "ZREMRANGEBYLEX level [a [a", "ZREMRANGEBYLEX none - +",
+         "ZREMRANGEBYLEX mixed [a [a", "XCLAIM jobs team ann 0 1 FORCE EXISTING",
+         "XCLAIM jobs team ann 0 2 FORCE EXISTING"});
+  EXPECT_THAT(redis("LOCKSTEP COMMIT list 6"), HasSubstr("commands failed: 3 5: ERR the scores"));
+  EXPECT_EQ(redis("ZREMRANGEBYLEX mixed - +"), "2");
+  EXPECT_THAT(redis("XCLAIM jobs team ann 0 1 EXISTING"), HasSubstr("Unrecognized"));
+}
+
 TEST_P(StagedTest, HoldsEachCommandToTheUsersRules) {
   stage({"SET mine 1", "SET theirs 1"});
   const auto args = std::to_array<View>({"LOCKSTEP", "COMMIT", "list", "2"});

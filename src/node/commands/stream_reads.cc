@@ -233,12 +233,15 @@ void xclaim(Call& call) {
   std::vector<Id> ids;
   while (options.more() && parse_id(options.rest().front())) ids.push_back(to_id(options.next()));
   bool force = false;
+  bool must_exist = false;  // an import asks for that if its source, unlike this, keeps a deleted entry pending
   Id last_delivered;
   while (options.more()) {
     if (options.take("force")) {
       force = true;
     } else if (options.take("justid")) {
       claim.ids_only = true;
+    } else if (call.scope.failures && options.take("existing")) {
+      must_exist = true;
     } else if (options.take("idle", 1)) {
       claim.delivered =
           now - std::max<int64_t>(to_integer(options.next(), "ERR Invalid IDLE option argument for XCLAIM"), 0);
@@ -258,6 +261,7 @@ void xclaim(Call& call) {
   const resp::Reply::Gap start = call.reply.leave_gap();
   size_t claimed = 0;
   for (const Id id : ids) {
+    if (must_exist && !stream.find(id, [](const Entry&) {})) refuse("ERR the entry has been deleted");
     const std::optional<Pending> pending = group.find_pending(id);
     if (drop_if_deleted(call, stream, group, id) || !(pending ? claim.ripe(*pending, now) : force)) continue;
     claim.take(call.reply, stream, group, pending.value_or(Pending{.id = id}));

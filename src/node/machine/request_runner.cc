@@ -95,11 +95,14 @@ void RequestRunner::run_bounded(const Request& request, keyspace::Context& conte
   const cache::SpaceSize before = txn_.total();
   if (txn_.tracks_working_set()) charge_for_copies(request, context);
   bool over_limit = false;
+  std::optional<Bytes> refusal;  // of an atomic transaction
   const bool brief = txn_.kind() == cache::Txn::Kind::kShared;
   const uint64_t weight_max = reply_weight_max(txn_);
   reply.limit_weight(weight_max, &reply_grows_);
   try {
     steps_.run(request, context, reply, outcome);
+  } catch (CommandError& error) {
+    refusal = std::move(error.text);
   } catch (const cache::OverWorkLimit&) {
     over_limit = true;
   } catch (const resp::Reply::TooHeavy&) {
@@ -110,6 +113,7 @@ void RequestRunner::run_bounded(const Request& request, keyspace::Context& conte
   reply.limit_weight(UINT64_MAX);
   std::optional<Bytes> error = lack_of_room(before, context);
   if (over_limit && !context.met_full) error = over_limit_error(context);
+  if (refusal && !error) error = std::move(refusal);
   // What has been sent cannot be taken back.
   if (txn_.streams() && (error || steps_.has_failed())) txn_.abandon();
   if (!error) {

@@ -165,8 +165,10 @@ void StepRunner::run(const Request& request, keyspace::Context& context, resp::R
   const auto run_step = [&](uint32_t number) {
     const Step& step = request.steps[number];
     context.must_lack = rerun_ != nullptr && std::ranges::binary_search(rerun_->refused_steps, number);
-    ran_through_ &= has_no_effects || lists_no_effects_ ? run_weighed(request, number, scope, reply)
-                                                        : commands::run(*step.command, step.args, scope, reply);
+    const bool ran = has_no_effects || lists_no_effects_ ? run_weighed(request, number, scope, reply)
+                                                         : commands::run(*step.command, step.args, scope, reply);
+    ran_through_ &= ran;
+    if (!ran) scope.note_failed(number);
     if (!std::exchange(context.lacked, false)) return;
     refused_steps_.push_back(number);
     outcome.refused_steps = refused_steps_;
@@ -215,6 +217,7 @@ void StepRunner::run(const Request& request, keyspace::Context& context, resp::R
     verdict() == WatchTable::Verdict::kRuns ? reply.null_array() : reply.error(WatchTable::error_for(verdict()));
     return note_no_effect(request, NoEffect::kWhole, NoEffect::Kind::kFailed, reply, start);
   }
+  scope.refuse_if_any_failed();
   outcome.committed = true;
   if (context.met_removals) note_verdict(Outcome::kWatchesHeld);
   outcome.step_ends = step_ends_;
