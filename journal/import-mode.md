@@ -30,10 +30,11 @@ Only the last was built.
 Sweeps skip the index of deadlines while the setting is on. A request from an import source carries one bit, and `Context::expiry_time` gives 0 for it in place of log time. `now` itself stays, since Redis 6 sends lifetimes, and streams need the time.
 An ordinary request pays for a test of that bit, and a conditional move for each deadline that it meets. That was not measured.
 
-It differs from Valkey's in three ways:
+It differs from Valkey's in four ways:
 
 - **A source's request fails once the mode is off.** Valkey then treats it as any other, so a forgotten importer would go on to write wrong values after a cut-over.
 - **It is replicated,** and so outlasts restarts and comes back with a backup. A standby that is restored can then go on from its bookmark.
+- **Another client's flush ends it,** if that takes the cluster's last keys. The source's next request then fails, where an import used to end with "has every write". Any flush would have been safer, but would end an import for a `FLUSHDB` of a database that it never used.
 - **`DBSIZE` does not count overdue keys.** It used to wait for a sweep if many were due, and there is none to wait for, so it scans.
 
 Two things were found by reading. A write that merely *found* a hash whose fields had all expired removed it, so another client's `COPY` could have taken a hash from under the source. And a new import found a cluster empty that still had a killed one's overdue keys, on which its writes would have built. It now counts keys as an import source.
@@ -61,7 +62,7 @@ The fear was that a source which sorts into new keys all the time would never le
 A far source was not tried. A moment without doubts needs a round trip without such a command on a new key, so at 20 ms and hundreds a second the cluster would stand still until the source pauses, or the write passes its limits and the import ends.
 Using a fetched value from its key's last write on, and not only from the fetch, would cure that. It needs insertion into commands that are already gathered.
 
-Three differences show only in the cluster's reply: a command that fails here, `ZREMRANGEBYLEX` on unequal scores, and Redis 6's `XCLAIM` of a deleted entry. Those keys are wrong until they are fetched. Fetching for each such command beforehand would copy a whole stream for every read of a group. Undoing the transaction would need a new kind of it in the node, and a mirror that can go back in its stream.
+Three differences show only when the cluster runs the command. [They undo their transaction](imports-undo-what-fails.md).
 
 ## A flush in a shared cluster
 
@@ -72,6 +73,8 @@ With `--replace` or a shard, a source's flush deletes its keys one by one. As on
 | 300,000 | 3.8 s | 1.4 s |
 | 20,000 cold, at 5 ms a read | 28 s | 1.5 s, its deadline |
 | 1,500,000 | the import ended after 19 s, named the limit, and had deleted none | 1.6 s |
+
+An import that ends is worse than a flush that is seen in parts, so [a large one now goes in parts](imports-undo-what-fails.md#no-write-need-be-huge).
 
 ## Tests
 

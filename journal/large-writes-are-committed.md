@@ -16,7 +16,7 @@ None of these but the last was built.
 
 **Why no bookmark needs a new state.** Staging changes nothing but the list, so a run that is killed deletes the list and begins the write anew. The command is undone whole at the work limit, when the cluster is full, or if the list does not hold exactly the stated number of commands.
 The export's bookmark is the last staged command, so it is set if and only if the write ran, and settles a lost reply as it always has. An import uses `ONCE`. A command that fails by itself does so as in `EXEC`, and is judged by the same code.
-Before a flush or swap, the rest of the list is taken into memory, since it would go with its database.
+Before a flush or swap, the rest of the list is taken into memory, since it would go with its database. Each piece counts there until its commands have run. At first all counted twice, and to the end, so a write could fail for its flush.
 
 **What stays.** A write that builds one value is still cut, under a staging name. That takes any size, and a key that is sent again needs it anyway. We expected to need it for each large value inside a transaction too. But a `ZADD` costs less than the `ZUNIONSTORE` that it stands for, so the list is enough.
 
@@ -39,10 +39,10 @@ Before a flush or swap, the rest of the list is taken into memory, since it woul
 
 **A lost reply lost a write.** `ONCE` keeps no reply of over 1 MB, which 300,000 `DEL`s pass, so a resend gets `STALESEQ`. A busy core is enough to cause one, by `INDOUBT`. The import took that for a failure of each command and fetched every key.
 It then deleted those that the source lacked, with what a client had since stored under a freed name. But a refusal of the whole is short, and is kept as the id's latest reply. So `STALESEQ` proves that the transaction ran.
-Commands that cannot fail alone now need nothing more. The keys of the others are fetched, and one that the source lacks is not deleted again. A commit that answered only with its errors would spare those fetches, but not for an ordinary transaction, nor give the replies that an import watches.
+[An import's transactions are now undone by any failure](imports-undo-what-fails.md), so it proves that every command succeeded.
 
 **What is left.** A commit that reaches the work limit after more than 1.8 s is answered `INDOUBT` each time, so the export gives up only after a minute, and can only suggest the cause.
-A source's flush under `--replace` passes with 300,000 keys and fails with 340,000, at the default memory. With 32 keys in each `DEL`, 340,000 passed and 400,000 still failed, so that was not kept.
+As one write, a source's flush under `--replace` passed with 300,000 keys and failed with 340,000, at the default memory. With 32 keys in each `DEL`, 340,000 passed and 400,000 still failed. It now goes in parts.
 Redis and Valkey take any transaction that fits their query buffer, but undo nothing, so a command that fails at `proto-max-bulk-len` leaves the others.
 
 **Tests.** `tests/test_large_writes.py` and `StagedTest.*`.

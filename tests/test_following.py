@@ -151,11 +151,16 @@ def random_writes(chance, templates, count):
 
 
 @pytest.mark.parametrize("seed", range(FIRST, LAST + 1))
-@pytest.mark.parametrize("mix", ["keys", "deadlines_on_fields"])
+@pytest.mark.parametrize("mix", ["keys", "failures", "deadlines_on_fields"])
 def test_random_writes_arrive_late_beside_stale_keys(redis_server, shared_cluster, client, following, mix, seed):
     source, chance = redis_server.client(), random.Random(seed)
     templates = [*WRITES, "SELECT 1"]
-    if mix != "keys":
+    if mix == "failures":
+        templates += 3 * [
+            "ZADD <z> 1 0 2 1 3 2; ZREMRANGEBYLEX <z> [0 [1",
+            "MULTI; INCR n; ZREMRANGEBYLEX <z> - [1; EXEC",
+        ]
+    if mix == "deadlines_on_fields":
         needs_deadlines_on_fields(source)
         templates += 3 * WRITES_TO_FIELDS
     replacing = seed % 2 == 1
@@ -175,7 +180,7 @@ def test_random_writes_arrive_late_beside_stale_keys(redis_server, shared_cluste
         return {key: value for key, value in got.items() if key in wanted or stale.get(key) != value} == wanted
 
     wait_until(agree, "the cluster to have the source's keys", 30)
-    for key in source("KEYS", "h*") if mix != "keys" else []:
+    for key in source("KEYS", "h*") if mix == "deadlines_on_fields" else []:
         assert field_deadlines(shared_cluster.client(strict=True), key) == field_deadlines(source, key)
 
 

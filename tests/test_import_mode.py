@@ -42,6 +42,22 @@ def test_only_an_import_source_finds_what_has_expired(make_cluster):
     cluster.agreed_digest()
 
 
+def test_a_blocked_reader_is_woken_when_a_late_write_revives_its_stream(make_cluster):
+    cluster = make_cluster(logs=1, nodes=1)
+    source, reader = cluster.client(), cluster.client()
+    source.pipeline([("CONFIG", "SET", "import-mode", "yes"), ("CLIENT", "IMPORT-SOURCE", "ON")])
+    for number, revival in enumerate([("PERSIST", "news"), ("EXPIRE", "news", 100)], 1):
+        source.pipeline([("XADD", "news", f"{number}-0", "a", "b"), ("PEXPIREAT", "news", 1)])
+        reader.send("XREAD", "BLOCK", 5000, "STREAMS", "news", f"{number}-0")
+        wait_until(lambda: source.info("clients")["blocked_clients"] == "1")
+        source("XADD", "news", f"{number}-1", "a", "b")
+        time.sleep(0.3)  # in which the reader looks, and finds nothing
+        start = time.monotonic()
+        source(*revival)
+        assert reader.read() == [[b"news", [[b"%d-1" % number, [b"a", b"b"]]]]]
+        assert time.monotonic() - start < 3
+
+
 @pytest.mark.parametrize("end", ["cut-over", "lost source", "kill, and a file", "kill, and a cut-over"])
 def test_the_mode_ends_with_the_import_or_with_the_next(make_cluster, redis_server, tmp_path, end):
     cluster = make_cluster(logs=1, nodes=1)
@@ -71,6 +87,18 @@ def test_an_import_writes_nothing_once_the_mode_is_off(make_cluster, redis_serve
         redis_server.client()("SET", "late", 1)
         assert importer.wait() == 1 and "import mode was turned off" in importer.output()
     assert cluster.client()("DBSIZE") == 0
+
+
+@pytest.mark.parametrize("flush", ["FLUSHALL", "FLUSHDB"])
+def test_an_import_fails_once_another_client_has_emptied_the_cluster(make_cluster, redis_server, tmp_path, flush):
+    cluster = make_cluster(logs=1, nodes=1)
+    redis_server.client()("SET", "gold", 1)
+    with start_following(redis_server, cluster, tmp_path) as importer:
+        await_output(importer, "following")
+        cluster.client().pipeline([("SELECT", 1), ("SET", "own", 1), ("FLUSHDB",)])
+        assert is_on(cluster)
+        cluster.client()(flush)
+        assert importer.stop() == 1 and "another client's flush" in importer.output()
 
 
 def test_an_import_does_not_build_on_overdue_keys_that_another_has_left(make_cluster, redis_server, tmp_path):

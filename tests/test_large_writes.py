@@ -1,5 +1,6 @@
 """Exports and imports pass each write on whole, however large, or not at all. The receiver's feed shows its writes."""
 
+import itertools
 import random
 import threading
 
@@ -156,19 +157,18 @@ def test_or_ends_if_the_limits_forbid_it(make_cluster, redis_server, tmp_path):
 @pytest.mark.parametrize("flags", [[], ["--replace"]], ids=["alone", "shared"])
 @pytest.mark.parametrize("size", ["transaction", "staged"])
 def test_an_import_does_not_repeat_a_write_whose_large_reply_is_lost(make_cluster, redis_server, tmp_path, size, flags):
-    """Clients use the names that the write has freed. It has also failed in one key, which must still be mended."""
+    """Clients use the names that the write has freed. Its first try is undone for one key, which must still be mended."""
     cluster, source = make_cluster(logs=1, nodes=1, node_flags=SMALL), redis_server.client()
-    client, gate, struck = cluster.client(), Gate(cluster.nodes[0].port), threading.Event()
+    client, gate, tries = cluster.client(), Gate(cluster.nodes[0].port), itertools.count()
     source.pipeline([("MSET", "deleted", 1, "gold", 1), *[("RPUSH", "emptied", "x" * 400_000)] * 3])
     pages = [("SET", f"page:{number}", "x" * 100_000) for number in range(60 if size == "staged" else 0)]
 
     def judge(requests):
         if (b"COMMIT" if size == "staged" else b"LPOP") not in requests:
             return PASS
-        if not struck.is_set():
-            struck.set()
-            return LOSE_REPLY
-        wait_until(lambda: client.ask("EXISTS", "last") == 1, "the first attempt")
+        if (number := next(tries)) < 2:
+            return LOSE_REPLY if number == 1 else PASS
+        wait_until(lambda: client.ask("EXISTS", "last") == 1, "the attempt whose reply was lost")
         write(client, "MSET", "deleted", "mine", "emptied", "mine")
         return PASS
 
@@ -182,4 +182,29 @@ def test_an_import_does_not_repeat_a_write_whose_large_reply_is_lost(make_cluste
         cut_over(importer)
     assert client("MGET", "deleted", "emptied") == [b"mine", b"mine"]
     client("DEL", "deleted", "emptied")
+    assert held(cluster) == contents(source)
+
+
+@pytest.mark.parametrize("flags", [[], ["--replace"]], ids=["alone", "shared"])
+def test_nor_does_it_write_those_keys_again(make_cluster, redis_server, tmp_path, flags):
+    cluster, source = make_cluster(logs=1, nodes=1), redis_server.client()
+    gate, struck, later = Gate(cluster.nodes[0].port), threading.Event(), []
+    source.pipeline([("RPUSH", "queue", "x" * 400_000)] * 3 + [("RPUSH", "queue", "stays")])
+
+    def judge(requests):
+        if struck.is_set():
+            later.append(bytes(requests))
+        elif b"LPOP" in requests:
+            struck.set()
+            return LOSE_REPLY
+        return PASS
+
+    gate.judge = judge
+    source("CONFIG", "SET", "repl-diskless-sync-delay", 0)
+    command = [PROGRAM, "import", "--from", redis_server.address, "--to", gate.address, "--follow", *flags]
+    with Process([*command, "--scratch-dir", tmp_path], tmp_path / "import.log") as importer:
+        await_output(importer, "following")
+        source.pipeline(transaction([("LPOP", "queue")] * 3))
+        cut_over(importer)
+    assert later and not any(b"RESTORE" in requests for requests in later)
     assert held(cluster) == contents(source)

@@ -510,7 +510,8 @@ std::optional<std::vector<Bytes>> Target::exchange(View requests, size_t count) 
     if (!reply.ok()) return reconnect(reply.status());
     if (is_import_source_ && is_mode_off(*reply))
       fail(
-          "the import mode of {} has been turned off, by an operator or since another export has taken over and ended. "
+          "the import mode of {} has been turned off, by an operator, by a flush, or since another export has taken "
+          "over and ended. "
           "Unless the application has moved there, run this again",
           address());
     if (transfer::is_passing(*reply))

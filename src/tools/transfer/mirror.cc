@@ -1,8 +1,9 @@
 // In import mode nothing expires under the source's commands, so nearly all do here what they did there. One that might
-// not is never run: it is unknown or too large here, breaks ties as it likes, or names a key that is not exact. The
-// keys that it writes are then in *doubt*. They are fetched whole, together with the source's offset at that moment,
-// and replaced when the stream of writes has reached exactly that offset. All from the first doubt to the last
-// replacement is applied as one write, so readers go from one state of the source's to another.
+// not is never run: it is unknown or too large here, breaks ties as it likes, or names a key that is not exact. Nor is
+// one that has failed here, which undoes its transaction. The keys that it writes are then in *doubt*. They are fetched
+// whole, together with the source's offset at that moment, and replaced when the stream of writes has reached exactly
+// that offset. All from the first doubt to the last replacement is applied as one write, so readers go from one state
+// of the source's to another.
 #include "tools/transfer/mirror.h"
 
 #include "common/base/logging.h"
@@ -24,6 +25,9 @@ constexpr Duration kBetweenClaimChecks = 5s;   // which also show the cluster th
 constexpr Duration kBetweenSettlingsMax = 1s;  // behind a source that never pauses
 constexpr size_t kKeysPerFetch = 128;
 constexpr size_t kFetchedBytesMax = 64 * kMiB;  // past it, the other doubts wait for the next round
+// A larger value is staged.
+constexpr uint64_t kPlainBytesMax = 64 * kKiB;
+constexpr uint64_t kUnitsPerPlainByte = 64;
 
 const Command* runnable(resp::Args args) {
   const Command* command = commands::lookup(args);
@@ -60,8 +64,10 @@ class Mirror {
         database_(handover.database),
         offset_(link.snapshot_offset()) {
     source_.expect_stream(link.stream_id());
-    uploader_.report_to(
-        [this](int database, resp::Args args, const resp::Value& reply) { judge(database, args, reply); });
+    uploader_.become_atomic();
+    uploader_.report_to([this](int database, resp::Args probe, const resp::Value& reply) {
+      judge_emptied(KeySet::Name(database, probe[1]), reply);
+    });
   }
 
   void run() {
@@ -101,6 +107,7 @@ class Mirror {
     mark_whole();
     if (!parser_.feed(bytes, [&](View command) { on_command(command); })) fail("the source sent something garbled");
     if (!is_in_whole() && (level || errand_.now() >= settling_due_)) settle();
+    if (uploader_.is_held_up()) return sift();
     if (!keys_.doubted.empty() && fetched_.empty()) return fetch();
     if (!level) return;
     if (link_.backlog_bytes() == 0 && !link_.status().ok()) {
@@ -119,12 +126,9 @@ class Mirror {
   // Waits for the replies to all commands.
   void settle() {
     uploader_.finish();
+    if (uploader_.is_held_up()) return;
     settling_due_ = errand_.now() + kBetweenSettlingsMax;
     if (std::exchange(has_touched_all_, false)) claim_.after_touching_all();
-    for (const auto& [database, key] : std::exchange(gone_wrong_, {})) doubt({database, key});
-    for (const auto& [database, key] : std::exchange(unanswered_, {})) {
-      if (keys_.doubted.insert(database, key)) keys_.unconfirmed.insert(database, key);
-    }
     if (keys_.doubted.empty() && std::exchange(settled_, offset_) != offset_) link_.acknowledge(offset_);
     if (errand_.now() - claim_checked_ <= kBetweenClaimChecks) return;
     claim_.expect_unharmed(uploader_);
@@ -166,6 +170,7 @@ class Mirror {
       // What removed an unconfirmed key there has run here too, and a client may have used the name since.
       return was_unconfirmed ? keys_.release(database, value.key) : remove(database, value.key);
     }
+    if (was_unconfirmed) return;
     hold(database, value.key);
     const rdb::Key key{static_cast<uint64_t>(database), value.key, value.deadline};
     Inspector inspector(uploader_.limits(), [] {});
@@ -175,9 +180,31 @@ class Mirror {
       keys_.left_out.insert(database, value.key);
       return remove(database, value.key);
     }
-    Pieces pieces(uploader_, &keys_, [] {});
+    if (value.payload.size() <= plain_bytes_max() || !replace_by_staging(database, value)) write(key, value, &keys_);
+  }
+
+  size_t plain_bytes_max() const {
+    return std::min(kPlainBytesMax, uploader_.limits().work.units / kUnitsPerPlainByte);
+  }
+
+  void write(const rdb::Key& key, const Source::Value& value, SourceKeys* noted) {
+    Pieces pieces(uploader_, noted, [] {});
     pieces.key(key);
     read_payload(value, pieces);
+  }
+
+  // So a value may be larger than one write can build. Returns false if it has to be written in place.
+  bool replace_by_staging(int database, const Source::Value& value) {
+    const std::optional<Bytes> staged =
+        uploader_.stage_value([&](const rdb::Key& key) { write(key, value, nullptr); }, database);
+    if (uploader_.is_held_up()) doubt({database, value.key});
+    if (!staged) return uploader_.is_held_up();
+    uploader_.add(database, {"RENAME", *staged, value.key});
+    uploader_.tie_next();
+    value.deadline
+        ? uploader_.add(database, {"PEXPIREAT", value.key, fmt::to_string(std::max<UnixMs>(*value.deadline, 1))})
+        : uploader_.add(database, {"PERSIST", value.key});
+    return true;
   }
 
   void remove(int database, View key) {
@@ -257,9 +284,13 @@ class Mirror {
       }
       hold(database, key);
     }
-    if (command.name == "zremrangebylex") probe_scores(args[1]);
-    const bool may_drop_entry = command.name == "xclaim" && source_.keeps_deleted_entries_pending();
-    uploader_.add(database_, args, args.size() / 2, may_drop_entry || (!effect.blind && effect.keys.size() > 1));
+    if (command.name == "xclaim" && source_.keeps_deleted_entries_pending()) {
+      std::vector<View> guarded(args.begin(), args.end());
+      guarded.emplace_back("EXISTING");
+      uploader_.add(database_, guarded);
+    } else {
+      uploader_.add(database_, args, args.size() / 2);
+    }
     const bool may_empty = !effect.blind && (!command.has(commands::kGrows) || effect.keys.size() > 1);
     if (keys_.shared() && may_empty) probe_for_emptied(effect);
   }
@@ -281,17 +312,11 @@ class Mirror {
     }
   }
 
-  void judge_emptied(const KeySet::Name& name, bool is_gone) {
+  void judge_emptied(const KeySet::Name& name, const resp::Value& reply) {
     if (--emptying_.at(name).probes > 0 || !emptying_.extract(name).mapped().is_current) return;
-    if (is_gone && !gone_wrong_.contains(name.first, name.second)) keys_.release(name.first, name.second);
-  }
-
-  // A range of members is defined only if all scores are equal. Fetching the set each time would cost far more.
-  void probe_scores(View key) {
-    for (const View end : {"0", "-1"}) {
-      uploader_.add(database_, {"ZRANGE", key, end, end, "WITHSCORES"}, 1, true);
-      uploader_.tie_next();
-    }
+    const auto& [database, key] = name;
+    if (reply.text == "none") keys_.release(database, key);
+    if (Uploader::is_lost(reply) && keys_.doubted.insert(database, key)) keys_.unconfirmed.insert(database, key);
   }
 
   // Redis before 5 sends a script instead of its writes, and it may use keys that it does not name.
@@ -345,40 +370,36 @@ class Mirror {
       });
     }
     for (auto& [name, emptying] : emptying_) emptying.is_current = false;
-    uploader_.add(0, args, 1, true);
+    uploader_.add(0, args);
     keys_.swap(one, other);
   }
 
-  // Replies come in the order of their commands, but after later ones were sent. So what they show to have gone wrong
-  // is kept apart from the doubts, until all have come.
-  void judge(int database, resp::Args args, const resp::Value& reply) {
-    const Command& command = *runnable(args);
-    const bool is_lost = Uploader::is_lost(reply);
-    const bool failed = reply.type == resp::Type::kError && !is_lost;
-    if (command.name == "type") return judge_emptied(KeySet::Name(database, args[1]), reply.text == "none");
-    if (command.name == "zrange") {
-      const Bytes score(reply.items.empty() ? View() : reply.items.back().text);
-      if (failed || (args[2] == "-1" && score != probed_score_)) gone_wrong_.insert(database, args[1]);
-      probed_score_ = score;
-      return;
-    }
-    if (command.name == "swapdb" && !failed) {
-      for (KeySet* set : {&gone_wrong_, &unanswered_}) set->swap(to_database(args[1]), to_database(args[2]));
-      return;
-    }
-    const Effect effect(command, database, args);
-    if ((failed && effect.keys.empty()) || (is_lost && command.name.starts_with("function")))
-      return judge_keyless(command, args, reply.text);
-    if (effect.blind && !failed) return;  // it builds on nothing, and cannot fail unless its transaction does
-    const auto has_key_in = [&](const KeySet& set) {
-      return std::ranges::any_of(effect.keys, [&](const auto& key) { return set.contains(key.database, key.name); });
+  // The commands that are held up were read before any was known to fail. So they are gone through again, and the
+  // doubts spread as they would have then.
+  void sift() {
+    KeySet wrong;
+    std::set<const Command*> failing;
+    const auto drops = [&](int database, resp::Args args, const Uploader::Trouble& trouble) {
+      const Command& command = *runnable(args);
+      if (command.name == "type") return false;  // a probe
+      const Effect effect(command, database, args);
+      if (effect.keys.empty()) {
+        if (command.name == "swapdb") wrong.swap(to_database(args[1]), to_database(args[2]));
+        if (!trouble.error.empty()) judge_keyless(command, args, trouble.error);
+        return !trouble.error.empty();
+      }
+      const auto is_wrong = [&](const Effect::Key& key) { return wrong.contains(key.database, key.name); };
+      if (trouble.has_failed) failing.insert(&command);
+      const bool may_fail = trouble.is_suspect || (trouble.is_unlisted && failing.contains(&command));
+      const bool is_dropped =
+          trouble.has_failed || (!effect.blind && (may_fail || std::ranges::any_of(effect.keys, is_wrong)));
+      for (const Effect::Key& key : effect.keys) {
+        if (key.written) is_dropped ? wrong.insert(key.database, key.name) : wrong.erase(key.database, key.name);
+      }
+      return is_dropped;
     };
-    const bool has_dropped_entry = command.name == "xclaim" && !is_lost && reply.items.empty();
-    const bool is_wrong = failed || has_dropped_entry || has_key_in(gone_wrong_);
-    if (!is_wrong && !is_lost && !has_key_in(unanswered_)) return;
-    for (const Effect::Key& key : effect.keys) {
-      if (key.written) (is_wrong ? gone_wrong_ : unanswered_).insert(key.database, key.name);
-    }
+    uploader_.sift(drops, has_caught_up_);
+    for (const auto& [database, key] : wrong) doubt({database, key});
   }
 
   void judge_keyless(const Command& command, resp::Args args, View error) {
@@ -433,7 +454,6 @@ class Mirror {
   bool in_transaction_ = false;
   bool has_caught_up_ = false;
   bool has_touched_all_ = false;  // by a flush or a swap that may not have been applied yet
-  Bytes probed_score_;
   uint64_t writes_ = 0;
   uint64_t warnings_ = 0;
 
@@ -443,8 +463,6 @@ class Mirror {
   Instant settling_due_ = errand_.now() + kBetweenSettlingsMax;
 
   std::map<KeySet::Name, Emptying> emptying_;
-  KeySet gone_wrong_;  // by a command that has failed here, or what was made from its keys
-  KeySet unanswered_;  // likewise, by a command whose reply was lost
   std::deque<Source::Values> fetched_;
 };
 

@@ -67,7 +67,7 @@ class SourceKeys {
   }
 
   KeySet doubted;  // have to be fetched: see mirror.cc
-  // Those of the doubted that have had all their commands here, and of which only a reply is missing.
+  // Those of the doubted that have had all their commands here. A lost reply would have told whether they still exist.
   KeySet unconfirmed;
   KeySet left_out;  // the cluster cannot take their values
   // The source has shown no value, but may have one: it hides a key that is overdue, and a hash can be empty.

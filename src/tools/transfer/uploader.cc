@@ -9,25 +9,15 @@
 #include "node/data/keyspace/catalog.h"
 #include "node/machine/once.h"
 #include "tools/transfer/effect.h"
-#include "tools/transfer/staged.h"
 
 namespace lockstep::transfer {
 namespace {
 
-// A transaction of this size holds up the cluster's other writes for a few milliseconds.
-constexpr size_t kBatchBytes = 256 * kKiB;
-constexpr size_t kBatchElements = 4000;
-constexpr View kStagedLifeSeconds = "3600";  // for what a killed import leaves
 constexpr int64_t kKeysPerScan = 1000;
 constexpr Duration kPatience = 60s;
 constexpr Duration kSilenceMax = 10s;  // a node answers a write within 2
 constexpr Duration kRetryAfter = 200ms;
 constexpr uint64_t kNumbersPerMs = 1024 * machine::kOnceWindow;
-
-// Whether ONCE has refused a number for having been used or passed.
-bool is_used(View reply) {
-  return reply.starts_with("-STALESEQ") || reply.substr(1).starts_with(machine::OnceLedger::kReusedError);
-}
 
 }  // namespace
 
@@ -77,6 +67,10 @@ Uploader::Uploader(Errand& errand, Destination destination)
       must(info.status());
     }
   }
+}
+
+bool Uploader::is_used(View reply) {
+  return reply.starts_with("-STALESEQ") || reply.substr(1).starts_with(machine::OnceLedger::kReusedError);
 }
 
 // INFO has only the clock of the node's machine, which has to do for a user that may not ask for the TIME.
@@ -177,17 +171,6 @@ uint64_t Uploader::count_keys() {
   return keys;
 }
 
-void Uploader::finish_closed() {
-  auto start = gathered_.end();
-  for (Bond bond = next_bond_; bond != Bond::kNone && start != gathered_.begin();) bond = (--start)->bond;
-  std::vector<Command> open(std::make_move_iterator(start), std::make_move_iterator(gathered_.end()));
-  gathered_.erase(start, gathered_.end());
-  finish();
-  gathered_ = std::move(open);
-  for (const Command& command : gathered_) gathered_bytes_ += command.encoded.size();
-  gathered_elements_ = gathered_.size();
-}
-
 std::set<Bytes, std::less<>> Uploader::scan(int database, Visitor<void(View key)> visit) {
   finish_closed();
   std::set<Bytes, std::less<>> written;
@@ -195,7 +178,7 @@ std::set<Bytes, std::less<>> Uploader::scan(int database, Visitor<void(View key)
   for (const Command& open : gathered_ | std::views::reverse) {
     const std::vector<View> args = arguments_of(open.encoded);
     const commands::Command* command = commands::lookup(args);
-    if (command == nullptr) continue;
+    if (command == nullptr || open.is_dropped) continue;
     if (command->name == "swapdb") {
       const int one = to_database(args[1]);
       const int other = to_database(args[2]);
@@ -247,60 +230,13 @@ std::optional<Result<Bytes>> Uploader::scan_once(int database, Visitor<void(View
 }
 
 void Uploader::delete_keys(int database, Visitor<bool(View key)> chosen) {
+  bool is_first = true;
   const auto visit = [&](View key) {
-    if (chosen(key)) add(database, {"DEL", key});
+    if (!chosen(key)) return;
+    if (whole_ && !std::exchange(is_first, false)) tie_next_loosely();
+    add(database, {"DEL", key});
   };
   for (const Bytes& key : scan(database, visit)) visit(key);
-}
-
-void Uploader::add(int database, resp::Args args, size_t elements, bool watched) {
-  Bytes encoded;
-  resp::encode_request(args, encoded);
-  const Bond bond = std::exchange(next_bond_, whole_ ? Bond::kWhole : Bond::kNone);
-  const size_t bytes = gathered_bytes_ + encoded.size();
-  if (bond == Bond::kNone && (bytes > kBatchBytes || gathered_elements_ + elements > kBatchElements)) send_gathered();
-  gathered_bytes_ += encoded.size();
-  gathered_elements_ += elements + 1;
-  gathered_.push_back({bond, database, watched, std::move(encoded), is_reported_});
-}
-
-// The place to part them that is nearest to the middle, or 0 if they have to stay together.
-size_t Uploader::place_to_part(Commands commands) {
-  const auto larger_part = [&](size_t at) { return std::max(at, commands.size() - at); };
-  size_t best = 0;
-  for (size_t at = 1; at < commands.size(); ++at) {
-    if (commands[at].bond == Bond::kNone && larger_part(at) < larger_part(best)) best = at;
-  }
-  return best;
-}
-
-void Uploader::finish() {
-  send_gathered();
-  send_gathered();
-}
-
-void Uploader::send_gathered() {
-  if (!in_flight_.empty()) settle(in_flight_, attempt_);
-  in_flight_ = std::exchange(gathered_, {});
-  gathered_bytes_ = gathered_elements_ = 0;
-  if (!in_flight_.empty()) attempt_ = send(in_flight_, ++last_number_);
-}
-
-// The connection stays in database 0 between transactions, since the database is part of what a number stands for.
-size_t Uploader::encode(Commands commands, Bytes& out) {
-  size_t steps = commands.size();
-  int selected = 0;
-  const auto select = [&](int database) {
-    if (std::exchange(selected, database) == database) return;
-    resp::encode_request({"SELECT", IntegerText(database).view()}, out);
-    ++steps;
-  };
-  for (const Command& command : commands) {
-    select(command.database);
-    out += command.encoded;
-  }
-  select(0);
-  return steps;
 }
 
 Uploader::Attempt Uploader::send(Commands commands, uint64_t number) {
@@ -351,7 +287,9 @@ Bytes Uploader::await_outcome(Commands commands, Attempt attempt) {
     }
     if (reply.ok() && reply->starts_with("-EXECABORT")) reply = first_error;
     if (reply.ok() && reply->substr(1).starts_with(keyspace::kNotInImportMode))
-      fail("import mode was turned off, so keys may have expired too early. Start again with --flush or --replace");
+      fail(
+          "import mode was turned off, by an operator or by another client's flush, so keys may be missing. Start "
+          "again with --flush or --replace");
     if (reply.ok() && in_doubt && reply->starts_with("-OOM") && !commands.empty() && !withdraw(attempt.number)) {
       in_doubt = false;
       continue;
@@ -377,70 +315,11 @@ Bytes Uploader::run_alone(std::initializer_list<View> args) {
   return reply.starts_with('*') ? reply.substr(reply.find('\n') + 1) : reply;
 }
 
-// Gives what EXEC would.
-Bytes Uploader::run_staged(Commands commands) {
-  const Bytes list = "lockstep:staged:" + id_;
-  const auto run = [&](std::initializer_list<View> args) {
-    Bytes reply = run_alone(args);
-    if (!reply.starts_with('-') || is_used(reply)) return reply;
-    run_alone({"DEL", list});
-    fail_for_large_write(client().address(), parse(reply).text);
-  };
-  Bytes encoded;
-  const IntegerText steps(static_cast<int64_t>(encode(commands, encoded)));
-  run({"DEL", list});
-  take_pieces(encoded, true, [&](View piece) {
-    run({"RPUSH", list, piece});
-    run({"EXPIRE", list, kStagedLifeSeconds});
-  });
-  return run({"LOCKSTEP", "COMMIT", list, steps.view()});
-}
-
 Bytes Uploader::checked_outcome(Commands commands, Attempt attempt) {
   Bytes reply = outcome(commands, attempt);
   if (reply.starts_with("-NOPERM")) fail("the cluster refused: {}", parse(reply).text);
   if (is_used(reply) && is_used(run_nothing(++last_number_))) fail("{}", kOvertaken);
   return reply;
-}
-
-void Uploader::settle(Commands commands, Attempt attempt) {
-  Bytes bytes = checked_outcome(commands, attempt);
-  // With STALESEQ it ran, but its replies were too large to be kept.
-  const bool is_refused = bytes.starts_with('-') && !bytes.starts_with("-STALESEQ");
-  const size_t middle = is_refused ? place_to_part(commands) : 0;
-  if (is_refused && middle == 0 && std::ranges::count(commands.subspan(1), Bond::kWhole, &Command::bond) > 0) {
-    if (!is_error_of_size(bytes)) fail("the cluster refused a transaction: {}", parse(bytes).text);
-    bytes = run_staged(commands);
-  }
-  const resp::Value reply = parse(bytes);
-  if (reply.type == resp::Type::kError && middle == 0) {
-    for (const Command& command : commands) report(command, reply);
-  } else if (reply.type == resp::Type::kError) {  // refused whole, for one command or for its work
-    for (const Commands half : {commands.first(middle), commands.subspan(middle)}) {
-      settle(half, send(half, ++last_number_));
-    }
-  } else {
-    size_t index = 0;
-    int selected = 0;
-    for (const Command& command : commands) {
-      if (std::exchange(selected, command.database) != command.database) ++index;
-      if (index >= reply.items.size()) fail("{} gave too few replies", client().address());
-      report(command, reply.items[index++]);
-    }
-  }
-}
-
-void Uploader::report(const Command& command, const resp::Value& reply) {
-  const bool is_excused =
-      (command.may_miss_key && reply.text == commands::kNoSuchKey) || (!command.is_reported && is_lost(reply));
-  if (!is_excused && (reply.type == resp::Type::kError || command.watched)) {
-    const std::vector<View> args = arguments_of(command.encoded);
-    if (!report_ || !command.is_reported) {
-      fail("the cluster refused {} {}: {}", args[0],
-           quoted(args[std::min<size_t>(args[0] == "LOCKSTEP" ? 2 : 1, args.size() - 1)]), reply.text);
-    }
-    report_(command.database, args, reply);
-  }
 }
 
 }  // namespace lockstep::transfer

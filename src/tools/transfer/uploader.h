@@ -5,6 +5,7 @@
 #include <set>
 
 #include "node/machine/request.h"
+#include "node/rdb/reader.h"
 #include "tools/transfer/client.h"
 #include "tools/transfer/limits.h"
 
@@ -24,7 +25,6 @@ class Uploader {
   // Told of each command that fails, and of the reply to each that is watched. It must not call the uploader.
   using Report = Callback<void(int database, resp::Args args, const resp::Value& reply)>;
   // Such a report is no failure: the command has run, but its reply was lost, and too large to be kept for the resend.
-  // Every command of that transaction gets one.
   static bool is_lost(const resp::Value& reply) {
     return reply.type == resp::Type::kError && reply.text.starts_with("STALESEQ");
   }
@@ -42,6 +42,20 @@ class Uploader {
   void take_over(View name, Purpose purpose);
   void expect_not_overtaken();  // fails if a later one has taken over
   void become_import_source();  // for all further commands. The cluster must be in import mode
+
+  // From here on, a command that fails has no effect, nor has its whole. The uploader is then *held up*: it gathers
+  // further commands, and sends none until they have been sifted. Only what is watched is reported.
+  void become_atomic() { is_atomic_ = true; }
+  bool is_held_up() const { return is_held_up_; }
+  struct Trouble {
+    bool has_failed = false;
+    bool is_unlisted = false;  // so many have failed before it that the error does not tell whether it has
+    bool is_suspect = false;   // its whole is too much work
+    Bytes error;               // if that is known
+  };
+  // Drops the commands for which `drops` says so; it is asked in their order. If they are held up again, it hears of
+  // those as having failed. With `joins`, the rest become one whole, which is still open.
+  void sift(Visitor<bool(int database, resp::Args args, const Trouble& trouble)> drops, bool joins);
 
   // For what does no harm if it runs twice, while nothing is in flight.
   Bytes ask(std::initializer_list<View> args);
@@ -61,7 +75,13 @@ class Uploader {
     next_bond_ = Bond::kNone;
   }
   void tie_next() { next_bond_ = Bond::kTied; }  // to the last command: both are applied at once, or both fail
+  // It is applied at once with the last command unless that is too much for one transaction, also in a whole.
+  void tie_next_loosely() { next_bond_ = Bond::kLoose; }
   void excuse_missing_key() { gathered_.back().may_miss_key = true; }  // is no failure of the command just added
+
+  // Has a value of any size built under a name of its own, ahead of the open whole, which then need only rename it.
+  // `build` adds its commands. Gives that name, unless the whole would delete or move it, or the uploader is held up.
+  std::optional<Bytes> stage_value(Visitor<void(const rdb::Key& staged)> build, int database);
 
   const Limits& limits() const { return limits_; }  // as they were at the start
   const Bytes& cluster_id() const { return destination_.cluster_id; }
@@ -72,10 +92,10 @@ class Uploader {
   // After all that was added. A key may come more than once, and `visit` may add commands. A whole that is still open
   // is not sent, so the keys that it writes are left out, and returned.
   std::set<Bytes, std::less<>> scan(int database, Visitor<void(View key)> visit);
-  void delete_keys(int database, Visitor<bool(View key)> chosen);
+  void delete_keys(int database, Visitor<bool(View key)> chosen);  // in a whole, loosely tied to each other
 
  private:
-  enum class Bond : uint8_t { kNone, kWhole, kTied };  // to the command before
+  enum class Bond : uint8_t { kNone, kLoose, kWhole, kTied };  // to the command before
   struct Command {
     Bond bond;
     int database;
@@ -83,8 +103,12 @@ class Uploader {
     Bytes encoded;
     bool is_reported = true;
     bool may_miss_key = false;
+    bool is_atomic = false;
+    bool is_dropped = false;
+    bool was_suspect = false;
+    Trouble trouble;
   };
-  using Commands = std::span<const Command>;
+  using Commands = std::span<Command>;
   struct Attempt {
     uint64_t number = 0;
     size_t replies = 0;
@@ -93,11 +117,18 @@ class Uploader {
   void finish_closed();  // all but an open whole, which stays gathered
   // Gives what has broken it off, if anything has.
   std::optional<Result<Bytes>> scan_once(int database, Visitor<void(View key)> visit, Instant& progressed);
-  static size_t place_to_part(Commands commands);
+  std::vector<Command> take_open();
+  void put_in_front(std::vector<Command> commands);
+  static bool is_used(View reply);  // ONCE has refused a number for having been used or passed
+  static size_t place_to_part(Commands commands, Bond bond);
+  static void each_step(Commands commands, Visitor<void(View encoded, Command* command)> visit);
   static size_t encode(Commands commands, Bytes& out);  // returns how many requests they take
   void send_gathered();
   Attempt send(Commands commands, uint64_t number);
-  void settle(Commands commands, Attempt attempt);
+  size_t settle(Commands commands, Attempt attempt);
+  size_t settle_parts(Commands commands, size_t middle);
+  size_t settle_undone(Commands commands, View error);
+  size_t settle_refused(Commands commands, View reply);
   Bytes run_staged(Commands commands);
   Bytes run_alone(std::initializer_list<View> args);
   Bytes checked_outcome(Commands commands, Attempt attempt);  // fails if it is forbidden or overtaken
@@ -128,6 +159,9 @@ class Uploader {
   size_t node_ = 0;
   std::optional<Client> client_;
 
+  bool is_atomic_ = false;
+  bool is_held_up_ = false;
+  uint64_t staged_values_ = 0;
   bool is_reported_ = true;
   bool whole_ = false;
   Bond next_bond_ = Bond::kNone;
