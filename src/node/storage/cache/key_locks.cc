@@ -20,30 +20,33 @@ bool KeyLocks::Reader::begin(uint64_t generation) {
 bool KeyLocks::Reader::lock(uint64_t hash) {
   Lock& lock = locks_.locks_[hash % kLocks];
   for (;;) {
-    const uint64_t state = lock.state.fetch_add(1, std::memory_order_acquire);
-    if ((state & kWriter) == 0) {
-      held_.push_back({&lock, state >> kReaderBits});
+    // Each side first announces itself and then looks for the other, so at least one sees the other.
+    lock.readers.fetch_add(1);
+    io::interleave();
+    const uint32_t writes = lock.writes.load();
+    if (writes % 2 == 0) {
+      held_.push_back({&lock, writes});
       io::interleave();
       version_ = std::max(version_, lock.version.load(std::memory_order_acquire));
       return true;
     }
-    lock.state.fetch_sub(1, std::memory_order_relaxed);
-    const auto has_moved_on = [&] {
-      return lock.state.load(std::memory_order_relaxed) >> kReaderBits != state >> kReaderBits;
-    };
-    if (!io::spin_until(has_moved_on)) return false;
+    lock.readers.fetch_sub(1, std::memory_order_relaxed);
+    if (!io::spin_until([&] { return lock.writes.load(std::memory_order_relaxed) != writes; })) return false;
   }
 }
 
+// Only alerts that did not concern it are noted as seen, so once it has failed it goes on failing.
 bool KeyLocks::Reader::recheck() {
-  alerts_ = locks_.alerts_.load(std::memory_order_acquire);
-  const auto is_kept = [](const Held& held) { return held.lock->state.load() >> kReaderBits == held.writes; };
-  return locks_.generation_.load() == generation_ &&
-         (strikes(locks_.overtaken_go_on_) || std::ranges::all_of(held_, is_kept));
+  const uint64_t alerts = locks_.alerts_.load(std::memory_order_acquire);
+  const auto is_kept = [](const Held& held) { return held.lock->writes.load() == held.writes; };
+  if (locks_.generation_.load() != generation_) return false;
+  if (!strikes(locks_.overtaken_go_on_) && !std::ranges::all_of(held_, is_kept)) return false;
+  alerts_ = alerts;
+  return true;
 }
 
 void KeyLocks::Reader::end() {
-  for (const Held& held : held_) held.lock->state.fetch_sub(1, std::memory_order_release);
+  for (const Held& held : held_) held.lock->readers.fetch_sub(1, std::memory_order_release);
   held_.clear();
 }
 
@@ -65,18 +68,22 @@ void KeyLocks::begin_generation() {
 }
 
 void KeyLocks::lock(Lock& lock) {
-  if ((lock.state.load(std::memory_order_relaxed) & kWriter) != 0) return;
-  if (lock.state.fetch_add(kWriter, std::memory_order_acquire) % kWriter > 0) overtake();
+  const uint32_t writes = lock.writes.load(std::memory_order_relaxed);
+  if (writes % 2 == 1) return;
+  lock.writes.store(writes + 1);
+  io::interleave();
+  if (lock.readers.load() > 0) overtake();
   io::interleave();
 }
 
 void KeyLocks::unlock_all() {
   for (const uint64_t hash : std::span(opened_).first(std::exchange(locked_, 0))) {
     Lock& lock = locks_[hash % kLocks];
-    if ((lock.state.load(std::memory_order_relaxed) & kWriter) == 0) continue;
+    const uint32_t writes = lock.writes.load(std::memory_order_relaxed);
+    if (writes % 2 == 0) continue;
     if (version_ != 0) lock.version.store(version_, std::memory_order_release);
     io::interleave();
-    lock.state.fetch_add(kWriter, std::memory_order_release);
+    lock.writes.store(writes + 1, std::memory_order_release);
   }
   version_ = 0;
   if (opened_.capacity() > kOpenedKept) opened_ = std::vector<uint64_t>();

@@ -19,7 +19,8 @@ namespace lockstep::cache {
 
 class KeyLocks {
   struct Lock {
-    std::atomic<uint64_t> state = 0;    // the writer's comings and goings, and below them the number of readers
+    std::atomic<uint32_t> readers = 0;
+    std::atomic<uint32_t> writes = 0;   // counts up as the writer comes, and again as it goes
     std::atomic<uint64_t> version = 0;  // of the last operation that has changed one of its keys
   };
 
@@ -42,7 +43,7 @@ class KeyLocks {
    private:
     struct Held {
       Lock* lock;
-      uint64_t writes;
+      uint32_t writes;
     };
 
     bool recheck();
@@ -74,6 +75,7 @@ class KeyLocks {
     while (locked_ < opened_.size()) lock(locks_[opened_[locked_++] % kLocks]);
   }
   bool allows_edits() { return overtaken_before_ == 0 || have_overtaken_gone(); }  // in place, once they are locked
+  void overtake();                                                                 // all readers that are under way
   void set_version(uint64_t version) { version_ = version; }                       // of the operation that commits
   void unlock() {
     if (locked_ > 0) unlock_all();
@@ -82,12 +84,9 @@ class KeyLocks {
 
  private:
   static constexpr size_t kLocks = 1024;
-  static constexpr int kReaderBits = 24;
-  static constexpr uint64_t kWriter = uint64_t{1} << kReaderBits;  // is added as it comes, and again as it goes
 
   void lock(Lock& lock);
   void unlock_all();
-  void overtake();
   bool have_overtaken_gone();
 
   alignas(64) std::array<Lock, kLocks> locks_;
