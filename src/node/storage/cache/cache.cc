@@ -24,6 +24,12 @@ uint64_t next_store_writes() {
   return ++last;
 }
 
+// A table that one burst has blown up would miss the processor's cache at every use.
+void trim(auto& table) {
+  constexpr size_t kPlacesKept = 512;
+  if (table.capacity() > kPlacesKept + (16 * table.size())) table.rehash(0);
+}
+
 size_t bytes_of(const Load& load) { return kBytesPerLoad + load.item->allocation(); }
 
 }  // namespace
@@ -35,7 +41,8 @@ Cache::Cache(io::Env& env, store::Store& store, const SpaceSizes& sizes, Callbac
       planted_{.late_reads_win = env.chaos.planted("late-prefetch-wins"),
                .probes_once = env.chaos.planted("no-second-probe"),
                .evicts_chains = env.chaos.planted("chain-is-evicted"),
-               .reads_before_drain = env.chaos.planted("read-before-drain")},
+               .reads_before_drain = env.chaos.planted("read-before-drain"),
+               .edits_under_snapshot = env.chaos.planted("edit-under-a-snapshot")},
       loop_(env.loop),
       heap_(&env.loop),
       store_(store),
@@ -60,14 +67,21 @@ Cache::~Cache() {
   for (auto& [key, load] : loads_) Item::destroy(load.item);
 }
 
-SpaceState* Cache::find_space(Space id) const {
+SpaceState* Cache::look_up_space(Space id) const {
   if (const auto found = spaces_.find(id); found != spaces_.end()) return found->second.get();
   const auto found = dropped_spaces_.find(id);
   return found == dropped_spaces_.end() ? nullptr : found->second.get();
 }
 
-SpaceState& Cache::find_or_make_space(Space id) {
-  if (SpaceState* found = find_space(id)) return *found;
+std::span<const Cache::NamedSpace> Cache::ordered_spaces() {
+  if (!ordered_spaces_.empty()) return ordered_spaces_;
+  for (const auto& [id, state] : spaces_) ordered_spaces_.push_back({id, state.get()});
+  std::ranges::sort(ordered_spaces_, {}, &NamedSpace::id);
+  return ordered_spaces_;
+}
+
+SpaceState& Cache::make_space(Space id) {
+  ordered_spaces_ = std::vector<NamedSpace>();
   locks_.begin_generation();
   return *(spaces_[id] = std::make_unique<SpaceState>(epochs_, table_bytes_));
 }
@@ -77,6 +91,7 @@ void Cache::drop(Space id) {
   locks_.begin_generation();
   total_.subtract(space(id).size);
   if (auto node = spaces_.extract(id)) dropped_spaces_.insert(std::move(node));
+  ordered_spaces_ = std::vector<NamedSpace>();
   if (spaces_.capacity() > kSpacesKept + (8 * spaces_.size())) spaces_.rehash(0);
   dropped_.push_back(id);
   removals_until_ = versions_.next_number();
@@ -139,19 +154,38 @@ bool Cache::may_be_stored(const store::Key& key) {
 Item* Cache::admit(SpaceState& space, const store::Key& key, bool known_absent) {
   Item* item = heap_.make(key, 0);
   item->loading = !known_absent && may_be_stored(key);
-  item->loading != 0 ? begin_load(item) : enqueue(item);
+  item->loading != 0 ? void(begin_load(item)) : enqueue(item);
   space.table.insert(item);
   return item;
 }
 
-void Cache::begin_load(Item* placeholder) {
+Load& Cache::begin_load(Item* placeholder) {
   ++counters_.misses;
   ghosts_.prefetch(placeholder->hash);
   Load& load = loads_[placeholder->key()];
   load.item = placeholder;
   load_bytes_ += bytes_of(load);
   load_queue_.add(load);
-  pin(placeholder->hash);  // so that whatever takes its place outlasts the read, and no second read of it begins
+  return load;
+}
+
+// So that what stands in the placeholder's place outlasts the read, and no second read of it begins.
+void Cache::pin_until_read(Load& load) {
+  if (!std::exchange(load.is_pinned, true)) pin(load.item->hash);
+}
+
+bool Cache::read_ahead(const store::Key& key, uint64_t tag) {
+  SpaceState* state = find_space(key.space);
+  if (state == nullptr) return true;
+  Item* item = find_or_admit(*state, key, {.bytes = 0});
+  if (item->loading == 0) {
+    item->note_awaited();
+    return true;
+  }
+  Load& load = loads_.find(key)->second;
+  if (!load.tag) load.tag = tag;
+  load_queue_.issue(load);
+  return false;
 }
 
 OldVersion* Cache::loadable_version(const Item& named) const {
@@ -167,7 +201,7 @@ bool Cache::load_erased(const Item& named) {
   if (loads_.contains(named.key())) return true;
   Item* placeholder = heap_.make(named.key(), 0);
   placeholder->loading = 1;
-  begin_load(placeholder);
+  pin_until_read(begin_load(placeholder));
   return true;
 }
 
@@ -204,7 +238,25 @@ void Cache::replace(SpaceState& space, Item* old, Item* item) {
   if (take_place(space, old, item)) heap_.retire(old, epochs_);
 }
 
+// A load owns its placeholder, and the store's threads read what is frozen. Snapshots that see the record get a copy,
+// unless a reader of theirs may have the item open. That is cheaper than moving it: its queue and its list of changes
+// stay as they are, and other cores keep the lines that the edit does not touch.
+bool Cache::may_edit(SpaceState& space, const Item& item) {
+  if (item.loading != 0 || frozen(&item)) return false;
+  const bool is_seen = versions_.is_seen(space.table, item);
+  if (is_seen && (item.slab_class == 0 || versions_.seems_to_have_readers())) return false;
+  locks_.lock_opened();
+  if (!locks_.allows_edits()) return false;
+  if (!is_seen) return true;
+  io::interleave();
+  versions_.keep(space.table, heap_.copy(item));
+  if (!versions_.has_readers() || strikes(planted_.edits_under_snapshot)) return true;
+  locks_.overtake();  // that reader may have the item, which no longer counts as seen
+  return false;
+}
+
 void Cache::change(SpaceState& space, Item* old, Item* item) {
+  if (old->loading != 0) pin_until_read(loads_.at(old->key()));
   if (!versions_.is_seen(space.table, *old)) return replace(space, old, item);
   // Only a record that is known to be absent is written while it is loading.
   Item* before = old->loading != 0 ? heap_.make(old->key(), 0) : old;
@@ -218,13 +270,12 @@ Item* Cache::make_item(const store::Key& key, std::optional<View> value) {
   return item;
 }
 
-size_t Cache::install(const store::Key& key, std::optional<View> value) {
-  Item* item = make_item(key, value);
-  Item* old = find(key);
-  SpaceState& state = space(key.space);
+Item* Cache::install(Item* old, std::optional<View> value) {
+  Item* item = make_item(old->key(), value);
+  SpaceState& state = space(old->space);
   state.cached_records = state.cached_records + item->present - old->present;
   replace(state, old, item);
-  return item->allocation();
+  return item;
 }
 
 Item* Cache::insert(const store::Key& key, std::optional<View> value) {
@@ -249,7 +300,7 @@ void Cache::adopt(const store::Key& key, std::optional<View> value, uint64_t sto
 
 void Cache::prefetch_places(store::Point point) {
   ghosts_.prefetch(point.hash);
-  if (const SpaceState* state = find_space(point.space)) state->table.fetch_cell(point.hash);
+  if (const SpaceState* state = find_space(point.space)) state->table.fetch_to_insert_or_erase(point.hash);
 }
 
 void Cache::keep_unread_version(SpaceState& space, const store::Key& key) {
@@ -283,22 +334,27 @@ void Cache::on_read(const store::Key& key, std::optional<View> value) {
   if (value && value->size() > kLargeBytes) expect_growth(value->size());
   const auto node = loads_.extract(key);
   CHECK(!node.empty());
+  trim(loads_);
   const Load& load = node.mapped();
   load_queue_.on_read(load, value.value_or(View()).size());
   presence_.note(value.has_value());
   // A record that was written while the read was under way is newer than what the read found.
-  const size_t bytes = find(key) == load.item ? install(key, value) : 0;
-  OldVersion* erased = bytes == 0 ? loadable_version(*load.item) : nullptr;
+  const SpaceState* state = find_space(key.space);
+  Item* item = state != nullptr && state->table.holds(load.item) ? install(load.item, value) : nullptr;
+  const size_t bytes = item != nullptr ? item->allocation() : 0;
+  OldVersion* erased = item == nullptr ? loadable_version(*load.item) : nullptr;
   if (erased != nullptr) versions_.fill(*erased, make_item(key, value));
   if (strikes(planted_.late_reads_win)) {
     if (late_read_) late_read_();
     late_read_ = [this, space = key.space, name = Bytes(key.name),
                   old = value ? std::optional(Bytes(*value)) : std::nullopt] {
       const store::Key again = store::Key::of(space, name);
-      if (const Item* item = peek(again); item != nullptr && !is_open(*item)) install(again, old);
+      if (const Item* cached = peek(again); cached != nullptr && !is_open(*cached)) install(find(again), old);
     };
   }
   for (const Load::Waiter& waiter : load.waiters) waiter.hold->arrived(load, bytes);
+  if (load.tag && item != nullptr) item->awaited = 1;
+  if (load.tag && on_read_ahead_) on_read_ahead_(*load.tag, item != nullptr ? *item : *load.item);
   end_load(load);
   heap_.retire(load.item, epochs_);
   check_growth();
@@ -307,12 +363,13 @@ void Cache::on_read(const store::Key& key, std::optional<View> value) {
 
 void Cache::end_load(const Load& load) {
   load_bytes_ -= bytes_of(load);
-  unpin(load.item->hash);
+  if (load.is_pinned) unpin(load.item->hash);
 }
 
 void Cache::unpin(uint64_t hash) {
   const auto found = pins_.find(hash);
   if (--found->second == 0) pins_.erase(found);
+  trim(pins_);
 }
 
 void Cache::wake_later(Hold* hold) {

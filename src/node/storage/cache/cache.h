@@ -123,6 +123,12 @@ class Cache final : private store::Store::Reader {
   // Brings into the processor's cache what using these records will need, and notes which are in memory. After a
   // kLookup those are likely to stay until they are written. It is fastest with a few dozen.
   void warm(std::span<Expected> records, Expected::Use use);
+  // For a logged operation that will write the record, and outside any transaction. Returns whether it is in memory. If
+  // not, its disk read begins, and the listener gets the first caller's `tag` when it has come. The listener may only
+  // take notes, and its item is still `loading` if a write has come first. Nothing holds the record, but it is likely
+  // to stay until it is written.
+  bool read_ahead(const store::Key& key, uint64_t tag);
+  void on_read_ahead(Callback<void(uint64_t tag, const Item& item)> listener) { on_read_ahead_ = std::move(listener); }
   // Looks at so many records, and visits those that have proved to be in use, the likeliest to be used again first.
   // Returns false at the end. The cache may change between two calls, and some are then missed or met twice.
   struct HotWalk {
@@ -167,7 +173,7 @@ class Cache final : private store::Store::Reader {
   static constexpr size_t kBytesWorthCollecting = 12 * kKiB;
 
   enum QueueId : uint8_t { kProbation, kMain, kLeaving, kSpare };
-  struct RecentSpace {
+  struct NamedSpace {
     Space id = 0;
     SpaceState* state = nullptr;
   };
@@ -176,18 +182,24 @@ class Cache final : private store::Store::Reader {
     bool probes_once;
     bool evicts_chains;
     bool reads_before_drain;
+    bool edits_under_snapshot;
   };
   struct KeyHash {
     size_t operator()(const store::Key& key) const { return key.hash; }
   };
 
   SpaceState& space(Space id) {  // makes it if need be
-    RecentSpace& recent = recent_spaces_[id % recent_spaces_.size()];
-    if (recent.state == nullptr || recent.id != id) recent = {id, &find_or_make_space(id)};
-    return *recent.state;
+    SpaceState* found = find_space(id);
+    return found != nullptr ? *found : make_space(id);
   }
-  SpaceState& find_or_make_space(Space id);
-  SpaceState* find_space(Space id) const;  // also a dropped one that snapshots can still read
+  SpaceState& make_space(Space id);
+  SpaceState* find_space(Space id) const {  // also a dropped one that snapshots can still read
+    NamedSpace& recent = recent_spaces_[id % recent_spaces_.size()];
+    if (recent.state == nullptr || recent.id != id) recent = {id, look_up_space(id)};
+    return recent.state;
+  }
+  SpaceState* look_up_space(Space id) const;
+  std::span<const NamedSpace> ordered_spaces();  // by id, without the dropped ones
   void drop(Space id);
   void forget_dropped(Space id);
   Item* find(const store::Key& key) const;
@@ -199,7 +211,8 @@ class Cache final : private store::Store::Reader {
     Item* item = space.table.find(key.hash, key.name, lookup.bytes);
     return item != nullptr ? item : admit(space, key, lookup.expect == Lookup::Expect::kAbsent);
   }
-  void begin_load(Item* placeholder);
+  Load& begin_load(Item* placeholder);
+  void pin_until_read(Load& load);
   OldVersion* loadable_version(const Item& named) const;  // an `unread` one that the store still has
   bool load_erased(const Item& named);                    // returns whether there is one
   bool is_open(const Item& item) const { return live_read_set_ != nullptr && live_read_set_->has_original(item); }
@@ -207,10 +220,11 @@ class Cache final : private store::Store::Reader {
   bool forget(Load& load);
   Item* make_item(const store::Key& key, std::optional<View> value);
   Item* insert(const store::Key& key, std::optional<View> value);  // null if it is not wanted
-  size_t install(const store::Key& key, std::optional<View> value);
+  Item* install(Item* old, std::optional<View> value);
   void erase(const store::Key& key);  // whether it is in memory or not. The caller counts it
   void keep_unread_version(SpaceState& space, const store::Key& key);  // before a change, if the record is cold
   void enqueue(Item* item);
+  bool may_edit(SpaceState& space, const Item& item);         // in place, by the live transaction and to its end
   void change(SpaceState& space, Item* old, Item* item);      // which a write has made of it
   void replace(SpaceState& space, Item* old, Item* item);     // with no regard for snapshots
   bool take_place(SpaceState& space, Item* old, Item* item);  // likewise. Returns whether `old` has no owner left
@@ -266,7 +280,8 @@ class Cache final : private store::Store::Reader {
   bool compact(int slabs_at_leisure);
   size_t spare_bytes() const;
   bool earns_a_pass(Item& item);
-  void prepare_step(const Queue& from);
+  bool is_pinned(const Item& item) const { return !pins_.empty() && pins_.contains(item.hash); }
+  void prepare_steps(const Queue& from);
   void step(Queue& from);
   void evict(Item* item);
 
@@ -280,6 +295,7 @@ class Cache final : private store::Store::Reader {
   const uint64_t batch_bytes_max_ = store_.batch_bytes_max();
   io::Chaos& chaos_;
   Callback<void(const Status&)> on_damage_;
+  Callback<void(uint64_t, const Item&)> on_read_ahead_;
   Task late_read_;
   size_t budget_bytes_ = 0;
   size_t leeway_bytes_ = 0;
@@ -294,7 +310,8 @@ class Cache final : private store::Store::Reader {
   size_t table_bytes_ = 0;
   absl::flat_hash_map<Space, std::unique_ptr<SpaceState>> spaces_;
   absl::flat_hash_map<Space, std::unique_ptr<SpaceState>> dropped_spaces_;  // until the store is told
-  std::array<RecentSpace, 16> recent_spaces_;  // each record that is opened or written looks up its space
+  mutable std::array<NamedSpace, 16> recent_spaces_;  // each record that is opened or written looks up its space
+  std::vector<NamedSpace> ordered_spaces_;            // empty after a change, until a snapshot needs it
   SpaceSize total_;
   std::array<Queue, 4> queues_{Queue(kProbation), Queue(kMain), Queue(kLeaving), Queue(kSpare)};
   Ghosts ghosts_;

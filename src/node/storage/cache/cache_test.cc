@@ -76,6 +76,47 @@ TEST(Cache, ALateReadDoesNotReplaceANewerValue) {
   EXPECT_EQ(rig.get("k"), "new");
 }
 
+TEST(Cache, NorOneThatHasSinceBeenWrittenToTheStore) {
+  sim::World world(1);
+  io::Env& env = world.add_machine("node").env();
+  testing::MemoryStore store(env.loop, {.read_delay = 100ms});
+  Cache cache(env, store, {}, nullptr);
+  const store::Key key = store::Key::of(kSpace, "k");
+  const auto put_and_evict = [&](View value) {
+    Txn txn(cache);
+    txn.begin({});
+    txn.fresh(kSpace, "k").assign(value);
+    txn.commit();
+    cache.write("", [] {});
+    world.run_for(1ms);
+    cache.evict_all();
+  };
+  put_and_evict("old");
+  ASSERT_FALSE(cache.read_ahead(key, 1));
+  put_and_evict("new");
+  world.run_for(200ms);
+  ASSERT_NE(cache.peek(key), nullptr) << "or a second read of it could have begun beside the first";
+  EXPECT_EQ(cache.peek(key)->value(), "new");
+  cache.evict_all();
+  EXPECT_EQ(cache.peek(key), nullptr);
+}
+
+TEST(Cache, ReadsARecordAheadOnceAndTellsItsFirstAsker) {
+  Rig rig(1, kMiB);
+  const store::Key key = store::Key::of(kSpace, "k");
+  rig.put("k", "value");
+  rig.go_cold();
+  std::vector<std::pair<uint64_t, Bytes>> told;
+  rig.cache.on_read_ahead([&](uint64_t tag, const Item& item) { told.emplace_back(tag, item.value()); });
+  const uint64_t disk_reads = rig.store.usage().disk_reads;
+  EXPECT_FALSE(rig.cache.read_ahead(key, 7));
+  EXPECT_FALSE(rig.cache.read_ahead(key, 8));
+  rig.world.run_for(10ms);
+  EXPECT_TRUE(rig.cache.read_ahead(key, 9));
+  EXPECT_EQ(told, (decltype(told){{7, "value"}}));
+  EXPECT_EQ(rig.store.usage().disk_reads, disk_reads + 1);
+}
+
 TEST(Cache, ManyColdRecordsAreReadTogetherEvenIfTheyOutweighTheBudget) {
   Rig rig(1, 256 * kKiB);
   for (int index = 0; index < 1000; ++index) rig.put(std::to_string(index), Bytes(1000, 'v'));

@@ -15,12 +15,14 @@ class ChangeList {
  public:
   bool holds(const Item* item) const {
     const uint32_t index = item->change_place - first_place_;
-    return index < items_.size() && items_[index] == item;
+    return item->change_list == mark_ && index < items_.size() && items_[index] == item;
   }
   void fetch_place_of(const Item* item) const {  // into the processor's cache, for `holds`
-    if (item->change_place < items_.size()) __builtin_prefetch(static_cast<const void*>(&items_[item->change_place]));
+    if (item->change_list == mark_ && item->change_place < items_.size())
+      __builtin_prefetch(static_cast<const void*>(&items_[item->change_place]));
   }
   void add(Item* item) {
+    item->change_list = mark_;
     item->change_place = static_cast<uint32_t>(items_.size());
     items_.push_back(item);
     sizes_.push_back(static_cast<uint32_t>(item->allocation()));
@@ -35,6 +37,7 @@ class ChangeList {
   }
   void replace(const Item* old, Item* item) {
     items_[old->change_place] = item;
+    item->change_list = mark_;
     item->change_place = old->change_place;
     if (item->allocation() == old->allocation()) return;  // which spares a wait for memory
     item_bytes_ += item->allocation();
@@ -44,6 +47,7 @@ class ChangeList {
   // Takes those from `index` on. Nothing may be added to, or removed from, the list that it returns.
   ChangeList split(size_t index) {
     ChangeList rest;
+    rest.mark_ = mark_;
     rest.first_place_ = static_cast<uint32_t>(index);
     rest.items_.assign(items_.begin() + static_cast<ptrdiff_t>(index), items_.end());
     rest.item_bytes_ = std::reduce(sizes_.begin() + static_cast<ptrdiff_t>(index), sizes_.end(), size_t{0});
@@ -61,7 +65,13 @@ class ChangeList {
  private:
   static constexpr size_t kBytesPerChange = 40;
 
-  std::vector<Item*> items_;  // roughly in the order of their first changes
+  static uint8_t next_mark() {
+    thread_local uint8_t last = 0;
+    return last = (last % UINT8_MAX) + 1;
+  }
+
+  uint8_t mark_ = next_mark();  // few lists share one, so most can tell that they lack an item from the item alone
+  std::vector<Item*> items_;    // roughly in the order of their first changes
   std::vector<uint32_t> sizes_;
   size_t item_bytes_ = 0;
   uint32_t first_place_ = 0;

@@ -7,17 +7,8 @@ SpaceSize DirectWrite::size(Space space) const {
   return state != nullptr ? state->size : SpaceSize{};
 }
 
-// A load owns its placeholder, the store's threads read what is frozen, and older snapshots and overtaken
-// readers read the rest.
 bool DirectWrite::may_edit(const Change& change) const {
-  const Item& original = *change.slot->original;
-  if (original.loading != 0) return false;
-  if (!cache().frozen(&original) && !cache().versions_.is_seen(change.space->table, original)) {
-    cache().locks_.lock_opened();
-    if (cache().locks_.allows_edits()) return true;
-  }
-  cache().queues_[original.queue].fetch_place_of(&original);  // the commit will put the copy there
-  return false;
+  return change.edited_original || cache().may_edit(*change.space, *change.slot->original);
 }
 
 // An abort has undone the changes already. If the original was edited before the value moved, only the copy is right.

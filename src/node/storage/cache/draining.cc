@@ -38,7 +38,7 @@ void Cache::outdate(SpaceState& space, const Item& stub) {
   if (changed_.holds(old)) (changed_.staying.holds(old) ? changed_.staying : changed_.leaving).remove(old);
   // A record is read once at a time, so a read that the item had overtaken gets its place back.
   const auto load = loads_.find(key);
-  load != loads_.end() ? space.table.replace(old, load->second.item) : space.table.erase(old);
+  load != loads_.end() ? space.table.replace(old, load->second.item) : void(space.table.erase(old));
 }
 
 bool Cache::repeats_stale_read(const store::Key& key) {

@@ -30,10 +30,13 @@ uint64_t Epochs::oldest_in_use() const {
 }
 
 void Epochs::free_before(uint64_t epoch) {
-  for (; !retired_.empty() && retired_.front().epoch < epoch; retired_.pop_front()) {
-    retired_bytes_ -= retired_.front().bytes;
-    retired_.front().free(retired_.front().thing, retired_.front().owner);
+  while (!retired_.empty() && retired_.front().epoch < epoch) {
+    const Retired first = retired_.front();
+    retired_.pop_front();
+    retired_bytes_ -= first.bytes;
+    first.free(first.thing, first.owner);
   }
+  if (retired_.capacity() > std::max(8 * retired_.size(), kRetiredKept)) retired_.set_capacity(retired_.capacity() / 2);
 }
 
 }  // namespace lockstep::cache

@@ -6,7 +6,7 @@
 
 #include <array>
 #include <atomic>
-#include <deque>
+#include <boost/circular_buffer.hpp>
 
 #include "common/io/interleave.h"
 #include "common/io/loop.h"
@@ -47,6 +47,7 @@ class Epochs {
   void retire(void* thing, size_t bytes, Free free, void* owner = nullptr) {
     if (!is_open_) return free(thing, owner);
     io::interleave();
+    if (retired_.full()) retired_.set_capacity(2 * retired_.capacity());
     retired_.push_back({thing, bytes, free, owner, epoch_});
     retired_bytes_ += bytes;
   }
@@ -66,6 +67,7 @@ class Epochs {
 
  private:
   static constexpr uint64_t kNone = UINT64_MAX;
+  static constexpr size_t kRetiredKept = 512;
 
   struct alignas(64) Thread {
     std::atomic<uint64_t> epoch = kNone;
@@ -83,7 +85,7 @@ class Epochs {
   std::array<Thread, io::kClientThreadsMax> threads_;
   alignas(64) std::atomic<uint64_t> current_ = 0;
   alignas(64) uint64_t epoch_ = 0;  // the same, in a cache line that no reader takes away
-  std::deque<Retired> retired_;
+  boost::circular_buffer<Retired> retired_{kRetiredKept};
   size_t retired_bytes_ = 0;
   bool is_open_ = false;
   const bool frees_early_;  // a planted bug

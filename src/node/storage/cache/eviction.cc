@@ -7,14 +7,17 @@ namespace {
 
 constexpr size_t kProbationShare = 16;  // one part in this many
 constexpr size_t kSpareShare = 8;
-constexpr size_t kStepsPerTransaction = 12;
+// Evictions go in batches, whose waits for memory overlap.
+constexpr size_t kStepsPerBatch = 64;
+constexpr size_t kBatchBytesMax = 16 * kKiB;
+constexpr size_t kBatchShare = 1024;
 // Each of these takes some tens of microseconds.
 constexpr size_t kStepsPerTurn = 256;
 constexpr size_t kVersionsPerTurn = 1024;
 constexpr int kSlabsPerTurn = 1;
 constexpr size_t kRetiredShare = 16;
 constexpr size_t kRetiredBytesAlwaysAllowed = 2 * kMiB;
-constexpr size_t kStepsPrepared = 3;
+constexpr size_t kStepsPrepared = 16;
 constexpr int kImmovableSlabsMax = 16;
 constexpr size_t kFewPins = 256;
 constexpr size_t kOverdraftShare = 32;
@@ -46,7 +49,10 @@ void Cache::set_budget(size_t bytes, size_t leeway_bytes) {
 
 void Cache::shrink() {
   if (!versions_.is_settled() || outdated_bytes() > outdated_bytes_left_ + kBytesBetweenCollections) reclaim();
-  shrink_to(budget_bytes_, slack_bytes(), kStepsPerTransaction);
+  if (used_bytes() > budget_bytes_) {
+    const size_t batch_bytes = std::min(budget_bytes_ / kBatchShare, kBatchBytesMax);
+    shrink_to(budget_bytes_ - batch_bytes, slack_bytes() + batch_bytes, kStepsPerBatch);
+  }
   if (heap_.loose_bytes() > budget_bytes_ / kLooseShare && compact(shrinker_->pending() ? 0 : kSlabsPerTurn))
     shrinker_->next_turn();
 }
@@ -155,8 +161,8 @@ bool Cache::shrink_to(size_t bytes, size_t slack_bytes, size_t steps_at_leisure)
     } else if (probation.size() > 0 && (probation.bytes() > bytes / kProbationShare || main.size() == 0)) {
       step(probation);
     } else if (main.size() > 0) {
-      const bool is_pinned = pins_.size() > kFewPins && pins_.contains(main.items()[0]->hash);
-      idle_steps = is_pinned && written_ == 0 ? idle_steps + 1 : 0;
+      const bool is_idle = pins_.size() > kFewPins && is_pinned(*main[0]);
+      idle_steps = is_idle && written_ == 0 ? idle_steps + 1 : 0;
       step(main);
     } else if (written_ == 0) {
       ++idle_steps;
@@ -170,8 +176,7 @@ bool Cache::compact(int slabs_at_leisure) {
   if (heap_.loose_bytes() < immovable_bytes_ + (immovable_bytes_ / 4)) return false;
   immovable_bytes_ = 0;
   const auto can_move = [&](const Item& item) {
-    return !is_open(item) && item.loading == 0 && !frozen(&item) && !pins_.contains(item.hash) &&
-           find(item.key()) == &item;
+    return !is_open(item) && item.loading == 0 && !frozen(&item) && !is_pinned(item) && find(item.key()) == &item;
   };
   const auto move = [&](Item* item) { replace(space(item->space), item, heap_.copy(*item)); };
   for (int failures = 0; heap_.loose_bytes() > budget_bytes_ / kLooseShare;) {
@@ -202,24 +207,28 @@ bool Cache::earns_a_pass(Item& item) {
   return earned;
 }
 
-// The queue has fetched the headers of its next items. This fetches what their steps will need besides.
-void Cache::prepare_step(const Queue& from) {
-  if (from.size() <= kStepsPrepared) return;
-  const Item* item = from.items()[kStepsPrepared];
-  changed_.staying.fetch_place_of(item);
-  if (pins_.size() > kFewPins) pins_.prefetch(item->hash);
-  if (item->queue != kMain) prefetch_places({item->space, item->hash});
+// Fetches what the next steps will need besides their items' headers, and the headers for the steps after those.
+void Cache::prepare_steps(const Queue& from) {
+  for (size_t index = kStepsPrepared; index < std::min(2 * kStepsPrepared, from.size()); ++index)
+    prefetch_to_write(from[index], sizeof(Item));
+  for (size_t index = 0; index < std::min(kStepsPrepared, from.size()); ++index) {
+    const Item* item = from[index];
+    changed_.staying.fetch_place_of(item);
+    changed_.leaving.fetch_place_of(item);
+    if (pins_.size() > kFewPins) pins_.prefetch(item->hash);
+    if (item->queue != kMain) prefetch_places({item->space, item->hash});
+  }
 }
 
 void Cache::step(Queue& from) {
-  prepare_step(from);
+  if (from.popped() % kStepsPrepared == 0) prepare_steps(from);
   Item* item = from.pop();
   const bool on_probation = item->queue == kProbation;
   const bool used = earns_a_pass(*item);
   // Among so many pinned items, each further pass for one that is in use would take long.
   const bool is_crowded_out =
       pins_.size() > kFewPins && pins_.size() > (queues_[kMain].size() + queues_[kProbation].size()) / 8 * 7;
-  if (is_open(*item) || pins_.contains(item->hash) || (used && !is_crowded_out && has_space(item->space))) {
+  if (is_open(*item) || is_pinned(*item) || (used && !is_crowded_out && has_space(item->space))) {
     queues_[kMain].push(item);
     return;
   }
@@ -250,10 +259,9 @@ void Cache::expect_growth(size_t bytes) {
 
 void Cache::evict(Item* item) {
   SpaceState* state = find_space(item->space);
-  if (state != nullptr && state->table.find(item->hash, item->name(), 0) == item) {
+  if (state != nullptr && state->table.erase(item)) {
     windows_.keep(*item);
     state->cached_records -= item->present;
-    state->table.erase(item);
     while (strikes(planted_.evicts_chains) && state->table.newest_old_version(*item) != nullptr)
       state->table.unlink(state->table.newest_old_version(*item));
   }

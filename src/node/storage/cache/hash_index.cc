@@ -13,10 +13,10 @@ constexpr uint32_t kUnsplitItemsMax = 512;
 }  // namespace
 
 HashIndex::~HashIndex() {
-  const std::unique_ptr<Part[]> parts(parts_.load());
-  if (parts) *total_bytes_ -= kParts * sizeof(Part);
-  for (const Part& part : parts ? std::span(parts.get(), kParts) : std::span(&whole_, 1)) {
-    const Cells cells = part.cells();
+  const std::unique_ptr<Parts<kParts>> parts(parts_.load());
+  if (parts) *total_bytes_ -= sizeof *parts;
+  for (size_t index = 0; index < (parts ? kParts : 1); ++index) {
+    const Cells cells = (parts ? (*parts)[index] : whole_[0]).cells();
     if (cells.size > 0) *total_bytes_ -= cells.size * sizeof(Cell);
     delete[] cells.first;
   }
@@ -47,7 +47,7 @@ HashIndex::Place HashIndex::place_of(const Item& named) const {
 }
 
 // A reader that is still in the old cells finds what was true at this moment, which is during its lookup.
-void HashIndex::resize(Part& part, uint32_t size) {
+void HashIndex::resize(Part part, uint32_t size) {
   CHECK(size >> (64 - kPointerBits) == 0);
   const Cells old = part.cells();
   const Cells resized{new std::atomic<uint64_t>[size](), size};
@@ -71,41 +71,42 @@ void HashIndex::retire(Cells cells) {
 }
 
 void HashIndex::split() {
-  const Cells whole = whole_.cells();
-  auto parts = std::make_unique<Part[]>(kParts);
+  const Cells whole = whole_[0].cells();
+  auto parts = std::make_unique<Parts<kParts>>();
   for (uint32_t at = 0; at < whole.size; ++at) {
     const Cell cell = whole.get(at);
-    if (cell.word != 0) add_to(parts[cell.named()->hash >> (64 - kPartBits)], cell);
+    if (cell.word != 0) add_to((*parts)[cell.named()->hash >> (64 - kPartBits)], cell);
   }
   parts_.store(parts.release(), std::memory_order_release);
-  *total_bytes_ += kParts * sizeof(Part);
+  *total_bytes_ += sizeof(Parts<kParts>);
   retire(whole);
 }
 
 void HashIndex::add(uint64_t hash, Cell cell) {
-  if (!is_split() && whole_.count == kUnsplitItemsMax) split();
+  if (!is_split() && whole_[0].tally.count == kUnsplitItemsMax) split();
   add_to(part_of(hash), cell);
 }
 
-void HashIndex::add_to(Part& part, Cell cell) {
+void HashIndex::add_to(Part part, Cell cell) {
   const uint32_t size = part.cells().size;
-  if (uint64_t{++part.count} * 4 > uint64_t{size} * 3) resize(part, std::max(kCellsMin, size * 3 / 2));
+  if (uint64_t{++part.tally.count} * 4 > uint64_t{size} * 3) resize(part, std::max(kCellsMin, size * 3 / 2));
   part.cells().put(cell);
 }
 
-void HashIndex::remove_from(Part& part, uint32_t gap) {
+void HashIndex::remove_from(Part part, uint32_t gap) {
   const Cells cells = part.cells();
   const auto distance = [&](uint32_t from, uint32_t to) { return to >= from ? to - from : to + cells.size - from; };
-  const uint32_t sequence = part.sequence.load(std::memory_order_relaxed);
-  part.sequence.store(sequence + 1, std::memory_order_relaxed);  // whoever sees a cell that is set below sees this too
+  const uint32_t sequence = part.tally.sequence.load(std::memory_order_relaxed);
+  part.tally.sequence.store(sequence + 1,
+                            std::memory_order_relaxed);  // whoever sees a cell that is set below sees this too
   for (uint32_t at = cells.after(gap); cells.get(at).word != 0; at = cells.after(at)) {
     if (distance(cells.home(cells.get(at).tag()), at) < distance(gap, at)) continue;
     cells.set(std::exchange(gap, at), cells.get(at));
     io::interleave();
   }
   cells.set(gap, {});
-  part.sequence.store(sequence + 2, std::memory_order_release);
-  if (--part.count < cells.size / 4 && cells.size >= 2 * kCellsMin) resize(part, cells.size / 2);
+  part.tally.sequence.store(sequence + 2, std::memory_order_release);
+  if (--part.tally.count < cells.size / 4 && cells.size >= 2 * kCellsMin) resize(part, cells.size / 2);
 }
 
 void HashIndex::insert(Item* item) {
@@ -118,18 +119,21 @@ void HashIndex::insert(Item* item) {
 
 void HashIndex::replace(const Item* old, Item* item) {
   vacancies_.occupy(item->hash);
-  const auto [cell, at] = place_of(*old);
-  CHECK(cell.seen_by(kLatest) == old);
+  const auto [cell, at] = place_of_latest(old);
+  CHECK(cell.word != 0);
   if (cell.has_chain()) return cell.chain()->latest.store(item, std::memory_order_release);
   part_of(old->hash).cells().set(at, Cell::of(item));
 }
 
-void HashIndex::erase(const Item* item) {
-  const auto [cell, at] = place_of(*item);
-  CHECK(cell.seen_by(kLatest) == item);
-  if (!cell.has_chain()) return remove_from(part_of(item->hash), at);
-  cell.chain()->latest.store(nullptr, std::memory_order_release);
-  ++chains_without_latest_;
+bool HashIndex::erase(const Item* item) {
+  const auto [cell, at] = place_of_latest(item);
+  if (cell.has_chain()) {
+    cell.chain()->latest.store(nullptr, std::memory_order_release);
+    ++chains_without_latest_;
+  } else if (cell.word != 0) {
+    remove_from(part_of(item->hash), at);
+  }
+  return cell.word != 0;
 }
 
 OldVersion* HashIndex::newest_old_version(const Item& named) const {
@@ -152,10 +156,11 @@ void HashIndex::link(OldVersion* version) {
 }
 
 void HashIndex::unlink(OldVersion* newest) {
-  const Item& named = *newest->item.load();
-  const auto [cell, at] = place_of(named);
-  if (cell.word != Cell::of(newest).word) return;  // its space has been dropped and made again
-  Part& part = part_of(named.hash);
+  const uint64_t hash = newest->item.load()->hash;
+  const Part part = part_of(hash);
+  const auto [cell, at] =
+      part.cells().probe(hash, [own = Cell::of(newest)](Cell each) { return each.word == own.word; });
+  if (cell.word == 0) return;  // its space has been dropped and made again
   Item* latest = newest->latest.load();
   if (OldVersion* older = newest->older.load()) {
     older->latest.store(latest, std::memory_order_release);

@@ -32,17 +32,17 @@ class HashIndex {
   }
   // The same, but it gives nothing at all where a miss might be false.
   std::optional<Item*> find_surely(uint64_t hash, View name, size_t expected_bytes, SnapshotNumber snapshot) const {
-    const Part& part = part_of(hash);
-    const uint32_t sequence = part.sequence.load(std::memory_order_acquire);
-    Item* item = part.cells().find(hash, name, expected_bytes, snapshot);
-    if (item != nullptr || (sequence % 2 == 0 && part.sequence.load(std::memory_order_acquire) == sequence))
+    if (Item* item = find(hash, name, expected_bytes, snapshot)) return item;
+    const Part part = part_of(hash);
+    const uint32_t sequence = part.tally.sequence.load(std::memory_order_acquire);
+    Item* item = part.cells().find(hash, name, 0, snapshot);
+    if (item != nullptr || (sequence % 2 == 0 && part.tally.sequence.load(std::memory_order_acquire) == sequence))
       return item;
     return std::nullopt;
   }
 
-  // A lookup is three cache misses, each waiting for the one before. Taking many lookups through these steps in turn
+  // A lookup is two cache misses, the second waiting for the first. Taking many lookups through these steps in turn
   // lets their misses overlap.
-  void fetch_part(uint64_t hash) const { __builtin_prefetch(&part_of(hash)); }
   void fetch_cell(uint64_t hash) const {
     const Cells cells = part_of(hash).cells();
     if (cells.size > 0) __builtin_prefetch(&cells.first[cells.home(tag_of(hash))]);
@@ -51,16 +51,21 @@ class HashIndex {
     const Cells cells = part_of(hash).cells();
     if (cells.size > 0) prefetch_to_write(&cells.first[cells.home(tag_of(hash))]);
   }
+  void fetch_to_insert_or_erase(uint64_t hash) const {
+    prefetch_to_write(&part_of(hash).tally);
+    fetch_cell_to_write(hash);
+  }
   Item* fetch_item(uint64_t hash, size_t bytes = kUsualBytes) const {  // gives the likeliest one, if any
     Item* item = part_of(hash).cells().probe(hash, [](Cell /*cell*/) { return true; }).cell.seen_by(kLatest);
     if (item != nullptr) item->fetch(bytes);
     return item;
   }
 
-  // These three are about a record's latest version, and leave its old ones.
+  // These four are about a record's latest version, and leave its old ones.
+  bool holds(const Item* item) const { return place_of_latest(item).cell.word != 0; }
   void insert(Item* item);
   void replace(const Item* old, Item* item);
-  void erase(const Item* item);
+  bool erase(const Item* item);  // returns whether it was there
 
   OldVersion* newest_old_version(const Item& named) const;
   void link(OldVersion* version);   // as the newest of its record, before the latest is replaced
@@ -152,36 +157,50 @@ class HashIndex {
     uint32_t size = 0;
   };
 
+  struct Tally {
+    std::atomic<uint32_t> sequence = 0;  // counts up before and after an erasure moves cells
+    uint32_t count = 0;
+  };
   struct Part {
     Cells cells() const {
       const uint64_t word = size_and_cells.load(std::memory_order_acquire);
       return {unpack<std::atomic<uint64_t>>(word), static_cast<uint32_t>(word >> kPointerBits)};
     }
 
-    std::atomic<uint64_t> size_and_cells = 0;  // in one word, so that a reader gets a pair that belongs together
-    std::atomic<uint32_t> sequence = 0;        // counts up before and after an erasure moves cells
-    uint32_t count = 0;
+    std::atomic<uint64_t>& size_and_cells;  // in one word, so that a reader gets a pair that belongs together
+    Tally& tally;
+  };
+  // Every lookup reads the first array, and every insertion writes the second. Apart, the first stays in each core.
+  template <size_t kCount>
+  struct Parts {
+    Part operator[](size_t index) { return {sizes_and_cells[index], tallies[index]}; }
+
+    std::array<std::atomic<uint64_t>, kCount> sizes_and_cells{};
+    std::array<Tally, kCount> tallies{};
   };
 
   bool is_split() const { return parts_.load(std::memory_order_relaxed) != nullptr; }
-  Part& part_of(uint64_t hash) const {
-    Part* parts = parts_.load(std::memory_order_acquire);
-    return parts != nullptr ? parts[hash >> (64 - kPartBits)] : whole_;
+  Part part_of(uint64_t hash) const {
+    Parts<kParts>* parts = parts_.load(std::memory_order_acquire);
+    return parts != nullptr ? (*parts)[hash >> (64 - kPartBits)] : whole_[0];
+  }
+  Place place_of_latest(const Item* item) const {
+    return part_of(item->hash).cells().probe(item->hash, [&](Cell cell) { return cell.seen_by(kLatest) == item; });
   }
   Place place_of(const Item& named) const;
   void add(uint64_t hash, Cell cell);
-  void add_to(Part& part, Cell cell);
-  void remove_from(Part& part, uint32_t gap);
-  void resize(Part& part, uint32_t size);
+  void add_to(Part part, Cell cell);
+  void remove_from(Part part, uint32_t gap);
+  void resize(Part part, uint32_t size);
   void retire(Cells cells);
   void split();
 
-  mutable Part whole_;  // until it is split
-  std::atomic<Part*> parts_ = nullptr;
+  mutable Parts<1> whole_;  // until it is split
+  std::atomic<Parts<kParts>*> parts_ = nullptr;
   Epochs* epochs_ = nullptr;
   size_t* total_bytes_ = nullptr;
-  size_t chains_without_latest_ = 0;
   Vacancies vacancies_;
+  alignas(64) size_t chains_without_latest_ = 0;  // it changes often, so it is kept from what readers need
 };
 
 }  // namespace lockstep::cache

@@ -13,7 +13,7 @@ namespace {
 
 constexpr size_t kSlabHeaderBytes = 64;
 constexpr size_t kSlabsCompared = 8;
-constexpr size_t kRecycledBytesMax = 16 * kKiB;  // of each class
+constexpr size_t kRecycledBytesMax = 48 * kKiB;  // of each class
 
 size_t class_of(size_t bytes) {
   if (bytes <= kEvenClassBytes) return bytes / kItemAlignment;
@@ -96,7 +96,7 @@ Item* Heap::make(const store::Key& key, size_t room_bytes) {
 
 Item* Heap::copy(const Item& item) {
   Item* copy = make(item.key(), item.value_bytes);
-  std::ranges::copy(item.value(), copy->value_data());
+  item.value().copy(copy->value_data(), item.value_bytes);
   copy->value_bytes = item.value_bytes;
   copy->present = item.present;
   return copy;

@@ -27,7 +27,6 @@ class Heap {
 
   Item* make(const store::Key& key, size_t room_bytes);  // an absent record with room for a value
   Item* copy(const Item& item);
-  void expect_copy(const Item& item) const { classes_.at(item.slab_class).fetch_next_cell(); }
   static void free(Item* item);
   void recycle(Item* item);                 // a faster Item::destroy, for an item of this heap
   void retire(Item* item, Epochs& epochs);  // in its place, for one that an index has pointed to

@@ -13,7 +13,7 @@ bool Cache::visit_hot(HotWalk& walk, size_t count, Visitor<void(const store::Key
   constexpr std::array kOrder{kMain, kProbation, kSpare};
   constexpr size_t kRecordBytesMax = 64 * kKiB;  // few larger ones fit, so their reads cannot add up to much
   for (; walk.queue < kOrder.size(); walk = {walk.queue + 1, 0}) {
-    const std::deque<Item*>& items = queues_[kOrder[walk.queue]].items();
+    const Queue& items = queues_[kOrder[walk.queue]];
     for (; walk.passed < items.size(); ++walk.passed) {
       if (count-- == 0) return true;
       Item& item = *items[items.size() - 1 - walk.passed];

@@ -5,13 +5,13 @@
 namespace lockstep::cache {
 
 Item* Item::make_in(void* memory, const store::Key& key) {
-  std::ranges::copy(key.name, static_cast<char*>(memory) + sizeof(Item));
+  key.name.copy(static_cast<char*>(memory) + sizeof(Item), key.name.size());
   return new (memory) Item{.hash = key.hash, .space = key.space, .name_bytes = static_cast<uint32_t>(key.name.size())};
 }
 
 void Item::set_value(std::optional<View> value) {
   const View contents = value.value_or(View());
-  std::ranges::copy(contents, value_data());
+  contents.copy(value_data(), contents.size());
   value_bytes = static_cast<uint32_t>(contents.size());
   present = value.has_value();
 }

@@ -41,6 +41,7 @@ struct Item {
   uint32_t slab_class : 7;  // 0 if it is not in a slab
   uint32_t credit : 3;      // passes through the main queue that it has earned
   uint32_t awaited : 1;     // by an operation in the log, so it is passed over once when its time to go has come
+  uint8_t change_list;      // the mark of the last list of changes that held it, or 0
   uint32_t queue_place;     // where its queue holds it
   uint32_t change_place;    // where a list of changes holds it, if one does
 

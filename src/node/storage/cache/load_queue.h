@@ -20,7 +20,9 @@ struct Load : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost
   };
   Item* item = nullptr;  // a placeholder, which the load owns
   absl::InlinedVector<Waiter, 1> waiters;
+  std::optional<uint64_t> tag;  // see Cache::read_ahead
   bool issued = false;
+  bool is_pinned = false;
   bool may_be_huge = false;
   bool forsaken = false;  // by a waiter. One that never had any is wanted all the same
   std::optional<Instant> let_out_at;

@@ -25,6 +25,7 @@ class alignas(64) RecentChanges {
     place.last.store(tag_of(hash) | version, std::memory_order_release);
   }
   void fetch_place_of(uint64_t hash) const { prefetch_to_write(&places_[hash % kPlaces]); }
+  void fetch_place_to_ask(uint64_t hash) const { __builtin_prefetch(&places_[hash % kPlaces]); }
   void note_all(uint64_t version) { all_version_.store(version, std::memory_order_relaxed); }
 
   bool any_since(uint64_t hash, uint64_t version) const {

@@ -11,18 +11,16 @@ constexpr Duration kSpared = 250ms;  // for a client thread to get its core, and
 
 RetainedSnapshot::RetainedSnapshot(Cache& cache, Task on_revoked)
     : Snapshot(cache), total_(cache.total()), on_revoked_(std::move(on_revoked)) {
-  for (const auto& [id, state] : cache.spaces_) {
-    if (state->size.records > 0) spaces_.push_back({id, state->size, state.get()});
+  for (const auto& [id, state] : cache.ordered_spaces()) {
+    if (state->size.records > 0) spaces_.push_back({id, state->size, state});
   }
-  std::ranges::sort(spaces_, {}, &SeenSpace::id);
   cache.versions_.add(*this);
 }
 
 RetainedSnapshot::RetainedSnapshot(Cache& cache, Visitor<bool(Space)> has_keys, KeyLocks& locks)
     : Snapshot(cache), total_(cache.total()), generation_(locks.generation()), detached_(true) {
-  for (const auto& [id, state] : cache.spaces_)
-    spaces_.push_back({id, state->size, state.get(), state->has_keys = state->has_keys || has_keys(id)});
-  std::ranges::sort(spaces_, {}, &SeenSpace::id);
+  for (const auto& [id, state] : cache.ordered_spaces())
+    spaces_.push_back({id, state->size, state, state->has_keys = state->has_keys || has_keys(id)});
   locks.open();
 }
 
@@ -54,6 +52,11 @@ void RetainedSnapshot::revoke() {
 void RetainedSnapshot::fail(Fetcher& fetcher) {
   revoke();
   fetcher.give_up();
+}
+
+void RetainedSnapshot::begin(const ReadSet& /*opened*/) {
+  ++readers_;
+  cache().versions_.begin_read();
 }
 
 Snapshot::Found RetainedSnapshot::open(const store::Key& key, Lookup lookup, Fetcher& fetcher) {
@@ -97,6 +100,7 @@ void RetainedSnapshot::end(ReadSet& opened, uint64_t lookups) {
     cache().pins_.prefetch(opened.hash_near(place++ + kSlotsAhead));
     release(slot);
   }
+  cache().versions_.end_read();
   if (--readers_ == 0 && revoked()) detach();
   Snapshot::end(opened, lookups);
 }

@@ -14,9 +14,20 @@ SharedSnapshot::SharedSnapshot(Cache& cache) : Snapshot(cache), locks_(cache.loc
 
 void SharedSnapshot::expect(Space space, std::span<const uint64_t> hashes) const {
   const HashIndex& table = table_of(space);
-  for (const uint64_t hash : hashes) table.fetch_part(hash);
   for (const uint64_t hash : hashes) table.fetch_cell(hash);
+  for (const uint64_t hash : hashes) {
+    if (takes_locks_) cache().locks().fetch(hash);
+    cache().recent_changes().fetch_place_to_ask(hash);
+  }
   for (const uint64_t hash : hashes) table.fetch_item(hash, 2 * HashIndex::kUsualBytes);
+}
+
+void SharedSnapshot::begin(const ReadSet& /*opened*/) {
+  if (reads_old_versions()) cache().versions_.begin_read();
+}
+
+void SharedSnapshot::end(ReadSet& /*opened*/, uint64_t /*lookups*/) {
+  reads_old_versions() ? cache().versions_.end_read() : locks_.end();
 }
 
 Snapshot::Found SharedSnapshot::open(const store::Key& key, Lookup lookup, Fetcher& fetcher) {

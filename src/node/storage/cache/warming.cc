@@ -1,4 +1,4 @@
-// Using a record is a chain of processor cache misses, each waiting for the one before: the table's part, its cell, the
+// Using a record is a chain of processor cache misses, each waiting for the one before: its cell, the
 // item's header, and then its value and whatever a write updates. Taking many records through each step in turn lets
 // their misses overlap.
 #include "node/storage/cache/cache.h"
@@ -20,13 +20,14 @@ void Cache::warm(std::span<Expected> records, Expected::Use use) {
     Item* item;
   };
   std::array<Lookup, kTogether> all;  // NOLINT(cppcoreguidelines-pro-type-member-init)
+  const bool copies = use == Expected::Use::kWrite && !versions_.snapshots().empty();
   size_t count = 0;
   const SpaceState* state = nullptr;
   for (Expected& record : records) {
     if (state == nullptr || record.space != all[count - 1].record->space) state = find_space(record.space);
     record.is_cached = false;
     if (state == nullptr) continue;
-    state->table.fetch_part(record.hash);
+    copies ? state->table.fetch_cell_to_write(record.hash) : state->table.fetch_cell(record.hash);
     if (use == Expected::Use::kWrite) {
       recent_changes_.fetch_place_of(record.hash);
       if (locks_.is_open()) locks_.fetch(record.hash);
@@ -34,9 +35,6 @@ void Cache::warm(std::span<Expected> records, Expected::Use use) {
     all[count++] = {&record, &state->table, nullptr};
   }
   const std::span lookups = std::span(all).first(count);
-  const bool copies = use == Expected::Use::kWrite && !versions_.snapshots().empty();  // else most are edited in place
-  for (const auto& [record, table, item] : lookups)
-    copies ? table->fetch_cell_to_write(record->hash) : table->fetch_cell(record->hash);
   for (Lookup& lookup : lookups) lookup.item = lookup.table->fetch_item(lookup.record->hash, kHeadBytes);
   for (const auto& [record, table, item] : lookups) {
     if (item == nullptr || item->hash != record->hash) continue;
@@ -47,9 +45,6 @@ void Cache::warm(std::span<Expected> records, Expected::Use use) {
     }
     item->fetch(sizeof(Item) + item->name_bytes + std::min<size_t>(item->value_bytes, kValueBytesMax));
     changed_.staying.fetch_place_of(item);
-    if (!copies) continue;
-    queues_[item->queue].fetch_place_of(item);
-    heap_.expect_copy(*item);
   }
 }
 
