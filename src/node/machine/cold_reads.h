@@ -7,7 +7,7 @@
 // the loop.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/container/inlined_vector.h>
 
 #include "common/io/schedule.h"
@@ -19,8 +19,14 @@
 namespace lockstep::machine {
 
 class ColdReads final : public cache::ColdRecords, private store::PointReads::Owner {
-  struct Record;
-  using RecordPtr = std::shared_ptr<Record>;
+  class Block;
+  // A record that has been read, or its absence.
+  struct Answer {
+    cache::Item* item = nullptr;
+    size_t bytes = 0;  // of the item
+    uint64_t store_writes = 0;
+    std::shared_ptr<Block> block;  // in which the item lies
+  };
 
  public:
   // What the threads of a node have in common.
@@ -34,11 +40,12 @@ class ColdReads final : public cache::ColdRecords, private store::PointReads::Ow
 
   class Offer {
    public:
-    explicit Offer(std::vector<RecordPtr> records) : records_(std::move(records)) {}
     void give_to(cache::Cache& cache) const;  // on the loop
 
    private:
-    std::vector<RecordPtr> records_;
+    friend class ColdReads;
+
+    absl::InlinedVector<Answer, 16> answers_;
   };
 
   // `loop` is the thread's own.
@@ -50,32 +57,61 @@ class ColdReads final : public cache::ColdRecords, private store::PointReads::Ow
   Backend::Read run(const store::Store& store, Backend::Waiter& waiter, Visitor<bool()> read);
 
  private:
+  struct Wait;
+  // One record that the store has been asked for. It is used again for another once the cache has had the answer.
+  struct Fetch {
+    Bytes name;
+    store::Key key;
+    Answer answer;  // still without an item after a read that has failed
+    size_t charged_bytes = 0;
+    bool being_read = false;
+    absl::InlinedVector<Wait*, 1> waits;
+  };
   // The records that one read has met, over all its runs.
   struct Wait final : ReadHold, io::ChainLink {
+    struct Met {
+      uint64_t hash = 0;
+      Fetch* fetch = nullptr;  // until it has ended
+      Answer answer;
+    };
+
     ~Wait() override;
     bool waiting() const override { return missing > 0 || is_linked(); }
 
     Backend::Wake wake = nullptr;
     void* owner = nullptr;
-    absl::InlinedVector<std::pair<uint64_t, RecordPtr>, 2> records;  // with their hashes
+    absl::InlinedVector<Met, 2> records;
     size_t missing = 0;
     int runs = 0;
     int fresh_starts = 0;  // for which its records were outdated
+    bool has_failed = false;
     uint64_t store_writes = 0;
   };
-  struct KeyHash {
-    size_t operator()(const store::Key& key) const { return key.hash; }
+  struct ByKey {
+    using is_transparent = void;  // NOLINT(readability-identifier-naming)
+    static const store::Key& key_of(const store::Key& key) { return key; }
+    static const store::Key& key_of(const Fetch* fetch) { return fetch->key; }
+    size_t operator()(const auto& one) const { return key_of(one).hash; }
+    bool operator()(const auto& one, const auto& other) const { return key_of(one) == key_of(other); }
   };
 
   cache::Item* find(const store::Key& key, cache::Lookup lookup, uint64_t store_writes) override;
   Wait& running_wait();
-  RecordPtr ask_for(const store::Key& key, cache::Lookup lookup, uint64_t store_writes);  // null without room
+  std::optional<Wait::Met> ask_for(const store::Key& key, cache::Lookup lookup, uint64_t store_writes);  // given room
+  bool refresh_runs(uint64_t store_writes);  // false: the store has no files
+  Fetch* begin_fetch(const store::Key& key, uint64_t store_writes);
+  void recycle(std::unique_ptr<Fetch> fetch);
+  bool fill(Answer& answer, const store::Key& key, std::optional<View> value);  // false without room
+  bool charge(Fetch& fetch, size_t buffer_bytes);  // in place of any earlier charge. Likewise
+  bool has_room(size_t bytes);
+  void count_own_bytes();
 
   std::shared_ptr<const store::Runs> runs_with(store::Space /*space*/) override { return runs_; }
   bool admits(const store::Key& key, size_t buffer_bytes) override;
   void on_read(const store::Key& key, std::optional<View> value) override;
-  void on_failure(const store::Key& key, const Status& /*cause*/) override { end_read(recent_.at(key)); }
-  void end_read(const RecordPtr& record);
+  void on_failure(const store::Key& key, const Status& /*cause*/) override { end_read(fetch_of(key)); }
+  Fetch& fetch_of(const store::Key& key) const { return **recent_.find(key); }
+  void end_read(Fetch& fetch);
   void wake_ready();
   void offer();
 
@@ -89,19 +125,25 @@ class ColdReads final : public cache::ColdRecords, private store::PointReads::Ow
   Backend::Waiter* waiter_ = nullptr;
   bool needs_loop_ = false;
 
-  absl::flat_hash_map<store::Key, RecordPtr, KeyHash> recent_;  // being read, or in one of the two lists below
+  // It owns those that are being read. The others are in `unoffered_` or `offered_`.
+  absl::flat_hash_set<Fetch*, ByKey, ByKey> recent_;
+  std::vector<std::unique_ptr<Fetch>> unoffered_;
+  std::vector<std::unique_ptr<Fetch>> offered_;
+  std::vector<std::unique_ptr<Fetch>> unused_;
   size_t being_read_ = 0;
+  std::shared_ptr<Block> block_;  // that is being filled
+  size_t own_bytes_ = 0;          // of the fetches
+  size_t counted_own_bytes_ = 0;  // in Shared::used_bytes, which is too dear to change for each
   cache::PresenceGuess presence_;
   std::shared_ptr<const store::Runs> runs_;  // as of the last miss. They hold disk space, so only while needed
+  uint64_t runs_store_writes_ = 0;           // under which they were got, if they are fresh enough for another miss
   io::Chain<Wait> ready_;
-  std::vector<RecordPtr> unoffered_;
-  std::vector<RecordPtr> offered_;
   Instant next_offer_;
   uint64_t uncounted_misses_ = 0;
   uint64_t counted_disk_reads_ = 0;
   std::unique_ptr<io::Alarm> waker_;
   std::unique_ptr<io::Alarm> offer_due_;
-  store::PointReads reads_;
+  std::optional<store::PointReads> reads_;  // it ends first, since it uses the fetches' names
 };
 
 }  // namespace lockstep::machine
