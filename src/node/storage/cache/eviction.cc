@@ -125,7 +125,7 @@ void Cache::evict_all() {
 
 // Enough to wear down every item's uses; what is left after that is pinned or waits for a write.
 size_t Cache::steps_max() const {
-  return (kCreditMax + 4) * (queues_[kProbation].size() + queues_[kMain].size() + written_ + queues_[kSpare].size());
+  return (kCreditMax + 5) * (queues_[kProbation].size() + queues_[kMain].size() + written_ + queues_[kSpare].size());
 }
 
 // Within the slack it takes only so many steps. Returns whether it has left some for that reason.
@@ -245,9 +245,10 @@ void Cache::step(Queue& from) {
   // Records that failed their probation are many and seldom wanted again, so they only fill what room is left.
   const bool failed = on_probation || (item->queue == kLeaving && ghosts_.holds(item->hash));
   const bool unwanted = failed && spare_bytes() > spare_bytes_max(budget_bytes_) / 8 * 7;
-  const bool goes = (item->queue == kSpare || unwanted) && item->awaited == 0;
+  if (item->queue != kSpare && !unwanted) return queues_[kSpare].push(item);
+  if (item->awaited == 0) return evict(item);
   item->awaited = 0;
-  goes ? evict(item) : queues_[kSpare].push(item);
+  queues_[kProbation].push(item);  // the spare queue may be next to empty, and would give it no time
 }
 
 void Cache::expect_growth(size_t bytes) {
