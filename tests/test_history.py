@@ -75,7 +75,7 @@ def test_promises_hold_while_the_cluster_fills_and_empties(make_cluster, tmp_pat
 
 def call(kind, keys, sent, values=(), outcome=OK, node="A", took=0.01, connection=None, **more):
     timing = dict(opened=sent, sent=sent, received=sent + took, connection=connection or round(sent * 1000))
-    return Call(kind, list(keys), outcome=outcome, values=list(values), node=node, **timing, **more)
+    return Call(kind, list(keys), outcome=outcome, values=list(values), node=node, **timing | more)
 
 
 def honest():
@@ -88,6 +88,8 @@ def honest():
         "lagging": call("read", "x", 12, [""], node="B"),
         "own": call("read", "x", 10.02, ["p"]),
         "strict": call("read", "x", 10.03, ["p"], node="B", strict=True),
+        "logged in": call("read", "x", 10.03, ["p"], node="B", local=True, connection=90, opened=9),
+        "local": call("read", "x", 20.4, ["p"], node="B", local=True, connection=90, opened=9),
         "awaited": call("read", "x", 10.04, ["p"], node="B", basis="p"),
         "multi": call("append", "xy", 20, [2, 1], token="m", form="multi", took=1.99),
         "snapshot": call("read", "xy", 20.5, ["m", "m"], node="B", connection=1),
@@ -218,6 +220,8 @@ def test_the_checker_accepts_an_honest_history():
         ("never stale", {"lagging": dict(sent=12.02, received=12.03)}),
         ("own writes", {"own": dict(values=[""])}),
         ("strict reads", {"strict": dict(values=[""])}),
+        ("local reads", {"logged in": dict(values=[""])}),
+        ("local reads", {"local": dict(opened=22, sent=22.01, received=22.02)}),
         ("await", {"awaited": dict(values=[""])}),
         ("fresh after a restart", {"restart": dict(start=60.5)}),
         ("order on a connection", {"again": dict(values=["p"])}),

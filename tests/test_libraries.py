@@ -26,6 +26,15 @@ def test_cluster_clients_go_on_and_lose_nothing(tmp_path):
     assert [library for library, event in where("wrong_scans") if event == "calm"] == []
 
 
+@pytest.mark.parametrize("way", ["sentinel", "cluster"])
+def test_with_local_reads_every_library_sees_its_own_writes_through_a_failover(tmp_path, way):
+    def leaves_a_dead_node(name):
+        return way != "cluster" or name not in SLOW_TO_LEAVE
+
+    where = failures_in_trial(tmp_path, way, ["kill"], leaves_a_dead_node, local_reads=True)
+    assert where("stale_reads") == where("unguarded") == where("vanished") == where("stuck") == []
+
+
 def test_cluster_clients_that_are_slow_to_leave_lose_nothing_either(tmp_path):
     where = failures_in_trial(tmp_path, "cluster", ONE_NODE, lambda name: name in SLOW_TO_LEAVE, patience_s=5)
     assert where("unguarded") == where("vanished") == []

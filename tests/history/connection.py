@@ -11,6 +11,7 @@ from .events import ABANDONED, CLOSED, CONFLICT, OK, TIMEOUT, Call, Writer, now
 
 Command = Sequence[object]
 PATIENCE_S = 12.0
+LOCAL_READER = "local"  # a user with `local-reads`, and the same password as the default user
 
 
 class ErrorReply(str):
@@ -49,11 +50,13 @@ class Connection:
         self.bursts = 0  # that are unanswered
 
     @classmethod
-    async def open(cls, node: str, password: Optional[str]) -> "Connection":
-        host, port = node.rsplit(":", 1)
+    async def open(cls, node: str, password: Optional[str], strict_address: str = "") -> "Connection":
+        """With the address of the node's strict port, it logs in there as LOCAL_READER."""
+        host, port = (strict_address or node).rsplit(":", 1)
+        login = ("AUTH", LOCAL_READER, password) if strict_address else ("AUTH", password)
         async with asyncio.timeout(2):
             connection = cls(node, now(), *await asyncio.open_connection(host, port))
-        if password and (reply := (await connection.ask([("AUTH", password)]))[0]) != "OK":
+        if password and (reply := (await connection.ask([login]))[0]) != "OK":
             raise SystemExit(f"{node} refuses the password: {reply}")
         return connection
 

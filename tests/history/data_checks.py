@@ -85,6 +85,9 @@ def reads_are_fresh(history: History) -> Iterator[Violation]:
         bounds = [("never stale", None, read.sent - STALENESS_S), ("own writes", read.node, read.sent)]
         if read.strict:
             bounds.append(("strict reads", None, read.sent))
+        if read.local:
+            is_first = history.connections[read.connection][0] is read
+            bounds.append(("local reads", None, read.sent if is_first else read.opened))
         if starts := [s.start for s in history.spans.get("started", []) if s.start < read.sent and s.covers(read.node)]:
             bounds.append(("fresh after a restart", None, max(starts)))
         for key, token in zip(read.keys, read.values):

@@ -55,6 +55,7 @@ class Call:
     once_id: str = ""
     once_seq: int = 0
     strict: bool = False
+    local: bool = False  # it went to the strict port, from a user with `local-reads`
     lifetime: float = 0
     unread: bool = False  # its client left replies unread for a while, so it has no deadline
     node: str = ""

@@ -217,7 +217,7 @@ class Faults:
         self._flip_bit(node)
         self._bed.start(node)
         self._bed.await_recovery()
-        asyncio.run(ask_anew(node.address, None, [("LOCKSTEP", "DIGEST")], 30))
+        asyncio.run(ask_anew(node.address, self._bed.password, [("LOCKSTEP", "DIGEST")], 30))
 
     def flip_replica_bit(self) -> None:
         log = self._expendable(self._bed.logs)
@@ -378,7 +378,8 @@ class Faults:
 
         def trimmed() -> bool:
             ballast = ["--only", "custom", "--write", "SET ballast{any:100} {bytes:20000}", "--operations", 150]
-            lockstep("bench", "run", "--nodes", others, *ballast, "--verify", "nothing")
+            nodes = ["--nodes", others, "--password-file", self._bed.password_file]
+            lockstep("bench", "run", *nodes, *ballast, "--verify", "nothing")
             return bool(bed.status()["first"] > end)
 
         wait_until(trimmed, "the log to be trimmed while a node is away")

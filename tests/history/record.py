@@ -13,7 +13,7 @@ from contextlib import closing
 from pathlib import Path
 from typing import Any, Optional, Sequence
 
-from .connection import Command, Connection, ask_anew
+from .connection import LOCAL_READER, Command, Connection, ask_anew
 from .events import Digest, Final, Span, Writer, now
 from .ledgers import read_whole, tokens_of
 from .workload import Workload
@@ -40,7 +40,8 @@ class Recorder:
         self._nodes: list[str] = options.nodes.split(",")
         self._password = options.password_file.read_text().strip() if options.password_file else None
         self._record = record
-        self._workload = Workload(self._nodes, self._password, record, options.seed, options.boost)
+        strict_addresses = dict(zip(self._nodes, options.strict.split(","), strict=True)) if options.strict else {}
+        self._workload = Workload(self._nodes, strict_addresses, self._password, record, options.seed, options.boost)
 
     async def run(self) -> None:
         stop, loop = asyncio.Event(), asyncio.get_running_loop()
@@ -158,6 +159,11 @@ def main() -> None:
     parser.add_argument("--boost", type=float, default=1, help="multiplies the share of large and costly calls")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--password-file", type=Path, help="holds only the password")
+    parser.add_argument(
+        "--strict",
+        metavar="HOST:PORT,...",
+        help=f"the nodes' strict ports, where the user `{LOCAL_READER}` has `local-reads` and the same password",
+    )
     options = parser.parse_args()
     with closing(Writer(options.out)) as record:
         asyncio.run(Recorder(options, record).run())

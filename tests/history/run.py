@@ -46,7 +46,8 @@ def _keep_full(bed: Testbed, stop: threading.Event, filled: threading.Event) -> 
     pieces, ballast = 0, os.urandom(100_000).hex()
 
     async def ask(*command: object) -> str:
-        with suppress(OSError), closing(await Connection.open(random.choice(bed.nodes).address, None)) as connection:
+        node = random.choice(bed.nodes)
+        with suppress(OSError), closing(await Connection.open(node.address, bed.password)) as connection:
             return str((await connection.ask([command], 2))[0])
         return ""
 
@@ -65,10 +66,10 @@ def _keep_full(bed: Testbed, stop: threading.Event, filled: threading.Event) -> 
 
 
 def _strike_under_load(options: argparse.Namespace, bed: Testbed) -> None:
-    nodes = ["--nodes", ",".join(node.address for node in bed.nodes)]
+    nodes = ["--nodes", ",".join(node.address for node in bed.nodes), "--password-file", str(bed.password_file)]
     lockstep("bench", "load", *nodes, "--players", options.players, check=True, timeout=600)
     record = ["-m", "history.record", *nodes, "--out", options.dir / RECORD, "--seed", options.seed]
-    record += ["--boost", options.boost]
+    record += ["--boost", options.boost, "--strict", ",".join(node.strict_address for node in bed.nodes)]
     faults, stop, filled = Faults(bed, options.seed), threading.Event(), threading.Event()
     with Process([sys.executable, *record, "--seconds", 86400], options.dir / "recorder.log") as recorder:
         with ThreadPoolExecutor() as pool:

@@ -20,7 +20,7 @@ from harness.cgroup import MemoryCgroup
 from harness.clocks import WrongClocks
 from harness.slow_disk import slow_syncs
 
-from .connection import ask_anew
+from .connection import LOCAL_READER, ask_anew
 from .events import Span, now
 from .network import Network
 
@@ -36,6 +36,7 @@ class Member(Process):
         self.directory = directory
         self.address = f"{self.host}:{free_port()}"
         self.peer_address = f"{self.host}:{free_port()}"
+        self.strict_address = f"{self.host}:{free_port()}"
         self.paused_since: Optional[float] = None
         self.killed_at = 0.0
         self.ever_damaged = False
@@ -54,7 +55,11 @@ class Testbed:
         self.kept_full = False
         self.logs = [Member(directory / f"log{index}", network) for index in range(logs)]
         self.nodes = [Member(directory / f"node{index}", network) for index in range(nodes)]
-        self._node_flags = node_flags
+        self.password, self.password_file = secrets.token_hex(16), directory / "password"
+        self.password_file.write_text(self.password)
+        users = [f"default admin {self.password}", f"user {LOCAL_READER} on >{self.password} ~* +@all local-reads"]
+        (directory / "users").write_text("\n".join(users))
+        self._node_flags = [*node_flags, "--password-file", directory / "users"]
         self._logs_made = logs
         self._security: list[object] = ["--no-auth"]
         if tls:
@@ -121,8 +126,8 @@ class Testbed:
 
     def start(self, member: Member) -> None:
         self.spans.append(Span("started", now(), now(), [member.address], member.name))
-        role = ["node", "--peer-listen", member.peer_address, *self._node_flags]
-        role = role if member in self.nodes else ["log", "--retain", "4mb"]
+        role = ["node", "--peer-listen", member.peer_address, "--strict-listen", member.strict_address]
+        role = [*role, *self._node_flags] if member in self.nodes else ["log", "--retain", "4mb"]
         member.command = [*member.program, *role, "--dir", member.directory, "--listen", member.address, *self._flags]
         if self._clocks and member in self.logs:
             member.command[:0] = self._clocks.wrapper(member.directory)
@@ -192,7 +197,7 @@ class Testbed:
                 assert node.ever_damaged and "damaged" in cause, f"{node.name}'s {cause}"
 
     def check_disk_use(self) -> None:
-        info = asyncio.run(ask_anew(self.nodes[0].address, None, [("INFO", "lockstep")], GIVE_UP_S))[0]
+        info = asyncio.run(ask_anew(self.nodes[0].address, self.password, [("INFO", "lockstep")], GIVE_UP_S))[0]
         limit, most = int(re.findall(r"disk_limit_bytes:(\d+)", info)[0]), max(n.most_disk_bytes for n in self.nodes)
         print(f"the fullest node's directory held {most >> 20} MB, of {limit >> 20} allowed")
         assert 0 < most <= limit
@@ -249,7 +254,7 @@ class Testbed:
 
     async def _all_serve(self) -> bool:
         write, expected = (("DEL", "no probe"), [0, "1"]) if self.kept_full else (("SET", "probe", "1"), ["OK", "1"])
-        probes = (ask_anew(node.address, None, [write, ("GET", "probe")], 2) for node in self.nodes)
+        probes = (ask_anew(node.address, self.password, [write, ("GET", "probe")], 2) for node in self.nodes)
         return all(replies == expected for replies in await asyncio.gather(*probes))
 
     def _end_pause(self, member: Member) -> None:

@@ -29,9 +29,18 @@ CACHED_KEYS, CACHE_EVERY_S = 10, 0.05
 
 
 class Workload:
-    def __init__(self, nodes: list[str], password: Optional[str], record: Writer, seed: int, boost: float):
+    def __init__(
+        self,
+        nodes: list[str],
+        strict_addresses: dict[str, str],
+        password: Optional[str],
+        record: Writer,
+        seed: int,
+        boost: float,
+    ):
         self.written: set[str] = set()
         self._nodes = nodes
+        self._strict_addresses = strict_addresses
         self._boost = boost
         self._password = password
         self._record = record
@@ -56,6 +65,7 @@ class Workload:
             self.read_late: 0.03 * boost,
             self.list_keys: 0.05 * boost,
             self.write_then_read: 8,
+            self.write_then_log_in: 1 if strict_addresses else 0,
             self.watched: 5,
             self.once: 6,
             self.once_much_later: 1,
@@ -155,6 +165,20 @@ class Workload:
         if write.outcome == OK:
             read = self._read_of(write.keys[0], strict=self._chance.random() < 0.5)
             await self._send([request_for(read)], None if read.strict else write.node, reading=True)
+
+    async def write_then_log_in(self) -> None:
+        """At any node, as a user with local reads, who then reads on for long enough to meet a fault."""
+        write, node = self._append(), self._chance.choice(self._nodes)
+        await self._send([request_for(write)])
+        with suppress(OSError), closing(
+            await Connection.open(node, self._password, self._strict_addresses[node])
+        ) as to:
+            for pause_s in (0, 0, *self._chance.choices(PAUSES_S, k=2), 0):
+                reads = [self._read_of(write.keys[0], strict=False), self._read(strict=False)]
+                await to.run(self._record, [request_for(replace(read, local=True)) for read in reads])
+                await asyncio.sleep(pause_s)
+                if to.closed:
+                    break
 
     async def watched(self) -> None:
         keys = self._keys(2)

@@ -13,7 +13,8 @@ from .servers import WAYS, Lockstep, Valkey
 from .trial import Trial, rows
 
 SERVERS = {"lockstep": Lockstep, "valkey": Valkey}
-COUNTS = "swaps pipelines unguarded vanished doubled_swaps doubled_pipelines wrong_scans heard_twice".split()
+COUNTS = "swaps pipelines unguarded vanished doubled_swaps doubled_pipelines".split()
+COUNTS += "stale_reads wrong_scans heard_twice".split()
 
 
 def parse_arguments() -> argparse.Namespace:

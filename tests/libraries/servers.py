@@ -1,6 +1,7 @@
 """The servers that a trial compares, behind one interface."""
 
 import os
+import secrets
 import time
 from abc import ABC, abstractmethod
 from contextlib import suppress
@@ -13,14 +14,14 @@ WAYS = ("plain", "strict", "sentinel", "cluster")
 MASTER_NAME = "lockstep"
 
 
-def named_port(way: str, ports: Sequence[int]) -> int:
+def named_port(way: str, ports: Sequence[int], password: Optional[str] = None) -> int:
     """The port to which the first of these ports that answers sends a client."""
     if way in ("plain", "strict"):
         return ports[0]
 
     def ask() -> int:
         for port in ports:
-            with suppress(OSError, Error), Client(port, timeout=2) as client:
+            with suppress(OSError, Error), Client(port, timeout=2, password=password) as client:
                 if way == "cluster":
                     return int(client("CLUSTER", "SLOTS")[0][2][1])
                 if address := client("SENTINEL", "GET-MASTER-ADDR-BY-NAME", MASTER_NAME):
@@ -36,9 +37,10 @@ class Servers(ABC):
     way: str
     ports: list[int]
     nodes: dict[int, Process]
+    password: Optional[str] = None
 
     def in_use(self) -> Process:
-        return self.nodes[named_port(self.way, self.ports)]
+        return self.nodes[named_port(self.way, self.ports, self.password)]
 
     def client(self) -> Client:
         """A connection that sees every write."""
@@ -62,9 +64,14 @@ class Servers(ABC):
 
 
 class Lockstep(Servers):
-    def __init__(self, directory: Path, way: str):
+    def __init__(self, directory: Path, way: str, local_reads: bool = False):
         self.way = way
-        self.cluster = Cluster(directory)
+        flags: list[object] = []
+        if local_reads:
+            self.password = secrets.token_hex(16)
+            (directory / "users").write_text(f"user default on >{self.password} ~* &* +@all local-reads")
+            flags = ["--password-file", directory / "users"]
+        self.cluster = Cluster(directory, node_flags=flags, client_options={"password": self.password})
         self.cluster.form()
 
         def ports(kind: str) -> list[int]:
@@ -73,11 +80,13 @@ class Lockstep(Servers):
         self.ports = ports(way)[: 1 if way in ("plain", "strict") else None]
         self.nodes = dict(zip(ports("strict" if way == "sentinel" else way), self.cluster.nodes))
         # The hardest order for a library has the node that will fail first.
-        first = list(self.nodes).index(named_port(way, self.ports))
+        first = list(self.nodes).index(named_port(way, self.ports, self.password))
         self.ports.insert(0, self.ports.pop(first))
 
     def client(self) -> Client:
-        return self.cluster.client(strict=True)
+        client = self.cluster.client(strict=True)
+        client("CONSISTENCY", "STRICT")
+        return client
 
     def wait_until_whole(self) -> None:
         self.cluster.wait_until_serving()

@@ -43,6 +43,7 @@ class Tally:
     vanished: int = 0  # confirmed swaps and pipelines that the server does not have
     doubled_swaps: int = 0  # those that ran twice, or ran although the program was told to try again
     doubled_pipelines: int = 0
+    stale_reads: int = 0  # that missed their own worker's last write
     wrong_scans: int = 0
     heard_twice: int = 0
     longest_wait_s: float = 0
@@ -65,7 +66,8 @@ class Driver:
         self.tallies: dict[str, Tally] = defaultdict(Tally)
         self._last_success: dict[str, float] = {}
         arguments = [servers.way, self.name, timeout_ms, *servers.ports]
-        command = ["setpriv", "--pdeathsig", "KILL", *map(str, [*library.command, *arguments])]
+        login = ["env", f"PASSWORD={servers.password}"] if servers.password else []
+        command = ["setpriv", "--pdeathsig", "KILL", *login, *map(str, [*library.command, *arguments])]
         self._process = subprocess.Popen(command, stdout=subprocess.PIPE, text=True, errors="replace")
         self._reader = threading.Thread(target=self._read)
         self._reader.start()
@@ -138,6 +140,8 @@ class Driver:
         elif report.worker.startswith("pipeline"):
             tally.pipelines += 1
             tally.vanished += len(increments[report.attempt]) < PIPELINE_KEYS
+        elif report.worker == "own":
+            tally.stale_reads += int(report.detail) > 0
         elif report.worker == "scan":
             tally.wrong_scans += report.detail != str(SCANNED_KEYS)
         elif report.worker == "listen":
@@ -191,7 +195,7 @@ class Trial:
         victim = self._victim
         if event == "disconnect":
             port = next(port for port, node in self._servers.nodes.items() if node is victim)
-            with Client(port) as client:
+            with Client(port, password=self._servers.password) as client:
                 client("CLIENT", "KILL", "TYPE", "normal")
             return
         steps: dict[str, list[Callable[[], object]]] = {
@@ -233,9 +237,10 @@ def failures_in_trial(
     events: Sequence[str],
     chosen: Callable[[str], bool] = lambda name: True,
     patience_s: float = 60,
+    local_reads: bool = False,
 ) -> Callable[[str], list[tuple[str, str]]]:
     """Gives a function that names the libraries and events for which a field of the tally is not zero or empty."""
-    with closing(Lockstep(directory, way)) as servers:
+    with closing(Lockstep(directory, way, local_reads)) as servers:
         trial = Trial(servers, [library for library in libraries() if chosen(library.name)], patience_s=patience_s)
         results = trial.run(events)
     for library, event, tally in rows(results):

@@ -6,7 +6,9 @@ const { setTimeout: sleep } = require("node:timers/promises");
 const [library, way, name, timeoutText, ...portTexts] = process.argv.slice(2);
 const timeout = Number(timeoutText) || undefined;
 const addresses = portTexts.map((port) => ({ host: "127.0.0.1", port: Number(port) }));
+const password = process.env.PASSWORD;
 
+const OWN = `${name}:own`;
 const COUNTER = `{${name}}:counter`;
 const SWAPS = `{${name}}:swaps`;
 const INCREMENTS = [0, 1, 2, 3, 4].map((key) => `${name}:increments:${key}`);
@@ -40,10 +42,11 @@ async function countKeys(nodes, step) {
 }
 
 function ioredis({ Redis, Cluster }) {
-  const options = { socketTimeout: timeout };
+  const options = { socketTimeout: timeout, password };
+  const sentinelOptions = { sentinelCommandTimeout: timeout, sentinelPassword: password };
   const connectors = {
     cluster: () => new Cluster(addresses, { redisOptions: options }),
-    sentinel: () => new Redis({ name: "lockstep", sentinels: addresses, sentinelCommandTimeout: timeout, ...options }),
+    sentinel: () => new Redis({ name: "lockstep", sentinels: addresses, ...sentinelOptions, ...options }),
   };
   const raiseErrors = (replies) => {
     for (const [error] of replies ?? []) if (error) throw error;
@@ -76,10 +79,11 @@ function ioredis({ Redis, Cluster }) {
 
 function nodeRedis({ createClient, createCluster, createSentinel }, slotOf) {
   // Its socket timeout counts idle time too, and by default ends the client for good.
-  const options = timeout && {
+  const timeouts = timeout && {
     pingInterval: timeout / 3,
     socket: { socketTimeout: timeout, reconnectStrategy: () => 200 },
   };
+  const options = password ? { ...timeouts, password } : timeouts;
   const connectors = {
     cluster: () => createCluster({ rootNodes: addresses.map((socket) => ({ socket })), defaults: options }),
     sentinel: () =>
@@ -137,7 +141,7 @@ function glide({ GlideClient, GlideClusterClient, Batch, ClusterBatch, ClusterSc
   // If its connection breaks during a step of a cluster scan, none of that client's scans ever ends, with Valkey too.
   const withTimeout = (step) => Promise.race([step, sleep(3000).then(() => Promise.reject(new BrokenClient()))]);
   return {
-    connect: () => Client.createClient({ addresses, requestTimeout: timeout }),
+    connect: () => Client.createClient({ addresses, requestTimeout: timeout, credentials: password && { password } }),
     async swap(client, attempt) {
       await client.watch([COUNTER]);
       const value = await nextValue(client);
@@ -202,6 +206,7 @@ for (const worker of [0, 1, 2, 3]) {
 for (const worker of [0, 1]) {
   repeat(`pipeline${worker}`, 20, (client, attempt) => jobs.pipeline(client, attempt).then(() => "done"));
 }
+repeat("own", 20, async (client) => `done ${(await client.incr(OWN)) - Number(await client.get(OWN))}`);
 repeat("scan", 200, async (client) => `done ${await jobs.scan(client)}`);
 repeat("publish", 50, (client, _, number) => jobs.publish(client, String(number)).then(() => "done"));
 repeat("listen", 0, async (client) => {

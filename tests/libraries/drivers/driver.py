@@ -19,6 +19,7 @@ import redis
 STYLE, WAY, NAME = sys.argv[1:4]
 TIMEOUT_S = int(sys.argv[4]) / 1000
 ADDRESSES = [("127.0.0.1", int(port)) for port in sys.argv[5:]]
+PASSWORD = os.environ.get("PASSWORD")
 COUNTER = f"{{{NAME}}}:counter"
 
 
@@ -33,13 +34,16 @@ async def result(value: Any) -> Any:
 def connect() -> Any:
     package = "redis.asyncio" if STYLE == "asyncio" else "redis"
     options: dict[str, Any] = {"socket_timeout": TIMEOUT_S} if TIMEOUT_S else {}
+    options["password"] = PASSWORD
     if WAY == "sentinel":
         module = importlib.import_module(f"{package}.sentinel")
-        sentinel_options = {**options, "retry": None} if TIMEOUT_S else None
+        sentinel_options = {**options, "retry": None} if TIMEOUT_S else options
         return module.Sentinel(ADDRESSES, sentinel_kwargs=sentinel_options, **options).master_for("lockstep")
     if WAY == "cluster":
         module = importlib.import_module(f"{package}.cluster")
-        return module.RedisCluster(startup_nodes=[module.ClusterNode(*address) for address in ADDRESSES], **options)
+        login = {"password": PASSWORD} if STYLE == "asyncio" else {}  # 4.3 gives these nodes none of its options
+        nodes = [module.ClusterNode(*address, **login) for address in ADDRESSES]
+        return module.RedisCluster(startup_nodes=nodes, **options)
     return importlib.import_module(package).Redis(host=ADDRESSES[0][0], port=ADDRESSES[0][1], **options)
 
 
@@ -66,6 +70,11 @@ async def pipeline(client: Any, attempt: str) -> str:
         commands.hincrby(f"{NAME}:increments:{key}", attempt, 1)
     await result(commands.execute())
     return "done"
+
+
+async def read_back(client: Any, _: str) -> str:
+    written = await result(client.incr(f"{NAME}:own"))
+    return f"done {written - int(await result(client.get(f'{NAME}:own')) or 0)}"
 
 
 async def scan(client: Any, _: str) -> str:
@@ -109,7 +118,7 @@ async def main() -> None:
     # The asyncio cluster client cannot be shared for everything, even while nothing fails. That of 4.3 mixes up the
     # pipelines of two tasks, and that of 7.4 runs a watching transaction on another event loop.
     workers = [repeat(f"pipeline{i}", 0.02, pipeline, private(redis.VERSION < (5,))) for i in range(2)]
-    workers += [repeat("scan", 0.2, scan, client)]
+    workers += [repeat("scan", 0.2, scan, client), repeat("own", 0.02, read_back, client)]
     if WAY != "cluster" or redis.VERSION >= (7,):  # The cluster client of 4.3 has no transactions.
         workers += [repeat(f"swap{i}", 0.01, swap, private(True)) for i in range(4)]
     if hasattr(client, "pubsub"):
