@@ -42,6 +42,22 @@ void each_hash(const WatchTable::Watch& watch, Visitor<void(uint64_t)> visit) {
   for (const WatchTable::Key& key : watch.keys) each_hash(watch.address, key, visit);
 }
 
+// Those under which a transaction meets watches.
+void each_hash(const Request& request, Visitor<void(uint64_t hash, bool is_tag)> visit) {
+  const Guard& guard = *request.guard;
+  const auto writes = [](const Step& step) { return step.command->has(commands::kWrite); };
+  const bool goes_by_tags = guard.map != 0 && !guard.watch && std::ranges::any_of(request.steps, writes);
+  visit(guard.address, false);
+  if (!guard.watch) visit(commands_hash(guard.address, guard.commands), false);
+  for_each_unwatched_key(request, [&](int database, View key) {
+    visit(key_hash(guard.address, database, key), false);
+    if (!goes_by_tags) return;
+    const View tag = commands::hash_tag(key);
+    visit(key_hash(guard.address, database, tag), true);
+    visit(tag_hash(guard.address, database, tag), true);
+  });
+}
+
 size_t key_bytes_of(const WatchTable::Watch& watch) {
   size_t bytes = 0;
   for (const WatchTable::Key& key : watch.keys) bytes += WatchTable::key_bytes(key.name);
@@ -82,21 +98,10 @@ View WatchTable::error_for(Verdict verdict) {
 std::set<uint64_t> WatchTable::watches_met_by(const Request& request, feed::Incarnation origin) const {
   std::set<uint64_t> met;
   if (index_.empty()) return met;
-  const auto look_up = [&](uint64_t hash, std::set<uint64_t>& found) {
-    for (const uint64_t id : listed_under(index_, hash)) found.insert(id);
-  };
   const Guard& guard = *request.guard;
-  const auto writes = [](const Step& step) { return step.command->has(commands::kWrite); };
-  const bool goes_by_tags = guard.map != 0 && !guard.watch && std::ranges::any_of(request.steps, writes);
   std::set<uint64_t> by_tag;
-  look_up(guard.address, met);
-  if (!guard.watch) look_up(commands_hash(guard.address, guard.commands), met);
-  for_each_unwatched_key(request, [&](int database, View key) {
-    look_up(key_hash(guard.address, database, key), met);
-    if (!goes_by_tags) return;
-    const View tag = commands::hash_tag(key);
-    look_up(key_hash(guard.address, database, tag), by_tag);
-    look_up(tag_hash(guard.address, database, tag), by_tag);
+  each_hash(request, [&](uint64_t hash, bool is_tag) {
+    for (const uint64_t id : listed_under(index_, hash)) (is_tag ? by_tag : met).insert(id);
   });
   if (guard.watch) met.erase(*guard.watch);
   std::set<uint64_t>& met_once = guard.watch ? met : by_tag;
@@ -104,6 +109,21 @@ std::set<uint64_t> WatchTable::watches_met_by(const Request& request, feed::Inca
   std::erase_if(by_tag, [&](uint64_t id) { return watches_.at(id).holder == origin; });
   met.merge(by_tag);
   return met;
+}
+
+bool WatchTable::may_meet_watch(const Request& request, const WatchFilter& filter) {
+  bool may_meet = !filter.is_whole;
+  each_hash(request, [&](uint64_t hash, bool /*is_tag*/) { may_meet = may_meet || filter.may_have(hash); });
+  return may_meet;
+}
+
+void WatchTable::mirror_in(const std::shared_ptr<WatchFilter>& filter) const {
+  if (mirror_.filter == filter) return;
+  mirror_.filter = filter;
+  filter->is_whole = false;
+  filter->clear();
+  for (const auto& [hash, id] : index_) filter->add(hash);
+  filter->is_whole = blind_until_.empty();
 }
 
 std::optional<UnixMs> WatchTable::left_at(const Watch& watch) const {
@@ -200,6 +220,7 @@ void WatchTable::on_time(UnixMs now, uint32_t behaviour) {
   }
   if (now / kForgetMs != before / kForgetMs) forget_the_old();
   if (watches_.size() > kWatchesMax / 4 * 3 || key_bytes_ > kKeyBytesMax / 4 * 3) make_room();
+  if (mirror_.filter) mirror_.filter->is_whole = blind_until_.empty();
 }
 
 void WatchTable::keep_members(const feed::Roster& roster) {
@@ -252,7 +273,7 @@ void WatchTable::add_keys(feed::Incarnation origin, RestoredWatch added, keyspac
     key_bytes_ += key_bytes(key.name);
     if (behaviour >= 5) removals_.follow(id_of(key), version);
     watch.keys.push_back(std::move(key));
-    each_hash(watch.address, watch.keys.back(), [&](uint64_t hash) { index_.emplace(hash, added.watch); });
+    each_hash(watch.address, watch.keys.back(), [&](uint64_t hash) { add_to_index(hash, added.watch); });
   }
   if (added.keys.empty() || bytes > kKeyBytesOfWatchMax || key_bytes_ > kKeyBytesMax) set_scope(place, Scope::kAnyKey);
   if (removals_.size() > kFollowedKeysMax) forget_unwatched_removals();
@@ -342,14 +363,20 @@ void WatchTable::set_scope(Place place, Scope scope, uint64_t commands) {
   list(place);
 }
 
+void WatchTable::add_to_index(uint64_t hash, uint64_t id) {
+  if (index_.emplace(hash, id).second && mirror_.filter) mirror_.filter->add(hash);
+}
+
 void WatchTable::list(Place place) {
-  each_hash(place->second, [&](uint64_t hash) { index_.emplace(hash, place->first); });
+  each_hash(place->second, [&](uint64_t hash) { add_to_index(hash, place->first); });
   if (place->second.scope == Scope::kKeys) by_address_.emplace(place->second.address, place->first);
   key_bytes_ += key_bytes_of(place->second);
 }
 
 void WatchTable::unlist(Place place) {
-  each_hash(place->second, [&](uint64_t hash) { index_.erase({hash, place->first}); });
+  each_hash(place->second, [&](uint64_t hash) {
+    if (index_.erase({hash, place->first}) > 0 && mirror_.filter) mirror_.filter->remove(hash);
+  });
   by_address_.erase({place->second.address, place->first});
   key_bytes_ -= key_bytes_of(place->second);
 }

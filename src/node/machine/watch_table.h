@@ -23,6 +23,7 @@
 #include "log/feed/roster.h"
 #include "node/data/keyspace/watched_removals.h"
 #include "node/machine/request.h"
+#include "node/machine/watch_filter.h"
 
 namespace lockstep::machine {
 
@@ -137,6 +138,11 @@ class WatchTable {
     return !guard.watch && blind_until_.contains(guard.address % kBlindSlots);
   }
 
+  // From then on it keeps that filter up to date. A copy of the table does not.
+  void mirror_in(const std::shared_ptr<WatchFilter>& filter) const;
+  // For any thread. If not, the table that the filter follows has no watch that it meets, and is not blind to it.
+  static bool may_meet_watch(const Request& request, const WatchFilter& filter);
+
   const std::map<uint64_t, Watch>& watches() const { return watches_; }
   bool is_full() const { return watches_.size() >= kWatchesMax; }  // no node may begin another
   // Of kKeyBytesMax, counting for each watch its share of kWatchesMax.
@@ -182,6 +188,15 @@ class WatchTable {
     UnixMs asked_at = 0;
     FIELDS(asked, answered, asked_at)
   };
+  struct Mirror {
+    Mirror() = default;
+    Mirror(const Mirror& /*other*/) {}
+    Mirror& operator=(const Mirror& /*other*/) {  // NOLINT(bugprone-unhandled-self-assignment,cert-oop54-cpp)
+      filter.reset();
+      return *this;
+    }
+    std::shared_ptr<WatchFilter> filter;
+  };
   using Place = std::map<uint64_t, Watch>::iterator;
 
   std::optional<UnixMs> left_at(const Watch& watch) const;
@@ -193,6 +208,7 @@ class WatchTable {
   void take(feed::Incarnation origin, const WatchNews& news, uint32_t behaviour);
   void call(Holder& holder, uint32_t behaviour);
   void set_scope(Place place, Watch::Scope scope, uint64_t commands = 0);
+  void add_to_index(uint64_t hash, uint64_t id);
   void list(Place place);
   void unlist(Place place);
   Place erase(Place place);
@@ -215,6 +231,7 @@ class WatchTable {
   std::set<std::pair<uint64_t, uint64_t>> index_;       // a hash of what a watch guards, and that watch
   std::set<std::pair<uint64_t, uint64_t>> by_address_;  // only those of the scope kKeys
   size_t key_bytes_ = 0;
+  mutable Mirror mirror_;  // of `index_`
 };
 
 }  // namespace lockstep::machine

@@ -44,6 +44,7 @@ class Watches : public ::testing::TestWithParam<uint32_t> {
     Decoder in(bytes);
     (table = {}).decode(in, behaviour);
     EXPECT_TRUE(in.finished());
+    table.mirror_in(filter);
   }
 
   Verdict judge(const std::vector<Bytes>& commands, Guard guard = {.address = kAddress, .number = 10},
@@ -54,6 +55,8 @@ class Watches : public ::testing::TestWithParam<uint32_t> {
     parsed.request.guard = guard;
     const auto has_changed = [&](const keyspace::Watch& one) { return changed_at[Bytes(one.key)] > one.version; };
     judgement = table.judge(parsed.request, origin, has_changed);
+    may_meet = WatchTable::may_meet_watch(parsed.request, *filter);
+    EXPECT_TRUE(may_meet || (judgement.met.empty() && judgement.verdict == Verdict::kRuns));
     return judgement.verdict;
   }
   Verdict buy() { return judge({"SET gold 7"}); }
@@ -72,6 +75,8 @@ class Watches : public ::testing::TestWithParam<uint32_t> {
   }
 
   WatchTable table;
+  const std::shared_ptr<WatchFilter> filter = std::make_shared<WatchFilter>();
+  bool may_meet = false;  // by that, for the last transaction that was judged
   UnixMs now = 1'700'000'000'000;
   keyspace::Version version = 0;
   uint64_t last_watch = 0;
@@ -94,6 +99,22 @@ TEST_P(Watches, OneLeftBehindGuardsOnlyItsAddressAndItsKeysAndOnlyAfterAChange) 
   EXPECT_EQ(judge({"SET hat 1"}), Verdict::kRuns);
   EXPECT_EQ(judge({"SELECT 3", "SET gold 7"}), Verdict::kRuns);
   EXPECT_EQ(judge({"SELECT 3", "SET hat 1", "SELECT 0", "GET gold"}), Verdict::kDiscarded);
+}
+
+TEST_P(Watches, TheFilterClearsOtherKeysAndTheseOnceTheirLastWatchHasEnded) {
+  const uint64_t first = watch({"gold", "gold"});
+  const uint64_t second = watch({"gold"});
+  judge({"SET hat 1"});
+  EXPECT_FALSE(may_meet);
+  WatchTable copy = table;
+  copy.on_note(kHolder, bytes_of_note(WatchNews{.ended = {first, second}}), version, now, behaviour);
+  for (const uint64_t id : {first, second}) {
+    buy();
+    EXPECT_TRUE(may_meet);
+    tell(kHolder, WatchNews{.ended = {id}});
+  }
+  buy();
+  EXPECT_FALSE(may_meet);
 }
 
 TEST_P(Watches, ANewerOneDoesNotStandForAnOlderAndAKeyKeepsItsFirstPoint) {

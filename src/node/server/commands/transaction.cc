@@ -165,8 +165,7 @@ Flow run_transaction(Call& call, const Transaction& transaction) {
   std::vector<View> args;
   const std::vector<Step> steps = transaction.steps(args);
   const bool merges = needs_merging(call, steps);
-  if ((merges || transaction.lacks_watch() || is_routed(call.session.port)) && !call.connection.require_loop())
-    return Flow::kLater;
+  if ((merges || transaction.lacks_watch()) && !call.connection.require_loop()) return Flow::kLater;
   if (const auto flow = call.connection.has_written() ? std::nullopt : turn_down(call, transaction, steps))
     return *flow;
   const std::vector<keyspace::Watch> watches = watches_of(transaction, call.connection.home());
@@ -175,8 +174,10 @@ Flow run_transaction(Call& call, const Transaction& transaction) {
   request.watches = watches;
   Intent intent = call.intent(transaction.writes());
   intent.strict = intent.strict || transaction.strict || !watches.empty();  // a key may have changed on another node
-  request.guard = call.clients.watch_keeper.guard_for(call.connection);
-  if (!call.connection.has_written()) {
+  const bool is_clear = call.clients.watch_keeper.guard_if_clear(call.connection, request);
+  if (!is_clear && !call.connection.require_loop()) return Flow::kLater;
+  if (!is_clear) request.guard = call.clients.watch_keeper.guard_for(call.connection);
+  if (!is_clear && !call.connection.has_written()) {
     using Finding = WatchKeeper::Finding;
     const Finding finding = call.clients.watch_keeper.look_over(call.connection, request);
     if (finding == Finding::kTooEarly) {

@@ -11,6 +11,7 @@ namespace lockstep::server {
 // What WatchKeeper remembers of a connection from one transaction to the next.
 struct TransactionHistory {
   uint64_t address = 0;  // as in machine::Guard
+  uint32_t map = 0;      // likewise, once it has sent a transaction
   bool has_sent_watched = false;
   bool has_sent_unwatched = false;
   // The watches that have discarded a transaction here, and will not again.

@@ -69,6 +69,20 @@ View WatchKeeper::note_for(Connection& connection, resp::Args keys) {
   return transaction.note = machine::bytes_of_note(std::move(watching));
 }
 
+// A connection's first transaction is left to `look_over`, which may have it wait.
+bool WatchKeeper::guard_if_clear(Connection& connection, machine::Request& request) {
+  const Session& session = connection.session();
+  if (!is_routed(session.port)) return true;
+  const TransactionHistory* history = session.transaction_history.get();
+  if (history == nullptr || !history->has_sent_unwatched || !history->spent_on_unwatched.empty() ||
+      session.transaction->logged_watch || !request.watches.empty() || may_use_unnamed_keys(request)) {
+    return false;
+  }
+  request.guard = {session.transaction->hash_of_commands(session.database), std::nullopt, history->address,
+                   ++last_number_, history->map};
+  return !WatchTable::may_meet_watch(request, *filter_);
+}
+
 std::optional<machine::Guard> WatchKeeper::guard_for(Connection& connection) {
   Transaction& transaction = *connection.session().transaction;
   if (!is_routed(connection.session().port)) return std::nullopt;
@@ -80,8 +94,9 @@ std::optional<machine::Guard> WatchKeeper::guard_for(Connection& connection) {
   }
   const WatchTable* table = table_for(connection);
   if (table == nullptr || (transaction.watched() > 0 && !own)) return std::nullopt;
-  machine::Guard guard{commands, own, address_of(connection), ++last_number_,
-                       connection.session().port == Port::kCluster ? held_.own_map() : 0};
+  TransactionHistory& history = history_of(connection);
+  history.map = connection.session().port == Port::kCluster ? held_.own_map() : 0;
+  machine::Guard guard{commands, own, history.address, ++last_number_, history.map};
   std::vector<uint64_t>& spent = spent_watches(connection, guard);
   std::erase_if(spent, [&](uint64_t id) { return !table->watches().contains(id); });
   transaction.spent_watches.clear();
@@ -146,6 +161,12 @@ void WatchKeeper::on_doubt(const Connection& connection) {
 void WatchKeeper::on_quit(const Connection& connection) {
   on_unwatch(connection);
   held_.end_finished(connection);
+}
+
+void WatchKeeper::on_progress() {
+  const WatchTable* table = clients_.backend.watch_table();
+  table != nullptr ? table->mirror_in(filter_) : void(filter_->is_whole = false);
+  held_.on_progress();
 }
 
 // One question serves all the transactions that have arrived from that address.

@@ -15,7 +15,9 @@ class WatchKeeper {
   bool has_room(const Connection& connection) const;
   View note_for(Connection& connection, resp::Args keys);  // to be logged before the reply. Empty if none is needed
 
-  // For EXEC.
+  // For EXEC, on any thread. If the request surely meets no watch, it gets its guard, and needs neither call below.
+  bool guard_if_clear(Connection& connection, machine::Request& request);
+  // For EXEC, on the loop.
   std::optional<machine::Guard> guard_for(Connection& connection);
   enum class Finding : uint8_t {
     kNothing,
@@ -34,7 +36,7 @@ class WatchKeeper {
   void on_close(const Connection& connection) { held_.on_close(connection); }
   void on_contest(const machine::Guard& guard, std::span<const feed::Incarnation> holders);
   void on_discard(const machine::Guard& guard, uint64_t watch);
-  void on_progress() { held_.on_progress(); }
+  void on_progress();
 
  private:
   const machine::WatchTable* table_for(const Connection& connection) const;  // null unless its watches are logged
@@ -44,7 +46,8 @@ class WatchKeeper {
   HeldWatches held_;
   // The connections of the latest transactions without a watch that have met some, by the numbers of their guards.
   std::map<uint64_t, uint64_t> senders_;
-  uint64_t last_number_ = 0;  // of a Guard
+  std::atomic<uint64_t> last_number_ = 0;  // of a Guard
+  const std::shared_ptr<machine::WatchFilter> filter_ = std::make_shared<machine::WatchFilter>();
 };
 
 }  // namespace lockstep::server

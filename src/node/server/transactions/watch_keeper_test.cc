@@ -111,6 +111,31 @@ TEST_F(WatchLeftBehind, GuardsEveryTransactionWithoutAWatchOnEveryNodeForAMinute
   EXPECT_TRUE(table().watches().empty());
 }
 
+TEST_F(WatchLeftBehind, BringsOnlyTheTransactionsThatMeetItToTheLoop) {
+  for (const View move : {"a connection goes to any thread", "a connection leaves the loop at once"})
+    world.chaos().force(move, 0);
+  cluster.node(0).machine.loop().set_cores(4);
+  cluster.node(0).machine.restart();
+  heal();
+  const auto moves = [&] {
+    Bytes& info = replies.emplace_back();
+    connect(0, Port::kPlain).send({"INFO", "lockstep"}, [&](const sim::Answer& answer) { info = answer.value.text; });
+    await(info);
+    const size_t at = info.find("connections_returned:");
+    return info.substr(at, info.find('\r', at) - at);
+  };
+  Connection& watcher = spoiled_watch();
+  Connection& shopper = connect(0);
+  const std::vector<Bytes> browse{"MULTI", "INCR visits", "EXEC", "MULTI", "GET visits", "EXEC"};
+  for (int time = 0; time < 5; ++time) ask(shopper, browse);
+  const Bytes before = moves();
+  for (int time = 0; time < 20; ++time) EXPECT_EQ(ask(shopper, browse), kRan);
+  EXPECT_EQ(moves(), before);
+  watcher.close();
+  EXPECT_EQ(buy(shopper), kDiscarded);
+  EXPECT_NE(moves(), before);
+}
+
 TEST_F(WatchLeftBehind, DiscardsOneTransactionOnEachConnectionThatWatchesOnlyOtherKeys) {
   const std::vector<Bytes> trade{"WATCH hat", "MULTI", "INCR gold", "INCR hat", "EXEC"};
   Connection& first = spoiled_watch();
