@@ -84,7 +84,7 @@ class Lockstep(Servers):
         self.ports.insert(0, self.ports.pop(first))
 
     def client(self) -> Client:
-        client = self.cluster.client(strict=True)
+        client = next(node for node in self.cluster.nodes if node.running).client(strict=True)
         client("CONSISTENCY", "STRICT")
         return client
 
