@@ -8,8 +8,7 @@
 // compared in journal/exclusion-of-a-lost-replica.md.
 #pragma once
 
-#include <string>
-#include <vector>
+#include "models/finding.h"
 
 namespace lockstep::models {
 
@@ -45,11 +44,6 @@ struct Bounds {
   // A second process may start at one replica's address, on any old disk, while the first runs on. That address counts
   // as gone back in time from then on. A node may then also restart on a directory that lacks its promise.
   bool twin = false;  // not together with orders
-};
-
-struct Finding {
-  size_t states = 0;
-  std::vector<std::string> counterexample;  // a shortest one, or empty if the rule holds
 };
 
 // It starts from a sound cluster in which replica A leads.
