@@ -1,7 +1,8 @@
 // Finds out when a node that is applying a long history had better copy a peer, though the log still has all it needs.
 //
-// What a replay costs is known only by trying. So it gets as long as a copy would take, and goes on if it has then come
-// a third of the way. The node's own checkpoint may be one that trimming has counted on, so it is given up only if
+// What a replay costs is known only by trying. So the node looks at its pace after one second, and goes on if the rest
+// would take no more than twice as long as a copy. It looks again after each such time, in case costlier entries have
+// come. The node's own checkpoint may be one that trimming has counted on, so it is given up only if
 // a majority of the nodes serves and has later ones. Otherwise it stays on disk until the copy is whole.
 #pragma once
 
@@ -29,6 +30,7 @@ class SlowReplay {
   Callback<void(OtherCopies::Count)> on_slow_;
   std::optional<Instant> began_;
   uint64_t entries_left_ = 0;  // then
+  bool has_looked_ = false;    // in this replay
 };
 
 }  // namespace lockstep::node

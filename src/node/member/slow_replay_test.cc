@@ -64,6 +64,13 @@ TEST_F(LongHistory, ANodeThatWasDownCopiesAPeer) {
   expect_service_within(10s, 1);
 }
 
+TEST_F(LongHistory, ItDecidesThatAfterASecond) {
+  late().start();
+  ASSERT_TRUE(world.run_until([&] { return late().node()->applied() > 0; }, 2s));
+  EXPECT_TRUE(world.run_until([&] { return late().node()->machine() == nullptr; }, 2s));
+  expect_service_within(5s, 1);
+}
+
 TEST_F(LongHistory, SoDoesOneThatIsEmpty) {
   late().lose_disk(false);
   late().start();
