@@ -133,6 +133,9 @@ def costs(seconds: list[timeline.Second], rate: float) -> list[str]:
 
 
 def print_details(deployment: Deployment, outcome: Outcome, node_rate: float, options: argparse.Namespace) -> None:
+    if any("kill" in news for news in outcome.events[:1]):
+        applied = (f"{second.count('applied_operations') / 1e3:.0f}" for second in outcome.timeline)
+        print(f"  {outcome.events[0]}. Thousands of writes applied in each second:", *applied)
     if options.classes:
         classes = outcome.report["result"]["classes"].items()
         print("  p50/p99:", ", ".join(latency(name, times["p50_ms"], times["p99_ms"]) for name, times in classes))
@@ -161,8 +164,10 @@ def measure_row(
     with ThreadPoolExecutor() as pool:
         rebuilds = pool.submit(rebuild_until, stop, deployment.ports[0]) if row.rebuilds else None
         try:
-            events = [Event(1, "profile")] if options.profile else []
-            outcome = measure(deployment, shlex.split(f"{flags} {row.flags}") + options.bench_args, events, quiet=True)
+            events = [Event(1, "kill-first")] if row.absence_s else []
+            events += [Event(2 + row.absence_s if events else 1, "profile")] if options.profile else []
+            args = shlex.split(f"{flags} {row.flags}") + options.bench_args
+            outcome = measure(deployment, args, events, row.absence_s, quiet=True)
         finally:
             stop.set()
     del outcome.timeline[options.seconds :]

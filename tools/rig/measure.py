@@ -18,7 +18,7 @@ from .systems import Deployment, RigError
 from .timeline import Recorder, Second
 
 SIGNALS = {"kill": signal.SIGKILL, "stop": signal.SIGTERM, "pause": signal.SIGSTOP}
-EVENT = re.compile(r"(\d+):((?:kill|stop|pause)-(?:leader|node|all)|send .+|scan|profile)")
+EVENT = re.compile(r"(\d+):((?:kill|stop|pause)-(?:leader|first|node|all)|send .+|scan|profile)")
 PROGRESS = re.compile(r"running +(\d+) s:.* read p99 +([\d.]+) ms, write p99 +([\d.]+) ms")
 PROFILE_S = 3
 PROFILE_LINES = 30
@@ -69,6 +69,8 @@ def _fault(deployment: Deployment, action: str, down_s: float) -> str:
     how, whom = action.split("-")
     if whom == "leader":
         victims = [deployment.leader()]
+    elif whom == "first":
+        victims = deployment.nodes[:1]
     else:
         victims = deployment.members if whom == "all" else deployment.nodes[-1:]
     for member in victims:

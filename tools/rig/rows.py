@@ -13,6 +13,7 @@ RANKS = "--rate 40000 --write-share 0.5 --only add_score,rank,deep_page --connec
 MANY_MULTIPLEXED = "--multiplexed --connections 32"
 WARM_ALL = "verify"  # which reads every key
 SLOW_SYNC_US = 2000
+ABSENCE_S = 8
 WRITES_IN = 12  # one operation of the game in so many is a write
 
 
@@ -23,6 +24,7 @@ class Row:
     for_valkey: bool = True
     rate: int = 0  # of a node that is one of twelve
     rebuilds: bool = False  # a client rebuilds the leaderboard meanwhile
+    absence_s: int = 0  # the node is killed in the first second, and started again so much later
     applied_rate: int = 0  # if set, the node's time is given for each of so many writes a second
 
 
@@ -47,13 +49,15 @@ def one_of_twelve(name: str) -> Row | None:
     `s50` is `p50` with a generator that never sleeps, so that the node does not pay for waking it.
     `p50+` searches for the highest rate that holds, from 50,000 on.
     `a50` is apply alone: 50,000 writes a second through other nodes, while this one's clients are nearly idle.
+    `k50` is the same, but the node is killed and started 8 s later. It needs `--seconds` enough for its return.
     """
-    if not (match := re.fullmatch(r"([psma])(\d+)(\+?)", name)):
+    if not (match := re.fullmatch(r"([psmak])(\d+)(\+?)", name)):
         return None
     kind, rate = match[1], int(match[2]) * 1000
-    if kind == "a":
+    if kind in "ak":
         nodes = 1000
-        return Row(name, f"--one-of {nodes} --rate {rate * WRITES_IN // nodes}", for_valkey=False, applied_rate=rate)
+        flags = f"--one-of {nodes} --rate {rate * WRITES_IN // nodes}"
+        return Row(name, flags, for_valkey=False, applied_rate=rate, absence_s=ABSENCE_S if kind == "k" else 0)
     manner = {"p": "", "s": " --spin", "m": " --multiplexed"}[kind]
     return Row(name, f"--rate {rate}{manner}{' --search' if match[3] else ''}", rate=rate)
 
