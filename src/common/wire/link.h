@@ -12,7 +12,8 @@ constexpr size_t kMessageBytesMax = 24 * kMiB;
 
 // Which additions to messages a program understands. Release 0.6.0 has dialect 3, and earlier ones are refused.
 constexpr uint8_t kOldestDialect = 3;
-constexpr uint8_t kDialect = 3;
+constexpr uint8_t kDialectWithReadings = 4;  // a follower tells the time with the proposals that it passes on
+constexpr uint8_t kDialect = 4;
 
 // What a connection is for. One listening port serves several.
 // Nodes of 0.6.0 may call service 9, which is not served.

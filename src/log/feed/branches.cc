@@ -168,7 +168,7 @@ void Branches::place(Child& child, Attach attach) {
                        std::ranges::find(children_, child.number, &Child::number));
     }
     child.place = std::move(attach);
-    child.channel.send(ToChild(Route{depth_ + 1, upward_->is_root()}));
+    send_route(child);
     stream(child);
     return update_pauses();
   }
@@ -176,6 +176,13 @@ void Branches::place(Child& child, Attach attach) {
   if (below) lightest->place->weight += attach.weight;  // until it says so itself, so that a crowd spreads out
   child.channel.send(ToChild(Redirect{below ? lightest->place->address : Address()}));
   drop(child);
+}
+
+void Branches::send_route(Child& child) {
+  Route route{depth_ + 1, upward_->is_root()};
+  if (upward_->adds_reading() && child.channel.link().peer_dialect() >= wire::kDialectWithReadings)
+    route.adds_reading = true;
+  child.channel.send(ToChild(route));
 }
 
 // A child that limps feeds nobody, so its place is wasted on it. But only a node that has a place may take it, or two
@@ -228,7 +235,8 @@ void Branches::on_up(Child& child, const Up& up, Slice runs) {
     child.asks.push_back({up.ask, ticket, child.heard});
   }
   if (runs.bytes.empty()) return;
-  for_proposals_->submit(std::move(runs));
+  for_proposals_->submit(std::move(runs),
+                         up.reading ? std::optional(Reading{child.place->address, *up.reading}) : std::nullopt);
   if (!long_senders_.empty() || for_proposals_->congested()) update_pauses();
 }
 
@@ -257,7 +265,7 @@ void Branches::reroute(Upward* upward, uint32_t depth, size_t fanout, Upward* sh
   upward->set_weight(weight());
   for (Child& child : children_) {
     child.asks.clear();
-    if (child.place) child.channel.send(ToChild(Route{depth_ + 1, upward_->is_root()}));
+    if (child.place) send_route(child);
   }
 }
 

@@ -88,6 +88,7 @@ class Branches {
   bool is_local(View zone) const { return zone.empty() || zone == zone_; }
   bool is_kin(const Child& child, View zone) const;
   void place(Child& child, Attach attach);
+  void send_route(Child& child);
   void on_up(Child& child, const Up& up, Slice runs);
   void stream(Child& child);
   void drop(Child& child);

@@ -11,7 +11,7 @@ namespace lockstep::feed {
 namespace {
 
 class Root final : public Upward {
-  void submit(Slice /*runs*/) override {}
+  void submit(Slice /*runs*/, std::optional<Reading> /*reading*/) override {}
   uint64_t ask(bool /*urgent*/) override { return 1; }
   void report(const Vitals& /*vitals*/) override {}
   void enroll(const Register& /*registration*/) override {}

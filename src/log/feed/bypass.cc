@@ -111,7 +111,9 @@ void Bypass::watch(const Uplink* usual) {
   const Instant now = self_.loop.now();
   blameless_ = usual == nullptr || usual->congested();
   if (usual == nullptr) return;
-  const bool good = link_.get() != nullptr && link_.get()->to_follower() && target_ != usual->parent();
+  // The leader has no room for a link from every node, but those that followers feed are few.
+  const bool good = link_.get() != nullptr && (link_.get()->to_follower() || usual->parent_adds_reading()) &&
+                    target_ != usual->parent();
   if (now > wrote_at_ + kKeptOpenFor || wrote_at_ == Instant()) {
     target_.clear();
   } else if (!good && now > chosen_at_ + kChooseInterval) {

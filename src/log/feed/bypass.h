@@ -1,9 +1,9 @@
 // A second way for a node's proposals, while the usual one is stalled.
 //
-// A node that writes keeps a link to a follower. When a proposal is overdue in the log, it sends that way a copy of all
-// that is not yet logged, and of what follows until a proposal is logged twice, which shows that the usual way has
-// mended. Each way carries the proposals in order and without gaps,
-// and the roster accepts each number once, so the first copy to arrive counts.
+// A node that writes keeps a link to another replica. When a proposal is overdue in the log, it sends that way a copy
+// of all that is not yet logged, and of what follows until a proposal is logged twice, which shows that the usual way
+// has mended. Each way carries the proposals in order and without gaps, and the roster accepts each number once, so the
+// first copy to arrive counts.
 #pragma once
 
 #include "log/feed/shortcut.h"

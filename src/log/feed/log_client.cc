@@ -213,8 +213,9 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
   // A node at the top takes its subtree's proposals along. The parent's answers still count: far from the leader, the
   // lease would end before new ones came.
   void on_shortcut() {
-    if (uplink_->depth() == 1) branches_.reroute(uplink_.get(), 1, kNodeFanout, shortcut_.get());
     std::erase_if(asks_, [](const Ask& ask) { return ask.by_shortcut; });
+    if (uplink_->parent_adds_reading()) return void(ask(true));  // it is only for barriers
+    if (uplink_->depth() == 1) branches_.reroute(uplink_.get(), 1, kNodeFanout, shortcut_.get());
     send_again();
   }
 
@@ -223,7 +224,10 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
     return uplink_->depth() > 2 ? outlook_.shortcut : Address();
   }
 
-  Uplink* quickest() { return shortcut_.get() != nullptr ? shortcut_.get() : uplink_.get(); }
+  // For proposals.
+  Uplink* quickest() {
+    return shortcut_.get() != nullptr && !uplink_->parent_adds_reading() ? shortcut_.get() : uplink_.get();
+  }
 
   void send_again() {
     resend_at_ = self_.loop.now();

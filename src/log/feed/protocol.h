@@ -44,7 +44,8 @@ struct Up {
   uint32_t weight = 1;
   std::vector<Vitals> vitals;
   std::vector<Register> registrations;
-  FIELDS(ask, urgent, sluggish, suspect, weight, vitals, registrations)
+  Added<UnixMs> reading;  // from a follower: the latest that it can be by its clocks, now that it has these proposals
+  FIELDS(ask, urgent, sluggish, suspect, weight, vitals, registrations, reading)
 };
 // How often the sender stalls (pulse.h), whenever that changes.
 struct Stalls {
@@ -57,7 +58,8 @@ using ToParent = std::variant<Attach, Up, Stalls>;
 struct Route {
   uint32_t depth = 0;  // the child's; a replica's is 0
   bool from_leader = false;
-  FIELDS(depth, from_leader)
+  Added<bool> adds_reading;  // so proposals that go through this follower wait for no round, and beat a shortcut
+  FIELDS(depth, from_leader, adds_reading)
 };
 // Refuses a newcomer. To a child it means that the parent limps, and that the child should move if it can.
 struct Redirect {

@@ -285,9 +285,44 @@ TEST(Tree, AWriteClimbsInTwoHopsFromAnyDepth) {
     ASSERT_TRUE(node.write(10));
     tree.world.run_for(80ms);
     const Duration time = node.take_slowest_write();
-    EXPECT_GT(time, 9 * 5ms);
-    EXPECT_LT(time, 11 * 5ms);  // two up, two to tell the time, one or two to commit, and four down
+    EXPECT_GT(time, 8 * 5ms);
+    EXPECT_LT(time, 9 * 5ms);  // two up, one by the follower that tells the time, one to commit, and four down
   }
+}
+
+TEST(Tree, FollowersThatAreShortOfTimeLeaveProposalsToTheShortcutsForAWhile) {
+  Tree tree({.nodes = 12});
+  tree.world.network().timing().delay = {1ms, 1ms};
+  tree.world.network().timing().split_chance = 0;
+  tree.load(20'000, 100);
+  const size_t leader = tree.cluster.leader().value();
+  const auto slowest_write_after = [&](Duration time, Duration packet_cost) {
+    for (const size_t follower : {leader + 1, leader + 2})
+      tree.cluster.replica_machine(follower % 3).loop().processor().set_costs({.packet = packet_cost});
+    tree.world.run_for(time);
+    tree.take_slowest_write();
+    tree.world.run_for(500ms);
+    return tree.take_slowest_write();
+  };
+  const Duration at_ease = slowest_write_after(1s, 0us);
+  EXPECT_LT(slowest_write_after(4s, 70us), 2 * at_ease);
+  EXPECT_GT(slowest_write_after(1s, 0us), at_ease + 1ms);
+  tree.load(10, 100);
+  tree.world.run_for(5min);
+  tree.load(20'000, 100);
+  EXPECT_LT(slowest_write_after(1s, 0us), at_ease + 1ms);
+}
+
+TEST(Tree, WritesThatWaitForARoundShareEntriesWithThoseThatDoNot) {
+  const auto entries_with = [](size_t zones) {  // with any, the leader feeds nodes too
+    Tree tree({.nodes = 12, .zones = zones});
+    tree.load(20'000, 100);
+    tree.world.run_for(500ms);
+    const Position before = tree.leader().commit;
+    tree.world.run_for(1s);
+    return static_cast<double>(tree.leader().commit - before);
+  };
+  EXPECT_LT(entries_with(3), 1.25 * entries_with(0));
 }
 
 TEST(Tree, DeepNodesThatCannotReachTheTopGoThroughTheirParents) {

@@ -19,6 +19,7 @@ constexpr int kAsksPerRoundTrip = 3;
 constexpr Duration kAskSpacingMin = 100us;
 // Bounds the messages that the leader gets, however many nodes write. One that limps gets half as many.
 constexpr Duration kRelaySpacing = 1ms;
+constexpr Duration kFollowerSpacing = 400us;  // there are only two, and most writes pass one
 constexpr size_t kRunBytesEnough = 256 * kKiB;
 constexpr size_t kBacklogBytesMax = 2 * kMiB;  // past it, the children are not read
 
@@ -52,11 +53,12 @@ void Uplink::gather(Slice runs) {
   runs_.push_back(std::move(runs));
 }
 
-void Uplink::submit(Slice runs) {
+void Uplink::submit(Slice runs, std::optional<Reading> /*reading*/) {
   gather(std::move(runs));
   if (run_bytes_ >= kRunBytesEnough) return flush();
   if (runs_due_->pending()) return;
-  const Duration wait = runs_sent_at_ + ((parent_limps() ? 2 : 1) * kRelaySpacing) - loop_.now();
+  const Duration spacing = parent_limps() ? 2 * kRelaySpacing : adds_reading() ? kFollowerSpacing : kRelaySpacing;
+  const Duration wait = runs_sent_at_ + spacing - loop_.now();
   wait > 0us ? runs_due_->after(wait) : runs_due_->this_turn();
 }
 
@@ -113,6 +115,7 @@ void Uplink::flush() {
     channel_.send(ToParent(std::exchange(up, bare)));
   }
   if (std::exchange(run_bytes_, 0) > 0) runs_sent_at_ = now;
+  if (!runs_.empty() && adds_reading()) up.reading = no_later_than_();
   runs_due_->cancel();
   channel_.send(ToParent(std::move(up)), std::exchange(runs_, {}));
   if (channel_.backlog() > kBacklogBytesMax && !std::exchange(congested_, true)) channel_.watch_drain();
@@ -150,6 +153,7 @@ void Uplink::on_message(View head, Slice bulk) {
                    attached_ = true;
                    stranded_until_ = {};
                    route_ = route;
+                   parent_takes_readings_ = channel_.link().peer_dialect() >= wire::kDialectWithReadings;
                    answered_ = asked_;
                    listener_->on_route(*this);
                  },

@@ -6,18 +6,25 @@
 
 namespace lockstep::feed {
 
+// What a child's clocks said after some proposals had reached it.
+struct Reading {
+  Address replica;
+  UnixMs no_later_than = 0;
+};
+
 // The way to the leader; or, on the leader, the log itself.
 class Upward {
  public:
   virtual ~Upward() = default;
-  virtual void submit(Slice runs) = 0;    // as in an Up
+  virtual void submit(Slice runs, std::optional<Reading> reading) = 0;  // as in an Up
   virtual uint64_t ask(bool urgent) = 0;  // an Answer with this number or a higher one will do
   virtual void report(const Vitals& vitals) = 0;
   virtual void enroll(const Register& registration) = 0;
   virtual void set_weight(uint32_t /*weight*/) {}
   virtual void suspect() {}  // a child finds its hop slow, and the fault may lie here
   virtual bool is_root() const { return false; }
-  virtual bool congested() const = 0;  // stop submitting until told otherwise
+  virtual bool adds_reading() const { return false; }  // as in a Route
+  virtual bool congested() const = 0;                  // stop submitting until told otherwise
 };
 
 class Uplink final : public Upward, private Channel::Handler {
@@ -37,12 +44,16 @@ class Uplink final : public Upward, private Channel::Handler {
          Duration dial_patience = kDialPatienceMax);
   void set_listener(Listener& listener) { listener_ = &listener; }
 
+  // For a follower whose reading makes a majority with the leader's. Null: it adds none.
+  void set_clock(Callback<UnixMs()> no_later_than) { no_later_than_ = std::move(no_later_than); }
+
   const Address& parent() const { return parent_; }
   bool attached() const { return attached_; }
   Duration dial_time() const { return dial_time_; }    // until the first reply
   Duration round_trip() const { return round_trip_; }  // at its best
   uint32_t depth() const { return route_.depth; }
   bool to_follower() const { return route_.depth == 1 && !route_.from_leader; }
+  bool parent_adds_reading() const { return route_.adds_reading.value_or(false); }
   // The parent has gone quiet while it owes a reply, or has no way up itself.
   bool failing() const;
   // This one hop has been slow for a while, so one of its ends is short of time.
@@ -56,14 +67,16 @@ class Uplink final : public Upward, private Channel::Handler {
   bool parent_leaves() const { return parent_leaves_; }
   bool receiving_long_message() const { return channel_.incoming_bytes() > 0; }
 
-  void submit(Slice runs) override;           // others' proposals, which wait a little for company
-  void submit_run(std::vector<Slice> parts);  // this node's, which have waited already
+  void submit(Slice runs,
+              std::optional<Reading> reading) override;  // others' proposals, which wait a little for company
+  void submit_run(std::vector<Slice> parts);             // this node's, which have waited already
   uint64_t ask(bool urgent) override;
   void report(const Vitals& vitals) override { vitals_[vitals.incarnation] = vitals; }
   void enroll(const Register& registration) override;
   void set_weight(uint32_t weight) override { weight_ = weight; }
   void suspect() override;
   void set_stalls(uint32_t per_mille);
+  bool adds_reading() const override { return no_later_than_ && parent_takes_readings_; }
   bool congested() const override { return congested_; }
 
  private:
@@ -85,6 +98,8 @@ class Uplink final : public Upward, private Channel::Handler {
   bool attached_ = false;
   bool congested_ = false;
   Route route_;
+  Callback<UnixMs()> no_later_than_;
+  bool parent_takes_readings_ = false;
   uint32_t weight_;
   Duration dial_patience_;
   Duration dial_time_{};

@@ -209,4 +209,10 @@ bool LogClock::narrow(Arrival& arrival, const std::vector<Address>& replicas) co
   return latest.has_value();
 }
 
+void LogClock::narrow(Arrival& arrival, const Address& replica, UnixMs reading,
+                      const std::vector<Address>& replicas) const {
+  if (majority_of(replicas.size()) != 2 || std::ranges::count(replicas, replica) == 0) return;
+  arrival.latest = std::min(arrival.latest, std::max(no_later_than(), reading));
+}
+
 }  // namespace lockstep::raft

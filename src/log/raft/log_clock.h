@@ -4,7 +4,8 @@
 // - It is at least what a majority has reached, and at most `kTimeLeadMax` past that. The leader's own clock only
 //   places it between the two.
 // - A write is stamped once log time is within `kTimeLagMax` of the latest that it can have been sent. A machine that
-//   stood still with its clocks has no sign of it, so the leader asks a majority after the write has arrived.
+//   stood still with its clocks has no sign of it, so a majority must read its clocks after the write was sent. The
+//   leader asks for that, unless the follower that passed the write on has added a reading which completes it.
 //
 // A machine has two clocks, its wall clock and its reckoning, and a sound machine's are both right. So it has reached
 // the later of them, and says that it is no later than the earlier. Only replicas move log time.
@@ -67,6 +68,8 @@ class LogClock {
 
   // Lowers the time of an arrival to what a majority has said since. False until one has.
   bool narrow(Arrival& arrival, const std::vector<Address>& replicas) const;
+  // The same, by what that replica read after the write had reached it.
+  void narrow(Arrival& arrival, const Address& replica, UnixMs reading, const std::vector<Address>& replicas) const;
   bool may_stamp(const Arrival& arrival) const { return arrival.latest <= floor_ + (kTimeLagMax / 1ms); }
 
  private:

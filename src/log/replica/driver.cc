@@ -170,8 +170,13 @@ void Driver::follow_role() {
         [this](Instant asked, UnixMs present) {
           wake();
           core_.on_barrier(asked, present);
+        },
+        [this] {
+          core_.set_time(now());
+          return core_.clock().no_later_than();
         });
   }
+  if (forwarder_) forwarder_->set_reading_counts(state.majority() == 2 && state.log.latest().has_replica(state.self));
   if (!sequencer_ && core_.leader() != nullptr) {
     log_info("leading in term {}.{}, from position {}", state.term().epoch, state.term().round,
              state.log.last().position);

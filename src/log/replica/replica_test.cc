@@ -104,7 +104,7 @@ TEST_P(Story, AStoppingLeaderHandsOver) {
   EXPECT_EQ(old.exit_status(), 0);
 }
 
-TEST_P(Story, AWriteTakesFiveOrSixHops) {
+TEST_P(Story, AWriteTakesFourHopsThroughAFollowerOrElseSix) {
   begin({.nodes = 12});
   world().run_for(2s);
   world().network().timing().delay = {10ms, 10ms};
@@ -115,7 +115,7 @@ TEST_P(Story, AWriteTakesFiveOrSixHops) {
     world().run_for(100ms);
     const Duration time = cluster().node(i)->take_slowest_write();
     EXPECT_LT(time, 64ms);
-    quick += time < 54ms ? 1 : 0;
+    quick += time < 44ms ? 1 : 0;
   }
   EXPECT_GE(quick, 8);  // those that a follower feeds
 }

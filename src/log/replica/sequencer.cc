@@ -26,7 +26,7 @@ Sequencer::Sequencer(raft::Core& core, const Storage& storage, Census& census, c
       term_(core.state().term()),
       member_manager_(core, storage, census, options) {}
 
-void Sequencer::submit(raft::Slice runs) {
+void Sequencer::submit(raft::Slice runs, std::optional<feed::Reading> reading) {
   dropped_ |= closed();
   const std::optional<size_t> count = feed::count_proposals(runs.bytes);
   if (dropped_ || !count) return;
@@ -34,7 +34,7 @@ void Sequencer::submit(raft::Slice runs) {
   gathered_bytes_ += runs.bytes.size();
   open_bytes_ += runs.bytes.size();
   wake_();
-  open_.push_back(std::move(runs));
+  open_.push_back({std::move(runs), std::move(reading)});
 }
 
 uint64_t Sequencer::ask(bool urgent) {
@@ -64,35 +64,44 @@ void Sequencer::heed_dispute() {
       "replicas that are down, or set the clock right that `lockstep status` names");
   dropped_ = true;
   open_.clear();
-  held_.clear();
+  lanes_.clear();
   ready_.clear();
-  gathered_bytes_ = open_bytes_ = narrowed_ = 0;
+  gathered_bytes_ = open_bytes_ = 0;
 }
 
 // One round serves a whole batch, so the leader sends no more rounds than entries.
 void Sequencer::seal() {
   crowded_ = open_.size() > 1;
-  for (raft::Slice& runs : open_) held_.push_back({std::move(runs), {leader()->next_round_start()}});
-  if (core_.state().majority() > 1) leader()->request_round(true);
+  sealed_reading_ = std::ranges::any_of(open_, [](const Open& one) { return one.reading.has_value(); });
+  const raft::State& state = core_.state();
+  for (auto& [runs, reading] : open_) {
+    raft::LogClock::Arrival arrival{leader()->next_round_start()};
+    if (reading && reading->replica != state.self)
+      state.clock.narrow(arrival, reading->replica, reading->no_later_than, state.replicas());
+    if (!state.clock.may_stamp(arrival) && state.majority() > 1) leader()->request_round(true);
+    lanes_[reading ? reading->replica : raft::Address()].held.push_back({std::move(runs), arrival});
+  }
   open_.clear();
   open_bytes_ = 0;
-  sealed_at_ = core_.state().now.steady;
+  sealed_at_ = state.now.steady;
 }
 
 // The first answers after an arrival say the most, so those that queue take them too.
-void Sequencer::narrow_held() {
-  while (narrowed_ < held_.size() && core_.clock().narrow(held_[narrowed_].arrival, core_.state().replicas()))
-    ++narrowed_;
+void Sequencer::narrow(Lane& lane) {
+  while (lane.narrowed < lane.held.size() &&
+         core_.clock().narrow(lane.held[lane.narrowed].arrival, core_.state().replicas())) {
+    ++lane.narrowed;
+  }
 }
 
-void Sequencer::release_held() {
+void Sequencer::release(Lane& lane) {
   const raft::LogClock& clock = core_.clock();
-  for (; !held_.empty(); held_.pop_front()) {
-    Held& oldest = held_.front();
+  for (; !lane.held.empty(); lane.held.pop_front()) {
+    Held& oldest = lane.held.front();
     if (!clock.may_stamp(oldest.arrival)) clock.narrow(oldest.arrival, core_.state().replicas());
     if (!clock.may_stamp(oldest.arrival)) return;
     ready_.push_back(std::move(oldest.runs));
-    if (narrowed_ > 0) --narrowed_;
+    if (lane.narrowed > 0) --lane.narrowed;
   }
 }
 
@@ -111,17 +120,26 @@ void Sequencer::append_entry() {
 
 bool Sequencer::may_append() const { return !leader()->handing_over() && leader()->backlog_bytes() < kBacklogBytesMax; }
 
-Instant Sequencer::deadline() const { return !ready_.empty() && may_append() ? Instant() : seal_at(); }
+Instant Sequencer::deadline() const {
+  return !ready_.empty() && may_append() ? std::min(append_at(), seal_at()) : seal_at();
+}
+
+Duration Sequencer::spacing() const {
+  Duration spacing =
+      crowded_ || open_.size() > 1 ? feed::entry_spacing(member_manager_.outlook().members, sparing_) : 0us;
+  if (!lanes_.empty() || !ready_.empty() || appended_ > core_.log().commit())
+    spacing = std::max({spacing, commit_time_ / kEntriesPerCommit, kOverlapAfterMin});
+  return std::min(spacing, feed::kEntrySpacingMax);
+}
 
 Instant Sequencer::seal_at() const {
   if (open_.empty()) return Instant::max();
-  if (open_bytes_ >= kEntryBytesEnough) return Instant();
-  Duration spacing =
-      crowded_ || open_.size() > 1 ? feed::entry_spacing(member_manager_.outlook().members, sparing_) : 0us;
-  if (!held_.empty() || !ready_.empty() || appended_ > core_.log().commit())
-    spacing = std::max({spacing, commit_time_ / kEntriesPerCommit, kOverlapAfterMin});
-  return sealed_at_ + std::min(spacing, feed::kEntrySpacingMax);
+  return open_bytes_ >= kEntryBytesEnough ? Instant() : sealed_at_ + spacing();
 }
+
+// Proposals with a reading make an entry as they are sealed. Those that a round has released join the next such entry,
+// or there would be twice as many.
+Instant Sequencer::append_at() const { return sealed_reading_ ? sealed_at_ + spacing() : Instant(); }
 
 void Sequencer::work() {
   member_manager_.work();
@@ -134,10 +152,16 @@ void Sequencer::work() {
     commit_time_ += (std::min(core_.state().now.steady - timed_->second, kCommitTimeMax) - commit_time_) / 8;
     timed_.reset();
   }
-  if (seal_at() <= core_.state().now.steady) seal();
-  narrow_held();
-  release_held();
-  while (!ready_.empty() && may_append()) append_entry();
+  const bool seals = seal_at() <= core_.state().now.steady;
+  if (seals) seal();
+  for (auto& [follower, lane] : lanes_) {
+    narrow(lane);
+    release(lane);
+  }
+  std::erase_if(lanes_, [](const auto& entry) { return entry.second.held.empty(); });
+  if (seals || append_at() <= core_.state().now.steady) {
+    while (!ready_.empty() && may_append()) append_entry();
+  }
   yield_if_disk_is_slow();
   yield_if_out_of_reach();
   if (!std::exchange(yielding_, leader()->yields_for_limping()) && yielding_)

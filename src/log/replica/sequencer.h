@@ -1,6 +1,6 @@
 // The root of the tree, on the leader: it turns the proposals that have gathered into entries, and barriers into
-// rounds of heartbeats. Proposals gather, are sealed into a batch, wait for the round that tells their time, and are
-// appended.
+// rounds of heartbeats. Proposals gather, are sealed into a batch, and are appended. In between they wait for a round
+// to tell their time, unless a follower's reading that came with them does.
 #pragma once
 
 #include "log/feed/uplink.h"
@@ -13,7 +13,7 @@ class Sequencer final : public feed::Upward {
   // `wake` asks for `work` to be called in this turn.
   Sequencer(raft::Core& core, const Storage& storage, Census& census, const Options& options, Task wake);
 
-  void submit(raft::Slice runs) override;
+  void submit(raft::Slice runs, std::optional<feed::Reading> reading) override;
   uint64_t ask(bool urgent) override;
   void report(const feed::Vitals& vitals) override;
   void enroll(const feed::Register& registration) override;
@@ -33,19 +33,31 @@ class Sequencer final : public feed::Upward {
   uint64_t proposals() const { return proposals_; }
 
  private:
+  struct Open {
+    raft::Slice runs;
+    std::optional<feed::Reading> reading;
+  };
   struct Held {
     raft::Slice runs;
     raft::LogClock::Arrival arrival;
+  };
+
+  // One sender's proposals must stay in order. Those with a follower's readings need not wait for anyone else's.
+  struct Lane {
+    std::deque<Held> held;
+    size_t narrowed = 0;  // so many have had a majority's answer
   };
 
   raft::Leader* leader() const { return core_.state().term() == term_ ? core_.leader() : nullptr; }
   bool closed() const { return disputed_ || member_manager_.outlook().full; }
   void heed_dispute();
   bool may_append() const;
+  Duration spacing() const;
   Instant seal_at() const;
+  Instant append_at() const;
   void seal();
-  void narrow_held();
-  void release_held();
+  void narrow(Lane& lane);
+  void release(Lane& lane);
   void append_entry();
   void yield_if_disk_is_slow();
   bool uncalled() const;
@@ -56,11 +68,10 @@ class Sequencer final : public feed::Upward {
   Task wake_;
   raft::Term term_;
   MemberManager member_manager_;
-  std::vector<raft::Slice> open_;
-  std::deque<Held> held_;
-  std::deque<raft::Slice> ready_;  // to be stamped
-  size_t narrowed_ = 0;            // so many of the held have had a majority's answer
-  size_t gathered_bytes_ = 0;      // in all three
+  std::vector<Open> open_;
+  std::map<raft::Address, Lane> lanes_;  // by that follower, or under an empty address. None is empty
+  std::deque<raft::Slice> ready_;        // to be stamped
+  size_t gathered_bytes_ = 0;            // in all three
   size_t open_bytes_ = 0;
   Instant sealed_at_;
   Position appended_ = 0;
@@ -71,6 +82,7 @@ class Sequencer final : public feed::Upward {
   std::optional<Instant> uncalled_since_;
   Instant yield_again_at_;
   uint64_t answered_ = 0;
+  bool sealed_reading_ = false;  // the last batch had one
   bool sparing_ = false;
   bool yielding_ = false;
   bool disputed_ = false;

@@ -33,6 +33,12 @@ class Time : public lockstep::testing::LogStory {
     while (!cluster().ledger().history.at(written).has_writes) ++written;  // past a change of members
     EXPECT_GT(cluster().ledger().history.at(written).time, sent - 125);
   }
+  // Each node is in the zone of the replica with its number, which feeds it.
+  void begin_under(size_t first, size_t replicas = 3) {
+    begin({.replicas = replicas, .zones = replicas});
+    ASSERT_EQ(cluster().command(MoveLeader{cluster().addresses()[first]}), Status());
+    world().run_for(2s);
+  }
   void jump_with_every_node(size_t wrong) {
     replica(wrong).loop().step_clocks(1h);
     for (size_t i = 0; i < 3; ++i) cluster().node_machine(i).loop().step_clocks(1h);
@@ -109,7 +115,48 @@ TEST_P(Time, ANodesWritesStayInOrderWhileTheyWaitForARound) {
   }
   cluster().load(0ms, 0);
   ASSERT_TRUE(cluster().settles_within(2s));
-  EXPECT_THAT(cluster().node(0)->take_slowest_write(), ::testing::AllOf(::testing::Gt(50ms), ::testing::Lt(65ms)));
+  EXPECT_THAT(cluster().node(0)->take_slowest_write(), ::testing::AllOf(::testing::Gt(40ms), ::testing::Lt(55ms)));
+}
+
+TEST_P(Time, AlsoWhileOnlySomeOfItsFollowersReadingsAgreeAndAfterwardsTheyNeedNone) {
+  begin_under(1);
+  world().network().timing().delay = {10ms, 10ms};
+  world().network().timing().split_chance = 0;
+  world().run_for(2s);
+  cluster().node(0)->take_slowest_write();
+  cluster().load(1ms, 10);
+  for (int step = 0; step < 5; ++step) {
+    replica(0).loop().set_drift(0.9);
+    world().run_for(130ms);
+    replica(0).loop().set_drift(0);
+    replica(0).loop().set_wall_error(0s);
+    world().run_for(100ms);
+  }
+  EXPECT_THAT(cluster().node(0)->take_slowest_write(), ::testing::AllOf(::testing::Gt(60ms), ::testing::Lt(75ms)));
+  world().run_for(1s);
+  cluster().node(0)->take_slowest_write();
+  world().run_for(1s);
+  EXPECT_LT(cluster().node(0)->take_slowest_write(), 50ms);
+}
+
+TEST_P(Time, AStampIsOnTimeAfterAStandstillWhicheverReplicaFeedsTheNode) {
+  for (const size_t first : {0, 1}) {
+    for (const size_t frozen : {0, 1}) {
+      begin_under(first);
+      replica(2).kill();
+      ASSERT_TRUE(cluster().settles_within(2s));
+      expect_stamp_on_time_after_standstill({&replica(frozen), &cluster().node_machine(0)}, 200ms,
+                                            /*followers_delayed=*/false);
+    }
+  }
+}
+
+TEST_P(Time, OfFiveReplicasTheLeaderAndOneFollowerAreNoMajority) {
+  begin_under(1, 5);
+  replica(4).kill();
+  replica(3).kill();  // or another would lead
+  ASSERT_TRUE(cluster().settles_within(2s));
+  expect_stamp_on_time_after_standstill({&replica(0), &replica(1), &cluster().node_machine(0)}, 200ms);
 }
 
 TEST_P(Time, TwoClocksThatAreWrongInTurnWithinAnElectionMakeNoMajority) {

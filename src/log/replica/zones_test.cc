@@ -63,6 +63,15 @@ class Zones : public lockstep::testing::LogStory {
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, Zones, ::testing::Range<uint64_t>(1, 4));
 
+TEST_P(Zones, AWriteTakesOneRoundTripOutsideTheLeadersZoneWhateverWaitsInside) {
+  scatter({.zones = 3}, 30ms);
+  cluster().load(1ms, 100);
+  world().run_for(3s);
+  for (size_t i = 0; i < 3; ++i) cluster().node(i)->take_slowest_write();
+  world().run_for(1s);
+  for (size_t i = 0; i < 3; ++i) EXPECT_LT(cluster().node(i)->take_slowest_write(), i == leader() ? 70ms : 40ms) << i;
+}
+
 TEST_P(Zones, ANodeBesideTheLeaderReplaysFromIt) {
   begin({.zones = 3, .retain_bytes = 256 * kMiB});
   const size_t home = leader();
@@ -173,9 +182,9 @@ TEST_P(Zones, AVeryFarNodeKeepsItsLeaseAsItTakesItsShortcut) {
   EXPECT_FALSE(one_is_cut_off_after_joining());
 }
 
-TEST_P(Zones, KnownFaultThoseBelowItDoNot) {
+TEST_P(Zones, SoDoThoseBelowIt) {
   scatter({.nodes = 30, .zones = 3}, 380ms);
-  EXPECT_KNOWN_FAULT(one_is_cut_off_after_joining(), "the new route that it announces voids their barriers");
+  EXPECT_FALSE(one_is_cut_off_after_joining());
 }
 
 }  // namespace
