@@ -6,6 +6,7 @@
 #include "log/feed/branches.h"
 #include "log/feed/bypass.h"
 #include "log/feed/detour.h"
+#include "log/feed/entry_rate.h"
 #include "log/feed/inbox.h"
 #include "log/feed/origin.h"
 #include "log/feed/outbox.h"
@@ -195,6 +196,7 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
     branches_.reroute(nullptr, 0, 0);
     uplink_.reset();
     shortcut_.close();
+    proposes_by_shortcut_ = false;
     asks_.clear();
   }
 
@@ -206,16 +208,28 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
     if (uplink.depth() > 1) branches_.dismiss_up_only();
     branches_.reroute(&uplink, uplink.depth(), kNodeFanout);
     shortcut_.close();
+    proposes_by_shortcut_ = false;
     asks_.clear();
     send_again();
   }
 
-  // A node at the top takes its subtree's proposals along. The parent's answers still count: far from the leader, the
-  // lease would end before new ones came.
+  // The parent's answers still count: far from the leader, the lease would end before new ones came.
   void on_shortcut() {
     std::erase_if(asks_, [](const Ask& ask) { return ask.by_shortcut; });
-    if (uplink_->parent_adds_reading()) return void(ask(true));  // it is only for barriers
-    if (uplink_->depth() == 1) branches_.reroute(uplink_.get(), 1, kNodeFanout, shortcut_.get());
+    proposes_by_shortcut_ || is_shortcut_better() ? choose_way() : void(ask(true));
+  }
+
+  // A follower's reading spares a round. But a busy log would nearly double that follower's packets, unless distance
+  // keeps entries and proposals far apart; and near the leader the gain is only one hop.
+  bool is_shortcut_better() {
+    const Uplink* shortcut = shortcut_.get();
+    return shortcut != nullptr && (!uplink_->parent_adds_reading() || (entry_rate_.is_high() && !shortcut->is_far()));
+  }
+
+  // A node at the top takes its subtree's proposals along.
+  void choose_way() {
+    proposes_by_shortcut_ = is_shortcut_better();
+    if (uplink_->depth() == 1) branches_.reroute(uplink_.get(), 1, kNodeFanout, quickest());
     send_again();
   }
 
@@ -224,10 +238,7 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
     return uplink_->depth() > 2 ? outlook_.shortcut : Address();
   }
 
-  // For proposals.
-  Uplink* quickest() {
-    return shortcut_.get() != nullptr && !uplink_->parent_adds_reading() ? shortcut_.get() : uplink_.get();
-  }
+  Uplink* quickest() { return proposes_by_shortcut_ ? shortcut_.get() : uplink_.get(); }  // for proposals
 
   void send_again() {
     resend_at_ = self_.loop.now();
@@ -367,6 +378,8 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
     const bool settling = std::exchange(settled_before_, outbox_.settled()) != outbox_.settled();
     const bool stuck = !settling && !outbox_.empty();
     shortcut_.watch(stuck);
+    entry_rate_.sample(now, self_.vitals.seen.position);
+    if (is_shortcut_better() != proposes_by_shortcut_) choose_way();
     resend_if(stuck, now);
     const bool wary = settling || stuck || (uplink_->depth() > 1 && uplink_->lately_slow());
     const Duration interval = wary ? kBusyBarrierInterval : kIdleBarrierInterval;
@@ -439,6 +452,8 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
   Placer placer_;
   std::unique_ptr<Uplink> uplink_;
   Shortcut shortcut_;
+  bool proposes_by_shortcut_ = false;
+  EntryRate entry_rate_;
   std::unique_ptr<io::Alarm> watch_;
   std::optional<Status> ended_;
 

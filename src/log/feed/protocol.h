@@ -58,7 +58,7 @@ using ToParent = std::variant<Attach, Up, Stalls>;
 struct Route {
   uint32_t depth = 0;  // the child's; a replica's is 0
   bool from_leader = false;
-  Added<bool> adds_reading;  // so proposals that go through this follower wait for no round, and beat a shortcut
+  Added<bool> adds_reading;  // so proposals that go through this follower wait for no round
   FIELDS(depth, from_leader, adds_reading)
 };
 // Refuses a newcomer. To a child it means that the parent limps, and that the child should move if it can.

@@ -1,7 +1,7 @@
 // Proposals and strict barriers need not climb the tree. A node that a follower feeds sends them straight to the
 // leader, and a deep node to its ancestor at the top, so they reach the leader in two hops at most, over as many
-// connections as the top has nodes. Whenever that fails, they go through the parent again. Proposals also go
-// through a follower that adds its reading of the time, since that hop spares them a round.
+// connections as the top has nodes. Whenever that fails, they go through the parent again. Proposals may also
+// go through a follower that adds its reading of the time, since that hop spares them a round.
 #pragma once
 
 #include "log/feed/identity.h"

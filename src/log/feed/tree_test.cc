@@ -290,39 +290,35 @@ TEST(Tree, AWriteClimbsInTwoHopsFromAnyDepth) {
   }
 }
 
-TEST(Tree, FollowersThatAreShortOfTimeLeaveProposalsToTheShortcutsForAWhile) {
+TEST(Tree, NearTheLeaderProposalsGoThroughFollowersOnlyWhileTheLogIsQuiet) {
   Tree tree({.nodes = 12});
   tree.world.network().timing().delay = {1ms, 1ms};
   tree.world.network().timing().split_chance = 0;
-  tree.load(20'000, 100);
-  const size_t leader = tree.cluster.leader().value();
-  const auto slowest_write_after = [&](Duration time, Duration packet_cost) {
-    for (const size_t follower : {leader + 1, leader + 2})
-      tree.cluster.replica_machine(follower % 3).loop().processor().set_costs({.packet = packet_cost});
-    tree.world.run_for(time);
-    tree.take_slowest_write();
-    tree.world.run_for(500ms);
-    return tree.take_slowest_write();
+  const sim::Machine& follower = tree.cluster.replica_machine((tree.cluster.leader().value() + 1) % 3);
+  const auto follower_fanout_at = [&](size_t writes_per_s, Duration after) {
+    tree.load(writes_per_s, 4000);
+    tree.world.run_for(after);
+    const uint64_t sent = tree.world.network().bytes_sent(follower.name());
+    const uint64_t logged = tree.leader().counters.bytes_written;
+    tree.world.run_for(1s);
+    return static_cast<double>(tree.world.network().bytes_sent(follower.name()) - sent) /
+           static_cast<double>(tree.leader().counters.bytes_written - logged);
   };
-  const Duration at_ease = slowest_write_after(1s, 0us);
-  EXPECT_LT(slowest_write_after(4s, 70us), 2 * at_ease);
-  EXPECT_GT(slowest_write_after(1s, 0us), at_ease + 1ms);
-  tree.load(10, 100);
-  tree.world.run_for(5min);
-  tree.load(20'000, 100);
-  EXPECT_LT(slowest_write_after(1s, 0us), at_ease + 1ms);
+  const double quiet = follower_fanout_at(100, 1s);
+  EXPECT_LT(follower_fanout_at(1000, 600ms), quiet - 0.3);
+  EXPECT_NEAR(follower_fanout_at(100, 5s), quiet, 0.25);
+  EXPECT_LT(tree.take_slowest_write(), 20ms);
 }
 
 TEST(Tree, WritesThatWaitForARoundShareEntriesWithThoseThatDoNot) {
-  const auto entries_with = [](size_t zones) {  // with any, the leader feeds nodes too
-    Tree tree({.nodes = 12, .zones = zones});
-    tree.load(20'000, 100);
-    tree.world.run_for(500ms);
-    const Position before = tree.leader().commit;
-    tree.world.run_for(1s);
-    return static_cast<double>(tree.leader().commit - before);
-  };
-  EXPECT_LT(entries_with(3), 1.25 * entries_with(0));
+  Tree tree({.nodes = 12, .zones = 3});  // so the leader feeds nodes too
+  tree.world.network().timing().delay = {5500us, 5500us};
+  tree.world.run_for(6s);
+  tree.load(20'000, 100);
+  tree.world.run_for(500ms);
+  const Position before = tree.leader().commit;
+  tree.world.run_for(1s);
+  EXPECT_LT(tree.leader().commit - before, 1.1 * (1s / kEntrySpacingMax));
 }
 
 TEST(Tree, DeepNodesThatCannotReachTheTopGoThroughTheirParents) {

@@ -11,6 +11,7 @@ constexpr Duration kUnheededMax = 500ms;
 constexpr Duration kStrandedFor = 150ms;
 constexpr Duration kSuspectFor = 10s;
 constexpr Duration kSlowHop = 30ms;
+constexpr Duration kFarHop = 4ms;  // from there on, entries and proposals keep about their widest spacing
 constexpr Duration kRecededBy = 200ms;
 constexpr Duration kTimeHopEvery = 90ms;
 constexpr int kSlowHopsOfEight = 3;
@@ -19,7 +20,7 @@ constexpr int kAsksPerRoundTrip = 3;
 constexpr Duration kAskSpacingMin = 100us;
 // Bounds the messages that the leader gets, however many nodes write. One that limps gets half as many.
 constexpr Duration kRelaySpacing = 1ms;
-constexpr Duration kFollowerSpacing = 400us;  // there are only two, and most writes pass one
+constexpr Duration kFollowerSpacing = 400us;  // there are only two
 constexpr size_t kRunBytesEnough = 256 * kKiB;
 constexpr size_t kBacklogBytesMax = 2 * kMiB;  // past it, the children are not read
 
@@ -128,6 +129,7 @@ void Uplink::time_hop(const Answer& answer) {
   const bool slow = hop > kSlowHop;
   slow_hops_ = static_cast<uint8_t>(slow_hops_ << 1 | (slow ? 1 : 0));
   long_hops_ = static_cast<uint8_t>(long_hops_ << 1 | (hop > round_trip_ + kRecededBy ? 1 : 0));
+  far_hops_ = static_cast<uint8_t>(far_hops_ << 1 | (hop >= kFarHop ? 1 : 0));
   sluggish_ = std::popcount(slow_hops_) >= kSlowHopsOfEight;
 }
 
@@ -144,6 +146,7 @@ void Uplink::on_message(View head, Slice bulk) {
   if (!attached_) {
     dial_time_ = loop_.now() - quiet_since_;
     round_trip_ = dial_time_ / kTripsToDial;
+    far_hops_ = round_trip_ >= kFarHop ? UINT8_MAX : 0;
   }
   quiet_since_ = loop_.now();
   if (!std::holds_alternative<Entries>(*message)) unheeded_since_ = quiet_since_;

@@ -59,6 +59,7 @@ class Uplink final : public Upward, private Channel::Handler {
   // This one hop has been slow for a while, so one of its ends is short of time.
   bool sluggish() const { return sluggish_; }
   bool has_receded() const { return (long_hops_ & 0xf) == 0xf; }  // it takes far longer than it once did
+  bool is_far() const { return (far_hops_ & 0xf) == 0xf; }        // as between regions
   bool lately_slow() const { return slow_hops_ != 0; }
   bool parent_limps() const { return loop_.now() < limps_until_; }  // by its own word
   const Address& grandparent() const { return grandparent_; }       // if a parent that limps has named it
@@ -131,6 +132,7 @@ class Uplink final : public Upward, private Channel::Handler {
   Duration ask_time_{0};   // of the last one timed
   uint8_t slow_hops_ = 0;  // a bit for each of the last eight
   uint8_t long_hops_ = 0;  // likewise
+  uint8_t far_hops_ = 0;   // likewise
   bool sluggish_ = false;
 };
 

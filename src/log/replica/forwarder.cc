@@ -5,9 +5,6 @@ namespace {
 
 constexpr Duration kWatchInterval = 500ms;
 constexpr Duration kRedialAfter = 20ms;
-constexpr Duration kBarrierSlack = 10ms;  // for a sync
-constexpr int kLateBarriersMax = 3;
-constexpr Duration kRestFor = 5min;  // finding out whether it is still needed costs up to two seconds of slow writes
 
 }  // namespace
 
@@ -29,34 +26,16 @@ Forwarder::Forwarder(io::Loop& loop, wire::Endpoint& endpoint, feed::Branches& b
 Forwarder::~Forwarder() { branches_.reroute(nullptr, 0, 0); }
 
 void Forwarder::set_reading_counts(bool counts) {
-  if (std::exchange(reading_counts_, counts) != counts) review_reading();
-}
-
-void Forwarder::on_entry() {
-  pulse_.sample();
-  if (adds_reading_ && pulse_.limping()) review_reading();
-}
-
-// Packets can queue for a machine whose timers are on time.
-void Forwarder::time_barrier(Duration time) {
-  quickest_barrier_ = std::min(quickest_barrier_, time);
-  late_barriers_ = time > 2 * quickest_barrier_ + kBarrierSlack ? late_barriers_ + 1 : 0;
-}
-
-void Forwarder::review_reading() {
-  if (pulse_.limping() || late_barriers_ >= kLateBarriersMax) rests_until_ = loop_.now() + kRestFor;
-  const bool adds = reading_counts_ && loop_.now() >= rests_until_;
-  if (std::exchange(adds_reading_, adds) != adds && upward() != nullptr) route_children();
+  if (std::exchange(reading_counts_, counts) != counts && upward() != nullptr) route_children();
 }
 
 void Forwarder::route_children() {
-  uplink_->set_clock(adds_reading_ ? Callback<UnixMs()>([this] { return no_later_than_(); }) : nullptr);
+  uplink_->set_clock(reading_counts_ ? Callback<UnixMs()>([this] { return no_later_than_(); }) : nullptr);
   branches_.reroute(uplink_.get(), 0, feed::kFollowerFanout);
 }
 
 void Forwarder::watch() {
   watch_->after(kWatchInterval);
-  review_reading();
   if (!uplink_) {
     uplink_ =
         std::make_unique<feed::Uplink>(loop_, endpoint_, leader_, self_, static_cast<feed::Uplink::Listener&>(*this));
@@ -82,7 +61,6 @@ void Forwarder::on_answer(const feed::Answer& answer) {
   branches_.set_fanout((uplink_->verdict().sibling_limps ? 2 : 1) * feed::kFollowerFanout);
   if (!asked_ || answer.ask < asked_->first) return;
   timed_(asked_->second, answer.present);
-  time_barrier(loop_.now() - asked_->second);
   asked_.reset();
 }
 

@@ -1,7 +1,4 @@
 // A follower's way up: it passes its children's proposals and barriers to the leader, as any relay does.
-//
-// Its reading of the time spares those proposals a round, but to pass them all on can double its packets. So once it
-// has limped, or its own barriers have come late, it adds none for a while, and its children take their shortcuts.
 #pragma once
 
 #include "log/feed/branches.h"
@@ -20,7 +17,7 @@ class Forwarder final : private feed::Uplink::Listener {
   const feed::Address& leader() const { return leader_; }
   feed::Upward* upward() { return uplink_ && uplink_->attached() ? uplink_.get() : nullptr; }
   void set_reading_counts(bool counts);  // it makes a majority with the leader's
-  void on_entry();
+  void on_entry() { pulse_.sample(); }
 
  private:
   void on_route(feed::Uplink& uplink) override;
@@ -28,8 +25,6 @@ class Forwarder final : private feed::Uplink::Listener {
   void on_answer(const feed::Answer& answer) override;
   void on_uncongested() override { branches_.on_uncongested(); }
   void route_children();
-  void review_reading();
-  void time_barrier(Duration time);
   void watch();
   void ask();
 
@@ -42,10 +37,6 @@ class Forwarder final : private feed::Uplink::Listener {
   Callback<void(Instant, UnixMs)> timed_;
   Callback<UnixMs()> no_later_than_;
   bool reading_counts_ = false;
-  bool adds_reading_ = false;
-  Instant rests_until_;
-  Duration quickest_barrier_ = Duration::max();
-  int late_barriers_ = 0;  // in a row
   std::optional<std::pair<uint64_t, Instant>> asked_;  // its own barrier, until that is answered
   std::unique_ptr<feed::Uplink> uplink_;
   std::unique_ptr<io::Alarm> watch_;

@@ -122,7 +122,7 @@ TEST_P(Time, AlsoWhileOnlySomeOfItsFollowersReadingsAgreeAndAfterwardsTheyNeedNo
   begin_under(1);
   world().network().timing().delay = {10ms, 10ms};
   world().network().timing().split_chance = 0;
-  world().run_for(2s);
+  world().run_for(6s);
   cluster().node(0)->take_slowest_write();
   cluster().load(1ms, 10);
   for (int step = 0; step < 5; ++step) {

@@ -65,8 +65,9 @@ INSTANTIATE_TEST_SUITE_P(Seeds, Zones, ::testing::Range<uint64_t>(1, 4));
 
 TEST_P(Zones, AWriteTakesOneRoundTripOutsideTheLeadersZoneWhateverWaitsInside) {
   scatter({.zones = 3}, 30ms);
+  world().run_for(6s);
   cluster().load(1ms, 100);
-  world().run_for(3s);
+  world().run_for(1s);
   for (size_t i = 0; i < 3; ++i) cluster().node(i)->take_slowest_write();
   world().run_for(1s);
   for (size_t i = 0; i < 3; ++i) EXPECT_LT(cluster().node(i)->take_slowest_write(), i == leader() ? 70ms : 40ms) << i;
