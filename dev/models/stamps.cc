@@ -116,7 +116,8 @@ class Model {
     for (int replica = 0; replica < replicas_; ++replica)
       take(with_reading(state, replica), fmt::format("replica {} answers a round", replica));
     const auto agrees = [&](Time reading) { return reading != kNone && reading <= state.log_time; };
-    if (std::ranges::count_if(state.readings, agrees) < (rule_ == StampRule::kTwoAlwaysSuffice ? 2 : majority())) return;
+    if (std::ranges::count_if(state.readings, agrees) < (rule_ == StampRule::kTwoAlwaysSuffice ? 2 : majority()))
+      return;
     State next = stamped(state);
     next.is_applied = true;
     take(next, "it is stamped and applied");

@@ -22,7 +22,7 @@ enum class StampRule {
   kTwoAlwaysSuffice,   // also of five replicas
 
   // With these the leader stamps at once, and each follower compares the stamp with its clock when the entry comes.
-  kReplyWaits,          // the entry is applied in any case, but acknowledged only if the stamp was borne out
+  kReplyWaits,           // the entry is applied in any case, but acknowledged only if the stamp was borne out
   kOneRefusalWithdraws,  // a follower commits it only if so, and the leader withdraws an entry that one has refused
   kAllMustRefuse,        // it does so only once all have
 };

@@ -1,6 +1,6 @@
 # A leader that stood still with its node stamped writes with the old time
 
-The round now remains only for writes that [no other machine witnesses](../way-of-a-write.md).
+The round now remains only for writes that [no follower has added its reading to](../the-followers-reading.md).
 
 Found by: an engineer (a model) who was making or reviewing the fixes since 0.3.0.
 

@@ -11,4 +11,4 @@ Found by: a tester (a model), on the real system.
 **What is left.** A node that moves drops its former parent's answers, and a parent that takes a shortcut announces a new route, which voids its children's barriers. Of 24 nodes at 400 ms, 4 had a lapse, where 16 had.
 To keep those would change what a `Route` means between releases, and was not tried.
 
-**Tests.** `Zones.AVeryFarNodeKeepsItsLeaseAsItTakesItsShortcut`, and `KnownFaultThoseBelowItDoNot`.
+**Tests.** `Zones.AVeryFarNodeKeepsItsLeaseAsItTakesItsShortcut`, and `SoDoThoseBelowIt`. The second passes since [far proposals go through the follower](../the-followers-reading.md), for a parent then announces no route as it takes its shortcut. With five replicas it still does.
