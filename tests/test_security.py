@@ -10,6 +10,7 @@ import struct
 import subprocess
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
 import pytest
@@ -244,10 +245,14 @@ def test_a_crowds_handshakes_leave_the_loop_to_other_clients(make_cluster, tmp_p
         # A write takes several turns of the loop. If that signed, the first write would be behind the whole crowd.
         assert player("INCR", "gold") == 1
         assert len(greeted.poll(0)) < len(crowd)
-        for arrival in crowd:
+
+        def log_in(arrival):
             arrival.complete(arrival.tls.do_handshake)
             arrival.tls.write(b"PING\r\n")  # in one packet with the end of the handshake
-            assert arrival.complete(arrival.tls.read) == b"+PONG\r\n"
+            return arrival.complete(arrival.tls.read)
+
+        with ThreadPoolExecutor(len(crowd)) as pool:  # each has 5 s from the node's answer, and those come in any order
+            assert set(pool.map(log_in, crowd)) == {b"+PONG\r\n"}
 
         for arrival in [Arrival() for _ in range(50)]:  # these leave while theirs is computed
             arrival.socket.sendall(arrival.unsent.read())
