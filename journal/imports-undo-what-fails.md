@@ -19,10 +19,11 @@ None but the last was built.
 The uploader sends what came before the failed write again, and holds the rest. The mirror does not go back in its stream. It goes through the held commands, drops the failed ones and those that build on their keys, and puts those keys in doubt. From there on it is as for a `SORT`.
 This deleted the probes of scores, the watching of every command with several keys, and two sets of keys that had gone wrong or unanswered.
 
-Two details come from asking whether it always makes headway:
+Three details come from asking whether it always makes headway:
 
 - The error lists 20 failures, and past a full list all commands of those kinds are dropped. The first version listed 1,000 and dropped only those: 29,000 failures took 51 s, and so long an error lies on a shelf that others' replies can push out.
 - A dropped command keeps its place until its write has run, and puts its keys in doubt again at each further try. Otherwise two keys that fail by turns would each be fetched while the other spoilt the write, for ever.
+- After a full list, commands of those kinds are not run until that write has closed. Without that, 2,600 failures a second on new keys undid each try, and the copy stood still until they ended. With it, readers were at most 0.2 s behind 2,300 a second. Both are one run on a busy machine.
 
 ## No write need be huge
 
@@ -34,6 +35,6 @@ Two details come from asking whether it always makes headway:
 
 For the flush we looked for a way to hide the keys at once. One deadline for all would do that in import mode, but readers would see that deadline, and it would have to be chosen before knowing how long it takes to set.
 
-**What is left.** Commands that fail on new keys in every round leave no moment without doubts, as [sorts into new keys](import-mode.md#what-the-import-still-fetches) do. In one run each on a busy machine, readers were at most 14 ms behind with 90 and with 670 of them a second. With 5,700 the copy stood still until they ended. A large value that is fetched behind a flush or swap in the same write is built in place, since those would take its staged copy. A killed import's staged value stays for an hour, and until the mode ends.
+**What is left.** Commands that fail on new keys in every round trip to the source leave no moment without doubts, as [sorts into new keys](import-mode.md#what-the-import-still-fetches) do. A large value that is fetched behind a flush or swap in the same write is built in place, since those would take its staged copy. A killed import's staged value stays for an hour, and until the mode ends.
 
 **Tests.** `tests/test_import_failures.py`, `tests/test_large_writes.py` and `StagedTest.*`.

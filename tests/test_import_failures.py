@@ -1,14 +1,18 @@
 """A command that an import cannot repeat leaves readers only states that the source had, whatever its size."""
 
+import itertools
 import random
 import threading
+import time
 from contextlib import contextmanager
 
 import pytest
 
 from datasets import FAR, contents
 from exporting import await_output, feed, lines_of
+from harness import PROGRAM, Process
 from importing import cut_over, held, start_following
+from test_export_faults import Gate
 from test_following import run
 
 
@@ -105,6 +109,19 @@ def test_readers_see_only_the_sources_states_while_commands_keep_failing(cluster
             done.set()
             reader.join()
     assert len(seen) > 2 and all(members == counted for members, counted in seen), seen
+
+
+def test_the_copy_goes_on_while_commands_fail_on_new_keys_in_every_round(cluster, redis_server, source, tmp_path):
+    gate, client, keys = Gate(cluster.nodes[0].port), cluster.client(), itertools.count()
+    source("CONFIG", "SET", "repl-diskless-sync-delay", 0)
+    command = [PROGRAM, "import", "--from", redis_server.address, "--to", gate.address, "--follow"]
+    with Process([*command, "--scratch-dir", tmp_path], tmp_path / "import.log") as importer:
+        await_output(importer, "following")
+        gate.delay, end = 0.05, time.monotonic() + 20
+        while not client("EXISTS", 500):
+            assert time.monotonic() < end, "the copy stands still"
+            run(source, ";".join(f"ZADD {n} 1 a 2 b; ZREMRANGEBYLEX {n} [a [a" for n in itertools.islice(keys, 25)))
+            time.sleep(0.02)
 
 
 @pytest.mark.parametrize("rest", ["", f"PEXPIREAT union {FAR};"], ids=["lasting", "timed"])

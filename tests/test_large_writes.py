@@ -157,7 +157,7 @@ def test_or_ends_if_the_limits_forbid_it(make_cluster, redis_server, tmp_path):
 @pytest.mark.parametrize("flags", [[], ["--replace"]], ids=["alone", "shared"])
 @pytest.mark.parametrize("size", ["transaction", "staged"])
 def test_an_import_does_not_repeat_a_write_whose_large_reply_is_lost(make_cluster, redis_server, tmp_path, size, flags):
-    """Clients use the names that the write has freed. Its first try is undone for one key, which must still be mended."""
+    """Clients use the names that the write has freed. Its first try is undone for one key, which must be mended."""
     cluster, source = make_cluster(logs=1, nodes=1, node_flags=SMALL), redis_server.client()
     client, gate, tries = cluster.client(), Gate(cluster.nodes[0].port), itertools.count()
     source.pipeline([("MSET", "deleted", 1, "gold", 1), *[("RPUSH", "emptied", "x" * 400_000)] * 3])

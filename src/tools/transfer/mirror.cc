@@ -121,7 +121,11 @@ class Mirror {
 
   // Until it has first caught up, readers are promised nothing, and a doubt could span more than one write can hold.
   bool is_in_whole() const { return in_transaction_ || (has_caught_up_ && !keys_.doubted.empty()); }
-  void mark_whole() { is_in_whole() ? uploader_.begin_whole() : uploader_.end_whole(); }
+  void mark_whole() {
+    if (is_in_whole()) return uploader_.begin_whole();
+    uploader_.end_whole();
+    often_failing_.clear();
+  }
 
   // Waits for the replies to all commands.
   void settle() {
@@ -246,6 +250,7 @@ class Mirror {
       if (source_.slots() && !source_.slots()->test(server::slot_of(key.name))) Source::fail_for_moving_slots();
     }
     const bool runs = exists(database_) && fits(args, bytes) && !effect.is_unsure &&
+                      (effect.blind || !often_failing_.contains(command)) &&
                       std::ranges::all_of(effect.keys, [&](const auto& key) { return may_use(key, effect); });
     if (name.starts_with("eval")) admit_script(runs);
     if (!runs) {
@@ -390,9 +395,11 @@ class Mirror {
       }
       const auto is_wrong = [&](const Effect::Key& key) { return wrong.contains(key.database, key.name); };
       if (trouble.has_failed) failing.insert(&command);
-      const bool may_fail = trouble.is_suspect || (trouble.is_unlisted && failing.contains(&command));
+      const bool fails_often = trouble.is_unlisted && failing.contains(&command);
+      if (fails_often) often_failing_.insert(&command);
       const bool is_dropped =
-          trouble.has_failed || (!effect.blind && (may_fail || std::ranges::any_of(effect.keys, is_wrong)));
+          trouble.has_failed ||
+          (!effect.blind && (trouble.is_suspect || fails_often || std::ranges::any_of(effect.keys, is_wrong)));
       for (const Effect::Key& key : effect.keys) {
         if (key.written) is_dropped ? wrong.insert(key.database, key.name) : wrong.erase(key.database, key.name);
       }
@@ -463,6 +470,7 @@ class Mirror {
   Instant settling_due_ = errand_.now() + kBetweenSettlingsMax;
 
   std::map<KeySet::Name, Emptying> emptying_;
+  std::set<const Command*> often_failing_;  // are not run in the open whole, or else each try of it would be undone
   std::deque<Source::Values> fetched_;
 };
 

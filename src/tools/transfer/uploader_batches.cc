@@ -143,7 +143,7 @@ std::optional<Bytes> Uploader::stage_value(Visitor<void(const rdb::Key& staged)>
   gathered_bytes_ = gathered_elements_ = 0;
   const bool was_whole = std::exchange(whole_, false);
   const Bond bond = std::exchange(next_bond_, Bond::kNone);
-  const Bytes name = fmt::format("lockstep:staged:{}:{}", id_, ++staged_values_);
+  Bytes name = fmt::format("lockstep:staged:{}:{}", id_, ++staged_values_);
   build({static_cast<uint64_t>(database), name, cluster_time() + kStagedLifeMs});
   finish();
   whole_ = was_whole;
