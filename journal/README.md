@@ -31,6 +31,8 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [One budget for the background](one-budget-for-the-background.md)
 - [Fewer dry runs](fewer-dry-runs.md)
 - [Repairs from a backup, rotation, and ONCE UNTIL](repairs-and-rotation.md)
+- [Local reads that fail over](local-reads.md)
+- [The follower's reading](the-followers-reading.md)
 
 ### The log
 
@@ -139,6 +141,8 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [A large write is staged on a list, and committed by one command](large-writes-are-committed.md)
 - [Replaying one log on both programs](replaying-on-both-programs.md)
 - [Rolling upgrades start from the previous release](rolling-only-from-0.6.0.md)
+- [An import's transaction is undone if any of its commands fails](imports-undo-what-fails.md)
+- [Replay or copy](replay-or-copy.md)
 
 ### Testing
 

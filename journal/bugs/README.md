@@ -496,6 +496,8 @@ Each file tells how one bug showed, its cause, and its fix. The [design decision
 - [Why a node cannot always keep a library from sending a pipeline twice](no-end-of-a-pipeline-can-be-seen.md)
 - [A script behind a script took a waiter's element](script-behind-a-script-passes-a-waiter.md)
 - [One costly pipeline, or a bulk load, outruns a node at 0.7 of the speed](lone-pipeline-outruns-a-slower-node.md)
+- [A large job put a restarted node out of service](large-job-stops-a-restarted-node.md)
+- [One write could stop all others for many minutes](one-write-stops-all-for-minutes.md)
 
 ## Copies, disks and catching up
 
@@ -681,3 +683,5 @@ Each file tells how one bug showed, its cause, and its fix. The [design decision
 - [A lookup of a huge member in a large set killed every node](set-lookup-copies-a-huge-member.md)
 - [A node at 0.3 of the speed gets the others' costly writes refused](slow-node-gets-others-refused.md)
 - [Clients that did not read held hundreds of megabytes outside `--memory`](sockets-hold-memory-outside-the-budget.md)
+- [A crowd that connected over TLS stopped the node](crowd-connects-over-tls.md)
+- [`status` said that all was well while the cluster had little room](status-misses-a-small-node.md)
