@@ -80,6 +80,9 @@ so a follower never has more packets than it had at full load before. That gives
 **Two lanes made twice the entries.** Those with a reading were appended when they were sealed, and the others when their round came back. We knew, and took it for a small cost, until it made writes take 2.3 s on a saturated follower.
 What a round releases now waits for the next entry, if the last batch had a reading.
 
+**The way round a stall took the shortcut's place.** A node whose usual way is its follower may go round it by the leader, we thought. But a parent keeps one link without entries for each node, so the shortcut was lost for a second or more.
+No test saw it, since each way still worked. It now goes by the other follower.
+
 ## Other waits on a write's way
 
 We followed a lone write from socket to socket, and found no timer: every stage sends in the turn in which it is reached, and the two syncs run beside each other. So it is two round trips and a sync.

@@ -97,27 +97,26 @@ bool Bypass::copy(const Run& run) {
   return true;
 }
 
-// A follower in this zone, if one is known.
-Address Bypass::choose(const Address& avoid) {
+// A follower in this zone, if one is known. A second link to the shortcut's target would replace the shortcut.
+Address Bypass::choose(const Address& usual, const Address& shortcut_target) {
   for (std::vector<Address> candidates : {self_.nearby, self_.replicas}) {
-    std::erase(candidates, avoid);
+    std::erase(candidates, usual);
+    std::erase(candidates, shortcut_target);
     std::erase(candidates, target_);
     if (!candidates.empty()) return candidates[self_.rng.below(candidates.size())];
   }
   return {};
 }
 
-void Bypass::watch(const Uplink* usual) {
+void Bypass::watch(const Uplink* usual, const Address& shortcut_target) {
   const Instant now = self_.loop.now();
   blameless_ = usual == nullptr || usual->congested();
   if (usual == nullptr) return;
-  // The leader has no room for a link from every node, but those that followers feed are few.
-  const bool good = link_.get() != nullptr && (link_.get()->to_follower() || usual->parent_adds_reading()) &&
-                    target_ != usual->parent();
+  const bool good = link_.get() != nullptr && link_.get()->to_follower() && target_ != usual->parent();
   if (now > wrote_at_ + kKeptOpenFor || wrote_at_ == Instant()) {
     target_.clear();
   } else if (!good && now > chosen_at_ + kChooseInterval) {
-    target_ = choose(usual->parent());
+    target_ = choose(usual->parent(), shortcut_target);
     chosen_at_ = now;
   }
   link_.aim(target_);

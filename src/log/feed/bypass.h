@@ -1,6 +1,6 @@
 // A second way for a node's proposals, while the usual one is stalled.
 //
-// A node that writes keeps a link to another replica. When a proposal is overdue in the log, it sends that way a copy
+// A node that writes keeps a link to a follower. When a proposal is overdue in the log, it sends that way a copy
 // of all that is not yet logged, and of what follows until a proposal is logged twice, which shows that the usual way
 // has mended. Each way carries the proposals in order and without gaps, and the roster accepts each number once, so the
 // first copy to arrive counts.
@@ -19,7 +19,8 @@ class Bypass {
   // `repeated` is the highest number that it has twice.
   void on_entries(uint64_t logged, uint64_t repeated, bool current);
   void forget_through(uint64_t logged);
-  void watch(const Uplink* usual);  // a few times a second; null while there is no way up
+  // A few times a second. `usual` is null while there is no way up.
+  void watch(const Uplink* usual, const Address& shortcut_target);
 
  private:
   struct Run {
@@ -33,7 +34,7 @@ class Bypass {
   void plan();
   void divert();
   bool copy(const Run& run);
-  Address choose(const Address& avoid);
+  Address choose(const Address& usual, const Address& shortcut_target);
 
   Identity& self_;
   Shortcut link_;

@@ -359,7 +359,7 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
     release_ring();
     petitions_.hang_up_if_idle();
     bypass_.forget_through(inbox_.logged());
-    bypass_.watch(outlook_.full ? nullptr : quickest());
+    bypass_.watch(outlook_.full ? nullptr : quickest(), outlook_.shortcut);
     if (!uplink_) return watch_->after(kWatchInterval);
 
     self_.round_trip = uplink_->round_trip();

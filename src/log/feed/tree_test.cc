@@ -310,6 +310,20 @@ TEST(Tree, NearTheLeaderProposalsGoThroughFollowersOnlyWhileTheLogIsQuiet) {
   EXPECT_LT(tree.take_slowest_write(), 20ms);
 }
 
+TEST(Tree, NodesThatWriteThroughTheirFollowersKeepTheirShortcutsForBarriers) {
+  Tree tree({.nodes = 12, .zones = 3});
+  tree.world.network().timing().delay = {5ms, 5ms};
+  tree.world.network().timing().split_chance = 0;
+  tree.world.run_for(12s);  // so each has yet to choose a way round stalls
+  for (int turn = 0; turn < 4; ++turn) {
+    for (size_t i = 0; i < 12; ++i) ASSERT_TRUE(tree.cluster.node(i)->write(10));
+    tree.world.run_for(600ms);
+    for (size_t i = 0; i < 12; ++i) tree.cluster.node(i)->read_strictly();
+    tree.world.run_for(5 * 5ms);  // through the follower it is six hops
+    for (size_t i = 0; i < 12; ++i) EXPECT_TRUE(tree.cluster.node(i)->idle()) << i << " in turn " << turn;
+  }
+}
+
 TEST(Tree, WritesThatWaitForARoundShareEntriesWithThoseThatDoNot) {
   Tree tree({.nodes = 12, .zones = 3});  // so the leader feeds nodes too
   tree.world.network().timing().delay = {5500us, 5500us};
