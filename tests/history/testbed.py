@@ -126,8 +126,8 @@ class Testbed:
 
     def start(self, member: Member) -> None:
         self.spans.append(Span("started", now(), now(), [member.address], member.name))
-        role = ["node", "--peer-listen", member.peer_address, "--strict-listen", member.strict_address]
-        role = [*role, *self._node_flags] if member in self.nodes else ["log", "--retain", "4mb"]
+        ports = ["--peer-listen", member.peer_address, "--strict-listen", member.strict_address]
+        role: list[object] = ["node", *ports, *self._node_flags] if member in self.nodes else ["log", "--retain", "4mb"]
         member.command = [*member.program, *role, "--dir", member.directory, "--listen", member.address, *self._flags]
         if self._clocks and member in self.logs:
             member.command[:0] = self._clocks.wrapper(member.directory)
