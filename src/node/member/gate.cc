@@ -1,8 +1,11 @@
 #include "node/member/gate.h"
 
-#include "common/base/check.h"
-
 namespace lockstep::node {
+namespace {
+
+constexpr Duration kThreadsPollPeriod = 1ms;
+
+}  // namespace
 
 class Gate::Worker final : public io::Worker {
  public:
@@ -60,10 +63,39 @@ class Gate::Reader final : public io::AsyncReader {
   std::unique_ptr<io::AsyncReader> inner_;
 };
 
+// It counts a read before it looks whether the gate is shut, and the gate does the two the other way round.
+class Gate::ThreadsReader final : public io::AsyncReader {
+ public:
+  ThreadsReader(Gate& gate, std::unique_ptr<io::AsyncReader> inner) : gate_(gate), inner_(std::move(inner)) {}
+  ~ThreadsReader() override { gate_.threads_reads_ -= reads_; }
+
+  void read(io::File& file, uint64_t offset, size_t bytes, Done done) override {
+    ++gate_.threads_reads_;
+    if (gate_.shut_) return void(--gate_.threads_reads_);
+    ++reads_;
+    inner_->read(file, offset, bytes, [this, done = std::move(done)](const Result<View>& read) mutable {
+      done(read);
+      --reads_;
+      --gate_.threads_reads_;
+    });
+  }
+  void hurry() override { inner_->hurry(); }
+  void submit() override { inner_->submit(); }
+
+ private:
+  Gate& gate_;
+  size_t reads_ = 0;
+  std::unique_ptr<io::AsyncReader> inner_;
+};
+
 void Gate::shut(Task on_still) {
   shut_ = true;
   for (Worker* worker : workers_) worker->hurry();
-  still_ = outer_.loop.alarm(std::move(on_still));
+  still_ = outer_.loop.alarm([this, on_still = std::move(on_still)]() mutable {
+    if (threads_reads_ > 0) return still_->after(kThreadsPollPeriod);
+    is_still_ = true;
+    on_still();
+  });
   passes(0);
 }
 
@@ -84,7 +116,7 @@ std::unique_ptr<io::Worker> Gate::worker(View name, io::Urgency urgency) {
 }
 
 std::unique_ptr<io::AsyncReader> Gate::reader(io::Loop& loop) {
-  CHECK(&loop == this);
+  if (&loop != this) return std::make_unique<ThreadsReader>(*this, outer_.disk.reader(loop));
   return std::make_unique<Reader>(*this, outer_.disk.reader(outer_.loop));
 }
 

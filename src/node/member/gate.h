@@ -2,7 +2,8 @@
 //
 // Destroying a worker waits for its job, and destroying a reader for its reads. What is built on a gate's `env` can
 // first be brought to a stand: once the gate is shut its alarms are silent, no further job starts, and no outcome is
-// delivered. When the disk has answered what was under way, it can be destroyed at once.
+// delivered. When the disk has answered what was under way, it can be destroyed at once. A thread that it has
+// started goes on, but begins no further read; it must hand its outcomes to an alarm of the gate's loop.
 #pragma once
 
 #include <atomic>
@@ -21,11 +22,12 @@ class Gate final : private io::Loop, private io::Disk {
 
   io::Env& env() { return env_; }
   void shut(Task on_still);  // which is called on a later turn, and may destroy this
-  bool is_still() const { return shut_ && under_way_ == 0; }
+  bool is_still() const { return is_still_; }
 
  private:
   class Worker;
   class Reader;
+  class ThreadsReader;
 
   Instant now() override { return outer_.loop.now(); }
   UnixMs wall_ms() override { return outer_.loop.wall_ms(); }
@@ -34,6 +36,8 @@ class Gate final : private io::Loop, private io::Disk {
   std::unique_ptr<io::Alarm> alarm(Task task) override;
   std::unique_ptr<io::Worker> worker(View name, io::Urgency urgency) override;
   void post(Task task) override { outer_.loop.post(std::move(task)); }
+  size_t cores() const override { return outer_.loop.cores(); }
+  std::unique_ptr<io::Thread> start_thread(View name) override { return outer_.loop.start_thread(name); }
   void stop(int /*status*/) override { on_halt_(); }
 
   Result<std::unique_ptr<io::File>> open(View path, io::Access access) override {
@@ -57,7 +61,9 @@ class Gate final : private io::Loop, private io::Disk {
   io::Env env_;
   Task on_halt_;
   std::atomic<bool> shut_ = false;
-  size_t under_way_ = 0;  // jobs and reads
+  size_t under_way_ = 0;                               // jobs and reads
+  alignas(64) std::atomic<size_t> threads_reads_ = 0;  // under way besides those
+  bool is_still_ = false;
   std::set<Worker*> workers_;
   std::unique_ptr<io::Alarm> still_;
 };

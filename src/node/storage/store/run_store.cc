@@ -6,8 +6,8 @@
 #include "node/storage/store/loans.h"
 #include "node/storage/store/manifest.h"
 #include "node/storage/store/merger.h"
+#include "node/storage/store/offloaded_reads.h"
 #include "node/storage/store/opening.h"
-#include "node/storage/store/point_reads.h"
 #include "node/storage/store/snapshot.h"
 #include "node/storage/store/store.h"
 #include "node/storage/store/syncer.h"
@@ -37,7 +37,7 @@ class RunStore final : public Store, PointReads::Owner, Merger::Owner {
                  0,
                  !options_.snapshots_are_brief,
                  !options_.shares_files},
-        reads_(env.loop, env.disk, *this, options_.memory_bytes, options_.read_delay),
+        reads_(env, *this, options_.memory_bytes, options_.read_delay),
         stack_(loaded.runs, loaded.history, loaded.lent, options_.files_max / 4),
         checkpoint_(std::make_shared<const Bytes>(std::move(loaded.checkpoint))),
         saved_(std::move(loaded.runs)),
@@ -272,7 +272,7 @@ class RunStore final : public Store, PointReads::Owner, Merger::Owner {
   const uint64_t whole_disk_bytes_;
   Spares spares_;
   TableFactory factory_;
-  PointReads reads_;
+  OffloadedReads reads_;
   RunStack stack_;
   SharedBytes checkpoint_;
   Runs saved_;  // those in the manifest on disk, whose tables must stay

@@ -17,8 +17,9 @@ using testing::StoreDriver;
 
 class Node {
  public:
-  explicit Node(uint64_t seed, uint64_t disk_bytes = kGiB, uint64_t memory_bytes = 2 * kMiB)
+  explicit Node(uint64_t seed, uint64_t disk_bytes = kGiB, uint64_t memory_bytes = 2 * kMiB, size_t cores = 1)
       : options{.directory = "/store", .memory_bytes = memory_bytes, .disk_bytes = disk_bytes}, rng(seed), world(seed) {
+    machine.loop().set_cores(cores);
     machine.boot([this](io::Env& env) {
       Result<std::unique_ptr<Store>> store = open(env, options);
       opened = store.status();
@@ -57,8 +58,8 @@ std::vector<RecordKey> keys_of(const Records& records) {
 }
 
 // Returns the world's fingerprint.
-uint64_t write_and_crash(uint64_t seed) {
-  Node node(seed, kGiB, (64 * kKiB) << (seed % 6));
+uint64_t write_and_crash(uint64_t seed, size_t cores = 1) {
+  Node node(seed, kGiB, (64 * kKiB) << (seed % 6), cores);
   node.world.chaos().enable();
   Rng& rng = node.rng;
   std::vector<Space> spaces = {1, 2, 3};
@@ -105,6 +106,26 @@ TEST(RunStore, HoldsExactlyItsLastCheckpointAfterAnyCrash) {
   }
 }
 
+TEST(RunStore, ReadsTheSameWithAThreadForThat) {
+  for (uint64_t seed = 1; seed <= 18 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    write_and_crash(seed, 4);
+  }
+}
+
+// What the loop repeats shows as a second disk read.
+TEST(RunStore, ItsThreadLeavesToTheLoopWhatItHasNoRoomFor) {
+  const auto disk_reads_in = [](uint64_t memory_bytes) {
+    Node node(1, kGiB, memory_bytes, 4);
+    node.put(1, 0, 100, 20 * kKiB);
+    const Records records = node.records();
+    EXPECT_TRUE(node.driver().read(keys_of(records)).value() == records);
+    return node.store().usage().disk_reads;
+  };
+  EXPECT_EQ(disk_reads_in(256 * kMiB), 100);
+  EXPECT_EQ(disk_reads_in(kMiB), 200);
+}
+
 TEST(RunStore, ReplaysFromASeed) { EXPECT_EQ(write_and_crash(3), write_and_crash(3)); }
 
 TEST(RunStore, KeepsAndCountsTheTablesThatAClosedOneHasLent) {
@@ -132,8 +153,8 @@ TEST(RunStore, KeepsAndCountsTheTablesThatAClosedOneHasLent) {
   EXPECT_LT(node.machine.disk().used_bytes(), 1'500'000);
 }
 
-TEST(RunStore, NeverAnswersFromADamagedByte) {
-  Node node(1);
+void damage_and_read(size_t cores) {
+  Node node(1, kGiB, 2 * kMiB, cores);
   for (int round = 0; round < 3; ++round) {
     node.pending = testing::random_batch(node.rng, {1, 2}, 1'000'000, 150);
     node.pending.checkpoint = "checkpoint";
@@ -166,6 +187,9 @@ TEST(RunStore, NeverAnswersFromADamagedByte) {
   }
   EXPECT_GT(found, kFlips * 8 / 10);  // the rest hit padding
 }
+
+TEST(RunStore, NeverAnswersFromADamagedByte) { damage_and_read(1); }
+TEST(RunStore, NorDoesItsThread) { damage_and_read(4); }
 
 TEST(RunStore, ReportsAMissingFileAndStartsAfreshOnceDestroyed) {
   for (const size_t victim : {0, 1}) {
