@@ -30,7 +30,7 @@ STAGES = {
     "disk-reads": ("store",),
 }
 KERNEL_STAGES = {"K:disk": "disk-reads", "K:send": "sockets", "K:recv": "sockets", "K:sched": "scheduler"}
-SERVING_THREADS = ("loop", "clients")  # the others write checkpoints and merge
+SERVING_THREADS = ("loop", "clients", "store-read")  # the others write checkpoints and merge
 
 
 class Sample(NamedTuple):
