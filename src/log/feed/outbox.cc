@@ -26,7 +26,7 @@ uint64_t Outbox::propose(Bytes payload) {
     Bytes length;
     Encoder(length).varint(payload.size());
     bytes_ += payload.size();
-    add_run(next_sequence_, 1, length, std::move(payload));
+    add_run(next_sequence_, 1, length, payload);
     return next_sequence_++;
   }
   if (open_count_++ == 0) flush_->this_turn();
@@ -45,20 +45,24 @@ void Outbox::seal() {
   open_count_ = 0;
 }
 
-void Outbox::add_run(uint64_t first_sequence, size_t count, View length, Bytes payloads) {
+// It takes the payloads if they are many, and else leaves their buffer to be used again.
+void Outbox::add_run(uint64_t first_sequence, size_t count, View length, Bytes& payloads) {
   Bytes header;
   Encoder out(header);
   put_run_header(out, origin_, first_sequence, count);
   out.raw(length);
   const size_t plain_bytes = payloads.size();
+  std::vector<Slice> parts;
   if (auto packed = packer_.pack(header, payloads, count)) {
-    header.clear();
-    payloads = *std::move(packed);
+    parts = {Slice::of(*std::move(packed))};
+  } else if (plain_bytes < kRunBytesEnough) {
+    parts = {Slice::of(std::move(header.append(payloads)))};
+  } else {
+    parts = {Slice::of(std::move(header)), Slice::of(std::move(payloads))};
   }
-  const Run& run = runs_.emplace_back(first_sequence + count - 1, Slice::of(std::move(header)),
-                                      Slice::of(std::move(payloads)), plain_bytes, loop_.now());
-  if (uplink_ != nullptr) uplink_->submit_run({run.header, run.payloads});
-  sealed_(run.last_sequence, {run.header, run.payloads});
+  const Run& run = runs_.emplace_back(first_sequence + count - 1, std::move(parts), plain_bytes, loop_.now());
+  if (uplink_ != nullptr) uplink_->submit_run(run.parts);
+  sealed_(run.last_sequence, run.parts);
 }
 
 void Outbox::flush() {
@@ -92,7 +96,7 @@ void Outbox::settle(uint64_t sequence) {
 void Outbox::reroute(Uplink* uplink) {
   uplink_ = uplink;
   if (uplink == nullptr) return;
-  for (const Run& run : runs_) uplink->submit_run({run.header, run.payloads});
+  for (const Run& run : runs_) uplink->submit_run(run.parts);
 }
 
 }  // namespace lockstep::feed

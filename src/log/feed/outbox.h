@@ -28,14 +28,13 @@ class Outbox {
  private:
   struct Run {
     uint64_t last_sequence;
-    Slice header;
-    Slice payloads;
+    std::vector<Slice> parts;
     size_t plain_bytes;
     Instant sealed_at;
   };
 
   void seal();
-  void add_run(uint64_t first_sequence, size_t count, View length, Bytes payloads);
+  void add_run(uint64_t first_sequence, size_t count, View length, Bytes& payloads);
   void flush();
 
   io::Loop& loop_;

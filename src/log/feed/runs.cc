@@ -7,6 +7,7 @@ namespace {
 
 // A packed run poses as one proposal from this origin, whose sequence number is the plain run's size.
 constexpr Incarnation kPacked = 0;
+constexpr size_t kPackedHeaderBytesMax = 16;
 constexpr size_t kPackedFromBytes = 128;
 constexpr size_t kPackedUpToBytes = 1 * kMiB;  // a longer one would hold up the loop, and double in memory
 // The log bounds an entry by its packed size, so this bounds what a node makes of it.
@@ -54,6 +55,16 @@ struct Unpacked {
 
 }  // namespace
 
+struct Packer::Stream {
+  Stream() { LZ4_initStream(&lz4, sizeof lz4); }
+
+  LZ4_stream_t lz4;
+};
+
+Packer::Packer(io::Loop& loop) : loop_(loop), paid_at_(loop.now()), paid_idle_(loop.idle_time()) {}
+
+Packer::~Packer() = default;
+
 std::optional<Bytes> Packer::pack(View header, View payloads, size_t count) {
   const size_t plain_bytes = header.size() + payloads.size();
   if (plain_bytes < kPackedFromBytes || plain_bytes > kPackedUpToBytes) return std::nullopt;
@@ -71,12 +82,16 @@ std::optional<Bytes> Packer::compress(View header, View payloads, size_t count) 
   const size_t plain_bytes = plain_.assign(header).append(payloads).size();
   const size_t room = plain_bytes - (plain_bytes / 8);
   if (packed_.size() < room) packed_.resize(room);
-  const size_t size = LZ4_compress_fast(plain_.data(), packed_.data(), static_cast<int>(plain_bytes),
-                                        static_cast<int>(room), kAcceleration);
+  if (!stream_) stream_ = std::make_unique<Stream>();
+  LZ4_resetStream_fast(&stream_->lz4);  // so no run refers to an earlier one
+  const size_t size = LZ4_compress_fast_continue(&stream_->lz4, plain_.data(), packed_.data(),
+                                                 static_cast<int>(plain_bytes), static_cast<int>(room), kAcceleration);
+  if (size == 0) LZ4_initStream(&stream_->lz4, sizeof stream_->lz4);  // LZ4 leaves it undefined after a failure
   if (size * kExpansionMax < plain_bytes) return std::nullopt;
   Bytes counted;
   Encoder(counted).varint(count);
   Bytes run;
+  run.reserve(kPackedHeaderBytesMax + size);
   Encoder out(run);
   put_run_header(out, kPacked, plain_bytes, 1);
   out.varint(counted.size() + size).raw(counted).raw({packed_.data(), size});

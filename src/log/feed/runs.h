@@ -17,7 +17,8 @@ inline void put_run_header(Encoder& out, Incarnation origin, uint64_t first_sequ
 // much as it has been idle, and a small share besides. So it stops when the loop becomes the bottleneck.
 class Packer {
  public:
-  explicit Packer(io::Loop& loop) : loop_(loop), paid_at_(loop.now()), paid_idle_(loop.idle_time()) {}
+  explicit Packer(io::Loop& loop);
+  ~Packer();
 
   // The same run of `count` proposals, compressed, if that pays. To a replica it is a run like any other.
   std::optional<Bytes> pack(View header, View payloads, size_t count);
@@ -31,6 +32,9 @@ class Packer {
   Duration credit_{0};
   Bytes plain_;  // kept, so that they stay in the processor's cache
   Bytes packed_;
+  struct Stream;
+  std::unique_ptr<Stream>
+      stream_;  // made at the first use. Clearing its table for each run would take longer than most
 };
 
 std::optional<size_t> count_proposals(View runs);  // nothing if `runs` is malformed

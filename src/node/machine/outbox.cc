@@ -7,6 +7,7 @@ namespace lockstep::machine {
 namespace {
 
 constexpr size_t kBatchBytes = 256 * kKiB;
+constexpr size_t kExpectedBytesMax = 64 * kKiB;
 constexpr size_t kWholeBytesMax = kRequestBytesMax + (3 * kMiB);  // with all that goes with it, before behaviour 4
 static_assert(kBatchBytes + kWholeBytesMax <= feed::kProposalBytesMax);
 
@@ -64,7 +65,10 @@ void Outbox::add_in_parts(const Submission& submission, size_t payload_before) {
 
 void Outbox::seal() {
   if (open_.submissions.empty()) return;
+  const size_t payload_bytes = payload_.size();
   open_.sequence = log_.propose(std::exchange(payload_, {}));
+  payload_.reserve(
+      std::min(payload_bytes + (payload_bytes / 2), kExpectedBytesMax));  // or it would be copied as it grows
   sent_.push_back(std::exchange(open_, {}));
 }
 

@@ -45,9 +45,10 @@ class Mailbox {
 
   void deliver() {
     std::unique_lock lock(mutex_);
-    std::vector<Message> messages = std::exchange(sent_, {});
+    delivered_.swap(sent_);
     lock.unlock();
-    for (Message& message : messages) on_message_(message);
+    for (Message& message : delivered_) on_message_(message);
+    delivered_.clear();
   }
 
   io::Loop& receiver_;
@@ -58,6 +59,7 @@ class Mailbox {
 
   alignas(64) std::mutex mutex_;
   std::vector<Message> sent_;
+  std::vector<Message> delivered_;  // the receiver's. The two change places, so neither is allocated again
 };
 
 }  // namespace lockstep::server

@@ -26,7 +26,9 @@ WriteRelay::WriteRelay(Clients& clients, io::Chaos& chaos)
       submit_alarm_(clients.loop.alarm([this] {
         std::ranges::sort(noticed_);
         noticed_.erase(std::ranges::unique(noticed_).begin(), noticed_.end());
-        submit_group(std::exchange(noticed_, {}));
+        grouped_.swap(noticed_);
+        submit_group(grouped_);
+        grouped_.clear();
       })),
       reply_alarm_(clients.loop.alarm([this] { send_replies(); })) {}
 
@@ -74,7 +76,7 @@ bool WriteRelay::refuse_if_hopeless(Connection& connection) {
 void WriteRelay::submit_group(std::span<const uint64_t> connections) {
   ++group_;
   group_at_ = clients_.loop.now();
-  std::vector<Batch> batches;
+  absl::InlinedVector<Batch, 4> batches;
   batches.reserve(connections.size());
   std::vector<Connection*> returned;
   for (const uint64_t id : connections) {
@@ -85,7 +87,9 @@ void WriteRelay::submit_group(std::span<const uint64_t> connections) {
     if (!taken.requests.empty() && !refuse_if_hopeless(*connection))
       batches.push_back({id, connection, std::move(taken.requests)});
   }
-  while (!batches.empty()) std::erase_if(batches, [this](Batch& batch) { return submit_round(batch); });
+  while (!batches.empty())
+    batches.erase(std::remove_if(batches.begin(), batches.end(), [this](Batch& batch) { return submit_round(batch); }),
+                  batches.end());
   clients_.threads.publish_conditions();
   // It may only be on its way to another thread.
   for (Connection* connection : returned) clients_.threads.place(*connection);

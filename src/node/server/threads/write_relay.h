@@ -56,6 +56,7 @@ class WriteRelay {
   Clients& clients_;
   const bool announces_early_;  // a planted bug
   std::vector<uint64_t> noticed_;
+  std::vector<uint64_t> grouped_;  // those, while they are submitted
   uint64_t group_ = 0;
   Instant group_at_;
   std::deque<BehindReads> unannounced_;  // in the order of the log
