@@ -13,14 +13,36 @@ constexpr size_t kHeaderBytesMax = 24;  // a type, a 64-bit number and a line en
 
 char* put(char* at, View text) { return std::copy(text.begin(), text.end(), at); }
 
-char* put_header(char* at, char type, int64_t number) {
+[[gnu::always_inline]] inline char* put_header(char* at, char type, int64_t number) {
   *at++ = type;
-  if (number >= 0 && number < 10) {
-    *at++ = static_cast<char>('0' + number);
-  } else {
-    at = std::to_chars(at, at + 20, number).ptr;
-  }
+  if (number < 0 || number >= 1000) return put(std::to_chars(at, at + 20, number).ptr, "\r\n");
+  const auto small = static_cast<uint32_t>(number);
+  if (small >= 100) *at++ = static_cast<char>('0' + (small / 100));
+  if (small >= 10) *at++ = static_cast<char>('0' + (small / 10 % 10));
+  *at++ = static_cast<char>('0' + (small % 10));
   return put(at, "\r\n");
+}
+
+// As `put`, in a few moves of fixed sizes, which may overlap. For a short text, a call would cost more than those.
+char* put_short(char* at, View text) {
+  const size_t size = text.size();
+  const auto move = [&](size_t offset, size_t bytes) { std::memcpy(at + offset, text.data() + offset, bytes); };
+  if (size > 32) return put(at, text);
+  if (size >= 16) {
+    move(0, 16);
+    move(size - 16, 16);
+  } else if (size >= 8) {
+    move(0, 8);
+    move(size - 8, 8);
+  } else if (size >= 4) {
+    move(0, 4);
+    move(size - 4, 4);
+  } else if (size > 0) {
+    move(0, 1);
+    move(size / 2, 1);
+    move(size - 1, 1);
+  }
+  return at + size;
 }
 
 void append_header(Bytes* out, char type, int64_t number) {
@@ -36,7 +58,8 @@ void append_parts(Bytes* out, std::span<const View> parts, size_t bytes) {
   if (needed > out->capacity()) out->reserve(needed + needed / 64);
   append_header(out, '$', static_cast<int64_t>(bytes));
   for (const View part : parts) out->append(part);
-  out->append("\r\n", 2);
+  out->push_back('\r');
+  out->push_back('\n');
 }
 
 void append_bulk(Bytes* out, View bytes) {
@@ -46,7 +69,7 @@ void append_bulk(Bytes* out, View bytes) {
   if (bytes.size() > kShortBytes) return append_parts(out, {&bytes, 1}, bytes.size());
   std::array<char, kHeaderBytesMax + kShortBytes + 2> stack;
   char* end = put_header(stack.data(), '$', static_cast<int64_t>(bytes.size()));
-  out->append(stack.data(), put(put(end, bytes), "\r\n") - stack.data());
+  out->append(stack.data(), put(put_short(end, bytes), "\r\n") - stack.data());
 }
 
 void append_line(Bytes* out, char type, View text) {
