@@ -112,9 +112,12 @@ machine::SnapshotPtr Front::Node::snapshot() {
   return front_.lender_.take();
 }
 
-bool Front::Node::confirm(const machine::ReadStamp& stamp, bool timely) {
-  return confirms && stamp.is_complete && stamp.version >= front_.state_.version &&
-         front_.data.now <= stamp.valid_until && (timely || due.empty());
+size_t Front::Node::confirm(machine::ReadStamps stamps, bool timely) {
+  const auto stands = [&](const machine::ReadStamp* stamp) {
+    return confirms && stamp->is_complete && stamp->version >= front_.state_.version &&
+           front_.data.now <= stamp->valid_until && (timely || due.empty());
+  };
+  return std::ranges::find_if_not(stamps, stands) - stamps.begin();
 }
 
 Front::Node::Read Front::Node::read_aside(const machine::Request& request, Instant now, resp::Reply& reply,

@@ -29,9 +29,9 @@ class Front {
     machine::Observer& observer() { return *observer_; }
     feed::NodeState state() override { return condition; }
     Read read(const machine::Request& request, resp::Reply& reply, Waiter& waiter, machine::Outcome& outcome) override;
-    bool confirm(const machine::ReadStamp& stamp, bool timely) override;
-    bool confirm_aside(const machine::ReadStamp& stamp, bool timely, Instant /*now*/, size_t /*thread*/) override {
-      return confirm(stamp, timely);
+    size_t confirm(machine::ReadStamps stamps, bool timely) override;
+    size_t confirm_aside(machine::ReadStamps stamps, bool timely, Instant /*now*/, size_t /*thread*/) override {
+      return confirm(stamps, timely);
     }
     machine::SnapshotPtr snapshot() override;
     void publish() override { published = applied(); }

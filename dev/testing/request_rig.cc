@@ -28,6 +28,8 @@ bench::Mix mix_for(View classes) {
   bench::MixOptions options{.active = kHotPlayers, .cold_share = 0, .turnover_s = 0};
   if (classes == "reads" || classes == "writes") {
     options.write_share = classes == "writes" ? 1 : 0;
+  } else if (classes == "sessions") {
+    options.only = {"get_session", "set_session"};
   } else {
     options.only = {Bytes(classes)};
   }
@@ -63,7 +65,7 @@ struct RequestRig::DataNode {
   server::Server server;
 };
 
-// `kBatchMax` connections to each node.
+// `kBatchMax` connections to each node, and one more to the first that takes as many requests at once.
 class RequestRig::Clients final : bench::Connection::Owner {
  public:
   Clients(SteppedWorld& world, const bench::Dataset& data, std::vector<Bytes> nodes)
@@ -75,22 +77,30 @@ class RequestRig::Clients final : bench::Connection::Owner {
     for (size_t index = 0; index < 2 * kBatchMax; ++index) {
       connections_.emplace_back(env, target_, index / kBatchMax, 1, static_cast<Owner&>(*this));
     }
+    connections_.emplace_back(env, target_, 0, kBatchMax, static_cast<Owner&>(*this));
     await_replies();
   }
 
-  void play(const bench::Mix& mix) { game_.emplace(data_, mix, ledger_, /*strict=*/false); }
+  void play(const bench::Mix& mix, bool is_multiplexed) {
+    game_.emplace(data_, mix, ledger_, /*strict=*/false);
+    is_multiplexed_ = is_multiplexed;
+  }
 
   // Goes round the node's connections, so no more than `kBatchMax` may be sent before `await_replies`.
   template <typename Write>
   void send(size_t node, bench::Op op, Write write) {
-    connections_[(node * kBatchMax) + (sent_++ % kBatchMax)].send(op, world_.now(),
-                                                                  [&](bench::Request& request) { write(op, request); });
+    bench::Connection& connection =
+        is_multiplexed_ ? connections_.back() : connections_[(node * kBatchMax) + (sent_++ % kBatchMax)];
+    connection.send(op, world_.now(), [&](bench::Request& request) { write(op, request); });
   }
   void send(size_t node, const bench::Op& op) {
     send(node, op, [this](bench::Op& own, bench::Request& request) { game_->write(own, stamp(), request); });
   }
   void await_replies() {
-    world_.run_until([this] { return std::ranges::all_of(connections_, &bench::Connection::has_room); });
+    const auto is_ready = [](const bench::Connection& connection) {
+      return connection.has_room() && connection.idle();
+    };
+    world_.run_until([&] { return std::ranges::all_of(connections_, is_ready); });
   }
 
  private:
@@ -116,6 +126,7 @@ class RequestRig::Clients final : bench::Connection::Owner {
   std::optional<bench::Game> game_;  // none while loading
   std::deque<bench::Connection> connections_;
   size_t sent_ = 0;
+  bool is_multiplexed_ = false;
 };
 
 RequestRig::RequestRig(const bench::Dataset& data) : data_(data) {
@@ -172,7 +183,7 @@ void RequestRig::prepare(const RequestCase& wanted, size_t batch) {
   case_ = wanted;
   mix_ = mix_for(wanted.classes);
   chooser_.emplace(*mix_, data_, bench::Share{}, /*seed=*/1);
-  clients_->play(*mix_);
+  clients_->play(*mix_, wanted.is_multiplexed);
   for (size_t sent = 0; sent < kWarmingRequests; ++sent) read_uncounted();  // so the connections leave the loop
   batch_ = kBatchMax;
   send(wanted.keys == RequestCase::Keys::kHot ? kWarmingRequests : 4 * kBatchMax);

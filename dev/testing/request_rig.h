@@ -16,9 +16,10 @@ struct RequestCase {
   };
 
   View name;
-  View classes;  // one of the `game`'s; or "reads" or "writes", for its mix of those
+  View classes;  // one of the `game`'s; or "reads", "writes" or "sessions", for a mix of those
   Keys keys = Keys::kHot;
   bool on_other_node = false;
+  bool is_multiplexed = false;  // a batch goes on one connection
 };
 
 constexpr auto kRequestCases = std::to_array<RequestCase>({
@@ -26,6 +27,7 @@ constexpr auto kRequestCases = std::to_array<RequestCase>({
     {.name = "hgetall", .classes = "get_profile"},
     {.name = "reads", .classes = "reads"},
     {.name = "cold-get", .classes = "get_session", .keys = RequestCase::Keys::kCold},
+    {.name = "multiplexed", .classes = "sessions", .is_multiplexed = true},
     {.name = "own-set", .classes = "set_session"},
     {.name = "other-writes", .classes = "writes", .on_other_node = true},
     {.name = "other-set", .classes = "set_session", .on_other_node = true},

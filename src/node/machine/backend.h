@@ -137,11 +137,9 @@ class Backend {
   virtual SnapshotPtr snapshot() { return nullptr; }
   // Lets client threads see all that has been applied. It must be called before a write's reply may leave.
   virtual void publish() {}
-  // Whether a trial's reply is what its read would give now. Now and then it is wrongly false.
-  virtual bool confirm(const ReadStamp& stamp, bool timely) = 0;
-  virtual bool confirm_aside(const ReadStamp& /*stamp*/, bool /*timely*/, Instant /*now*/, size_t /*thread*/) {
-    return false;
-  }
+  // How many trials, from the first on, have the replies that their reads would give now. Now and then it is too few.
+  virtual size_t confirm(ReadStamps stamps, bool timely) = 0;
+  virtual size_t confirm_aside(ReadStamps stamps, bool timely, Instant now, size_t thread) = 0;
   // Whether the node serves, as far as a client thread can tell.
   virtual bool serves_aside(Instant /*now*/, size_t /*thread*/) { return false; }
   // As `read`, on a client thread, for a request that arrived before `now`. It is kDone or kCold if the node serves and

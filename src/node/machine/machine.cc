@@ -136,21 +136,29 @@ Runner& Machine::runner_for(Snapshot* snapshot) {
   return *snapshot_runner_;
 }
 
-bool Machine::confirm(const ReadStamp& stamp, UnixMs latest_time, size_t thread) {
-  const auto stands_in = [&](const auto& state) {
-    const auto has_changed = [&](uint64_t hash) { return cache_.recent_changes().any_since(hash, stamp.version); };
-    return stamp.is_complete && std::max(latest_time, state.time) <= stamp.valid_until &&
-           stamp.version <= state.version && state.catalog.upheavals[stamp.database].swap <= stamp.version &&
-           (strikes(trials_always_stand_) || std::ranges::none_of(stamp.keys, has_changed));
-  };
-  if (thread == 0 && !stands_in(state_)) return false;
-  if (thread != 0) {
-    const cache::Epochs::Guard guard(cache_.epochs(), thread);
-    const Snapshot* latest = publisher_.latest(guard);
-    if (latest == nullptr || !stands_in(*latest)) return false;
+size_t Machine::confirm(ReadStamps stamps, UnixMs latest_time, size_t thread) {
+  const cache::RecentChanges& changes = cache_.recent_changes();
+  for (const ReadStamp* stamp : stamps) {  // the writer's core has most of these
+    for (const uint64_t hash : stamp->keys) changes.expect_question(hash);
   }
-  shared_counts_[thread].add({stamp.hits, stamp.misses});
-  return true;
+  const auto count_in = [&](const auto& state) {
+    size_t count = 0;
+    for (const ReadStamp* stamp : stamps) {
+      const auto has_changed = [&](uint64_t hash) { return changes.any_since(hash, stamp->version); };
+      const bool stands = stamp->is_complete && std::max(latest_time, state.time) <= stamp->valid_until &&
+                          stamp->version <= state.version &&
+                          state.catalog.upheavals[stamp->database].swap <= stamp->version &&
+                          (strikes(trials_always_stand_) || std::ranges::none_of(stamp->keys, has_changed));
+      if (!stands) break;
+      shared_counts_[thread].add({stamp->hits, stamp->misses});
+      ++count;
+    }
+    return count;
+  };
+  if (thread == 0) return count_in(state_);
+  const cache::Epochs::Guard guard(cache_.epochs(), thread);
+  const Snapshot* latest = publisher_.latest(guard);
+  return latest != nullptr ? count_in(*latest) : 0;
 }
 
 // Though all that it holds be replaced meanwhile.

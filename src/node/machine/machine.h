@@ -54,7 +54,7 @@ class Machine final : private Applier::Listener {
   void expect_keys(int database, std::span<const uint64_t> hashes, size_t thread);
   void set_clock_doubt(int64_t ms) { clock_doubt_ms_ = ms; }  // see keyspace::Context
   // On any thread. Log time may have reached `latest_time`.
-  bool confirm(const ReadStamp& stamp, UnixMs latest_time, size_t thread);
+  size_t confirm(ReadStamps stamps, UnixMs latest_time, size_t thread);
 
   // Made at once between entries, else when this one ends. `done` may be null.
   void checkpoint(Callback<void(SnapshotPtr)> done);

@@ -126,6 +126,24 @@ INSTANTIATE_TEST_SUITE_P(Seeds, BothPaths,
                          ::testing::Range(testing::seeds(12).first,
                                           testing::seeds(12).first + testing::seeds(12).second));
 
+TEST(PlainRead, MakesALargeReplyOnlyOnce) {
+  sim::World world(1);
+  testing::WrittenLog log(10 * kGiB);
+  log.upgrade();
+  log.write({{"SET", "large", Bytes(300 * kKiB, 'v')}});
+  MachineRig rig(world, {});
+  rig.play(log);
+  const auto lookups_of_get = [&](bool is_plain) {
+    testing::Parsed get({testing::split("GET large")});
+    get.request.traced = !is_plain;
+    const uint64_t before = rig.machine->cache().counters().lookups;
+    EXPECT_GT(read_on_plain_path(rig, get.request).size(), 300 * kKiB);
+    return rig.machine->cache().counters().lookups - before;
+  };
+  EXPECT_GT(lookups_of_get(true), 0);
+  EXPECT_EQ(lookups_of_get(true), lookups_of_get(false));
+}
+
 // A node that joins again has no observer until it has applied what its earlier copy had, which may be in any batch.
 TEST(PlainBatch, GivesItsLaterEventsToAnObserverThatComesMeanwhile) {
   sim::World world(1);

@@ -27,6 +27,8 @@ struct ReadStamp {
   bool is_complete = false;  // its reply depends on nothing but those keys
 };
 
+using ReadStamps = std::span<const ReadStamp* const>;
+
 inline void add_key_hashes(const Step& step, KeyHashes& hashes) {
   commands::for_each_key(*step.command, step.args, [&](size_t index) { hashes.push_back(hash64(step.args[index])); });
 }

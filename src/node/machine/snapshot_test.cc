@@ -41,8 +41,9 @@ class Snapshots : public ::testing::Test {
   bool is_unchanged_by(View key, const Bytes& command) {
     const keyspace::Version before = rig_.machine->state().version;
     write(command);
-    return rig_.machine->confirm(
-        {.keys = {hash64(key)}, .version = before, .valid_until = keyspace::kNever, .is_complete = true}, 0, 0);
+    const ReadStamp stamp{
+        .keys = {hash64(key)}, .version = before, .valid_until = keyspace::kNever, .is_complete = true};
+    return rig_.machine->confirm(std::array{&stamp}, 0, 0) == 1;
   }
 
   sim::World world_{1};

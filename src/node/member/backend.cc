@@ -120,20 +120,19 @@ void Node::share_copy() {
   may_serve ? shared_copy_.offer({&copy_->machine(), lease_.terms()}) : shared_copy_.withdraw();
 }
 
-bool Node::confirm(const machine::ReadStamp& stamp, bool timely) {
-  const bool needs_clock = !timely && stamp.valid_until != keyspace::kNever;
-  return usable() && !disputed() &&
-         copy_->machine().confirm(
-             stamp, needs_clock ? lease_.log_time(now_) + lease_.terms().log_time_doubt_ms(now_, wall_at(now_, 0)) : 0,
-             0);
+size_t Node::confirm(machine::ReadStamps stamps, bool timely) {
+  if (!usable() || disputed()) return 0;
+  const UnixMs latest_time =
+      timely ? 0 : lease_.log_time(now_) + lease_.terms().log_time_doubt_ms(now_, wall_at(now_, 0));
+  return copy_->machine().confirm(stamps, latest_time, 0);
 }
 
-bool Node::confirm_aside(const machine::ReadStamp& stamp, bool timely, Instant now, size_t thread) {
+size_t Node::confirm_aside(machine::ReadStamps stamps, bool timely, Instant now, size_t thread) {
   const SharedCopy::Reader copy(shared_copy_, thread);
-  if (!copy) return false;
+  if (!copy) return 0;
   const UnixMs latest_time =
       timely ? 0 : copy->lease.log_time(now) + copy->lease.log_time_doubt_ms(now, wall_at(now, thread));
-  return copy->machine->confirm(stamp, latest_time, thread);
+  return copy->machine->confirm(stamps, latest_time, thread);
 }
 
 // Many reads are asked for with one reading of the other clock.

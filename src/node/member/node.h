@@ -48,8 +48,8 @@ class Node final : public machine::Backend,
   void publish() override {
     if (copy_) copy_->machine().publish();
   }
-  bool confirm(const machine::ReadStamp& stamp, bool timely) override;
-  bool confirm_aside(const machine::ReadStamp& stamp, bool timely, Instant now, size_t thread) override;
+  size_t confirm(machine::ReadStamps stamps, bool timely) override;
+  size_t confirm_aside(machine::ReadStamps stamps, bool timely, Instant now, size_t thread) override;
   bool serves_aside(Instant now, size_t thread) override;
   Read read_plain(machine::PlainRead& read, resp::Reply& reply, Waiter& waiter) override;
   Read read_aside(const machine::Request& request, Instant now, resp::Reply& reply, size_t thread,

@@ -49,6 +49,24 @@ class WrongClocks : public ::testing::Test {
     return clocks;
   }
 
+  // Such reads are answered straight from the socket, if at all.
+  std::vector<Bytes> read_on_idle_connections_after_freeze() {
+    std::deque<sim::Connection> pool;
+    std::vector<Bytes> values;
+    const auto read_on_each = [&] {
+      values.clear();
+      for (sim::Connection& connection : pool)
+        connection.send({"GET", "key"}, [&](const sim::Answer& answer) { values.emplace_back(answer.value.text); });
+      EXPECT_TRUE(world.run_until([&] { return values.size() == pool.size(); }, 10s));
+    };
+    while (pool.size() < 8) pool.emplace_back(cluster, verdict, 0);
+    for (int round = 0; round < 100; ++round) read_on_each();
+    EXPECT_THAT(values, ::testing::Each("old"));
+    freeze_for_a_minute().set_wall_error(0s);
+    read_on_each();
+    return values;
+  }
+
   sim::World world{sim::first_seed(has_three_of_each)};
   sim::Verdict verdict{world};
   sim::Cluster cluster{world};
@@ -57,6 +75,15 @@ class WrongClocks : public ::testing::Test {
 TEST_F(WrongClocks, AFrozenNodeWhoseWallClockIsPutRightGivesNoStaleRead) {
   freeze_for_a_minute().set_wall_error(0s);
   EXPECT_EQ(ask(0, {"GET", "key"}).kind, Kind::kRefused);
+}
+
+TEST_F(WrongClocks, NorOnAConnectionThatItServedJustBefore) {
+  EXPECT_THAT(read_on_idle_connections_after_freeze(), ::testing::Each(::testing::HasSubstr("this node")));
+}
+
+TEST_F(WrongClocks, ButItWouldIfALoneReadDidNotReadTheClocks) {
+  world.chaos().plant("lone-read-keeps-old-clocks");
+  EXPECT_THAT(read_on_idle_connections_after_freeze(), ::testing::Contains("old"));
 }
 
 TEST_F(WrongClocks, KnownLimitOneWhoseClocksAllStoodStillTakesItsLeaseForCurrent) {

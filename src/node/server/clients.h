@@ -88,7 +88,7 @@ class Clients final : public Home, private machine::Submitter, private machine::
   Read read(const machine::Request& request, resp::Reply& reply, Waiter& waiter, machine::Outcome& outcome) override {
     return backend.read(request, reply, waiter, outcome);
   }
-  bool confirm(const machine::ReadStamp& stamp, bool timely) override { return backend.confirm(stamp, timely); }
+  size_t confirm(machine::ReadStamps stamps, bool timely) override { return backend.confirm(stamps, timely); }
   std::optional<machine::Refusal> read_refusal() override;
   uint64_t request_barrier() override { return backend.request_barrier(); }
   bool is_strict_by_default() const override;

@@ -25,7 +25,7 @@ class Home {
   // As in machine::Backend. On a client thread any read may end as kLong, and then has to be run on the loop.
   virtual Read read(const machine::Request& request, resp::Reply& reply, Waiter& waiter, machine::Outcome& outcome) = 0;
   machine::ColdReads* cold_reads() const { return cold_reads_.get(); }
-  virtual bool confirm(const machine::ReadStamp& stamp, bool timely) = 0;
+  virtual size_t confirm(machine::ReadStamps stamps, bool timely) = 0;
   virtual std::optional<machine::Refusal> read_refusal() = 0;
   virtual uint64_t request_barrier() = 0;
   uint64_t barrier_passed() const { return barrier_passed_; }

@@ -10,6 +10,7 @@ namespace {
 constexpr size_t kAlignment = 8;
 constexpr size_t kChunkBytesMax = 8 * kKiB;
 constexpr size_t kUsedPerChunk = 4;  // so the unused ends of the first and last chunks are a small part of all
+constexpr size_t kSmallChunkBytes = 4 * kKiB;  // but they soon grow to this, or each would hold only a block or two
 constexpr size_t kLineBytes = 64;
 constexpr size_t kFetchedAheadBytes = 768;
 
@@ -24,7 +25,8 @@ Arena::String::String(Arena& arena, View bytes) {
 void* Arena::allocate(size_t bytes) {
   const size_t needed = (sizeof(BlockHeader) + bytes + kAlignment - 1) / kAlignment * kAlignment;
   if (open_ == nullptr || open_used_bytes_ + needed > open_->bytes) {
-    const size_t chunk_bytes = std::max(sizeof(Chunk) + needed, std::min(used_bytes_ / kUsedPerChunk, kChunkBytesMax));
+    const size_t share = std::max(used_bytes_ / kUsedPerChunk, std::min(2 * used_bytes_, kSmallChunkBytes));
+    const size_t chunk_bytes = std::max(sizeof(Chunk) + needed, std::min(share, kChunkBytesMax));
     open_ = new (::operator new(chunk_bytes)) Chunk{this, static_cast<uint32_t>(chunk_bytes), 0};
     open_used_bytes_ = sizeof(Chunk);
     held_bytes_ += chunk_bytes;

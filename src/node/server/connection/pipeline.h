@@ -277,7 +277,9 @@ class Pipeline {
   // reruns.cc
   Started& start_of_reads_before(InFlight& request);
   void settle_reads_from(Started* start, Point point, keyspace::Version version);
-  bool settle_at(const Point& point, TriedRead& read, uint64_t& units);
+  struct Settling;
+  bool confirm(TriedRead& read, Settling& settling);
+  bool settle_at(const Point& point, TriedRead& read, Settling& settling);
   void answer(TriedRead& read, View reply, const commands::ScriptTrace* trace, bool is_late);
   Flow make_point();
   Flow rerun(TriedRead& read, bool is_cornered);
@@ -330,8 +332,9 @@ class Pipeline {
   PendingRequest first_;
   Unanswered unanswered_;
   Wait wait_ = Wait::kInput;
-  bool serving_ = false;       // the backend has said so, since `recheck_lease`
-  uint8_t untimed_reads_ = 0;  // plain ones, since the clock was read
+  bool serving_ = false;         // the backend has said so, since `recheck_lease`
+  uint8_t untimed_reads_ = 0;    // plain ones, since the clock was read
+  const bool keeps_old_clocks_;  // a planted bug
   bool doubted_ = false;
   bool made_headway_ = false;  // which the clock has yet to be told
   bool shut_out_ = false;      // see InFlightTable

@@ -6,6 +6,7 @@
 //
 // A *lone* one is all the input of an idle connection, as a pooled client's reads are. If it is hot and short, it is
 // answered from the receive buffer, and never enters the pipeline.
+#include "common/base/planted.h"
 #include "node/server/clients.h"
 #include "node/server/connection/pipeline.h"
 #include "node/server/hand_over.h"
@@ -131,8 +132,10 @@ Pipeline::Lone Pipeline::run_lone_read(View bytes) {
   Route* route = plain_route(step);
   if (route == nullptr) return Lone::kOther;
   count_call(step, *route);
-  now_.reset();
-  recheck_lease();
+  if (!strikes(keeps_old_clocks_)) {
+    now_.reset();
+    recheck_lease();
+  }
   if (wrote_) note_if_settled();
   machine::PlainRead read = plain_read(step);
   Bytes& out = replies_.next();

@@ -14,7 +14,12 @@ constexpr Duration kWriteSliceWaitMax = kWriteWaitMax / 3 * 2;
 }  // namespace
 
 Pipeline::Pipeline(Clients& clients, Connection& connection, ReplyBuffer& replies)
-    : clients_(clients), home_(&clients), connection_(connection), replies_(replies), unanswered_(clients.in_flight) {
+    : clients_(clients),
+      home_(&clients),
+      connection_(connection),
+      replies_(replies),
+      unanswered_(clients.in_flight),
+      keeps_old_clocks_(clients.threads.chaos().planted("lone-read-keeps-old-clocks")) {
   first_.waiter.wake = [](void* owner) { static_cast<Pipeline*>(owner)->wake(); };
   first_.waiter.owner = this;
 }

@@ -21,6 +21,7 @@ using Read = machine::Backend::Read;
 using Footing = machine::Backend::Footing;
 
 constexpr Duration kSlice = 500us;
+constexpr size_t kConfirmedTogether = 16;
 
 TriedRead* as_open_read(Started* request) {
   return request != nullptr && !request->is_logged && !request->is_settled ? static_cast<TriedRead*>(request) : nullptr;
@@ -44,6 +45,13 @@ machine::Request& request_of(const TriedRead& read, Home& home) {
 
 }  // namespace
 
+// Of the reads at one point, which are taken in order.
+struct Pipeline::Settling {
+  uint64_t units = 0;            // of the work that has been done there
+  size_t confirmed = 0;          // so many of the next have trials that stand
+  bool is_then_changed = false;  // and the one after those has not
+};
+
 // The first of the reads just ahead of it that depend on the live state. If there are none, itself.
 Started& Pipeline::start_of_reads_before(InFlight& request) {
   Started* start = &request;
@@ -57,12 +65,12 @@ Started& Pipeline::start_of_reads_before(InFlight& request) {
 // Just after the operation with that version. No read may see an earlier state than the one before it, so this ends at
 // the first that has to wait.
 void Pipeline::settle_reads_from(Started* start, Point point, keyspace::Version version) {
-  uint64_t units = 0;
+  Settling settling;
   while (TriedRead* read = as_open_read(start)) {
     start = unanswered_.after(*read);
     // It may have arrived when the point was past already, and after later writes were acknowledged.
     if (read->stamp.version >= version) point.snapshot.reset();
-    if (read->awaits_point || !settle_at(point, *read, units)) return wake();
+    if (read->awaits_point || !settle_at(point, *read, settling)) return wake();
   }
 }
 
@@ -72,12 +80,15 @@ void Pipeline::before_apply(uint64_t number, const Point& point) {
   InFlight& request = *unanswered_.in_log().front();
   const bool is_passed = point.is_past || request.writes || &request != &unanswered_.last();
   machine::SnapshotPtr snapshot = point.snapshot;
-  uint64_t units = 0;
-  for (Started* next = &start_of_reads_before(request); TriedRead* read = as_open_read(next);) {
-    next = unanswered_.after(*read);
+  Started* const start = &start_of_reads_before(request);
+  for (TriedRead* read = as_open_read(start); read != nullptr; read = as_open_read(unanswered_.after(*read))) {
     read->is_timely = true;
     read->awaits_point = false;
-    if (!is_passed || (!read->waiter.hold && settle_at(point, *read, units))) continue;
+  }
+  Settling settling;
+  for (Started* next = is_passed ? start : nullptr; TriedRead* read = as_open_read(next);) {
+    next = unanswered_.after(*read);
+    if (!read->waiter.hold && settle_at(point, *read, settling)) continue;
     if (!snapshot && !point.is_past) snapshot = clients_.backend.snapshot();
     read->waiter.snapshot = snapshot;
     read->waiter.footing = Footing::kSnapshot;
@@ -90,12 +101,31 @@ void Pipeline::before_apply(uint64_t number, const Point& point) {
   wake();
 }
 
-// `units` counts the work that is done at the point.
-bool Pipeline::settle_at(const Point& point, TriedRead& read, uint64_t& units) {
-  if (home_->confirm(read.stamp, read.is_timely)) {
-    answer(read, read.reply.view(), nullptr, false);
+// Whether its trial stands. The reads behind it are asked about at the same time, so their cache misses overlap.
+bool Pipeline::confirm(TriedRead& read, Settling& settling) {
+  if (settling.confirmed == 0 && !settling.is_then_changed) {
+    absl::InlinedVector<const machine::ReadStamp*, kConfirmedTogether> stamps{&read.stamp};
+    for (TriedRead* next = &read; stamps.size() < kConfirmedTogether; stamps.push_back(&next->stamp)) {
+      next = as_open_read(unanswered_.after(*next));
+      if (next == nullptr || next->is_timely != read.is_timely || next->awaits_point || next->waiter.hold) break;
+    }
+    settling.confirmed = home_->confirm(stamps, read.is_timely);
+    settling.is_then_changed = settling.confirmed < stamps.size();
+  }
+  if (settling.confirmed == 0) {
+    settling.is_then_changed = false;
+    return false;
+  }
+  --settling.confirmed;
+  return true;
+}
+
+bool Pipeline::settle_at(const Point& point, TriedRead& read, Settling& settling) {
+  if (confirm(read, settling)) {
+    read.is_cached ? answer(read, read.reply.view(), nullptr, false) : settle(read, read.reply.view());
     return true;
   }
+  uint64_t& units = settling.units;
   if (units >= kUnitsAtOneGo || (point.is_past && !point.snapshot)) return false;
   if (home_->rerun_budget.is_spent(clients_.coarse_now())) return false;
   read.waiter.snapshot = point.snapshot;

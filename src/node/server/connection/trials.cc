@@ -151,7 +151,7 @@ bool Pipeline::has_short_trial(const machine::Request& request) const {
 bool Pipeline::use_trial(const machine::Request& request) {
   const bool is_short = has_short_trial(request) && !first_.asking;
   const std::unique_ptr<TriedRead> trial = std::move(first_.trial);
-  if (!is_short || !home_->confirm(trial->stamp, is_timely())) {
+  if (!is_short || home_->confirm(std::array{&std::as_const(trial->stamp)}, is_timely()) == 0) {
     first_.waiter.hold = std::move(trial->waiter.hold);
     first_.waiter.seed = trial->waiter.seed;
     return false;

@@ -62,8 +62,8 @@ Home::Read ClientThread::read(const machine::Request& request, resp::Reply& repl
   return clients_.backend.read_aside(request, checked_at_, reply, number, cold_reads_.get(), waiter, outcome);
 }
 
-bool ClientThread::confirm(const machine::ReadStamp& stamp, bool timely) {
-  return clients_.backend.confirm_aside(stamp, timely, checked_at_, number);
+size_t ClientThread::confirm(machine::ReadStamps stamps, bool timely) {
+  return clients_.backend.confirm_aside(stamps, timely, checked_at_, number);
 }
 
 std::optional<machine::Refusal> ClientThread::read_refusal() {

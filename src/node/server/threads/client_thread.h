@@ -47,7 +47,7 @@ class ClientThread final : public Home {
   void restart_sampling();  // since the node's tallies may be about to be reset
 
   Read read(const machine::Request& request, resp::Reply& reply, Waiter& waiter, machine::Outcome& outcome) override;
-  bool confirm(const machine::ReadStamp& stamp, bool timely) override;
+  size_t confirm(machine::ReadStamps stamps, bool timely) override;
   std::optional<machine::Refusal> read_refusal() override;
   uint64_t request_barrier() override;
   std::optional<machine::Refusal> write_refusal() override;

@@ -28,6 +28,7 @@ class alignas(64) RecentChanges {
   void fetch_place_to_ask(uint64_t hash) const { __builtin_prefetch(&places_[hash % kPlaces]); }
   void note_all(uint64_t version) { all_version_.store(version, std::memory_order_relaxed); }
 
+  void expect_question(uint64_t hash) const { __builtin_prefetch(&places_[hash % kPlaces]); }
   bool any_since(uint64_t hash, uint64_t version) const {
     const Place& place = places_[hash % kPlaces];
     const uint64_t last = place.last.load(std::memory_order_acquire);
