@@ -60,7 +60,7 @@ We had reckoned on 5%. A thread runs out of input more often than we had thought
 
 We sampled two runs at 60,000 every 5 ms, beside `perf`, and looked at the 15 ms before requests began to come late.
 We had expected a long turn or a slow disk. But no turn took over 10 ms, nor over 6 before any of the 22 largest episodes, and disk reads were as usual.
-Before 21 of them the background was at work: a merge on 7 to 20% of a core, often with a spill on 10 to 17%, and once each a sync and jemalloc's purge. One serving thread then typically waited for its core for 20 to 45% of the time.
+Before 21 of them the background was at work: a merge on 7 to 20% of a core, often with a spill on 10 to 17%, and once each a sync and jemalloc's purge. One serving thread then mostly waited for its core for 15 to 30% of the time, and up to 47%.
 
 So the node is not stalled. What it can do falls under what is offered, for 0.1 to 4 s, and it has only a tenth to catch up with. **The peak of the background decides the rate that holds,** and its mean does not.
 
