@@ -27,19 +27,22 @@ void Send::make() {
   note_outcome(*this, returned < 0 ? -errno : returned);
 }
 
-void SendRing::Close::operator()(io_uring* ring) const {
-  io_uring_queue_exit(ring);
-  std::default_delete<io_uring>()(ring);
-}
+struct SendRing::Ring : io_uring {
+  explicit Ring(const io_uring& ring) : io_uring(ring) {}
+  Ring(const Ring&) = delete;
+  ~Ring() { io_uring_queue_exit(this); }
+};
+
+SendRing::SendRing() = default;
+SendRing::~SendRing() = default;
 
 // It is set up for the first batch, so that only a thread that serves clients has one.
 bool SendRing::has_ring() {
-  if (!std::exchange(has_tried_, true)) {
-    auto ring = std::make_unique<io_uring>();
-    if (io_uring_queue_init(kBatchMax, ring.get(), IORING_SETUP_COOP_TASKRUN | IORING_SETUP_SUBMIT_ALL) == 0)
-      ring_.reset(ring.release());
-  }
-  return ring_ != nullptr;
+  if (std::exchange(has_tried_, true)) return ring_ != nullptr;
+  io_uring ring{};
+  if (io_uring_queue_init(kBatchMax, &ring, IORING_SETUP_COOP_TASKRUN | IORING_SETUP_SUBMIT_ALL) != 0) return false;
+  ring_ = std::make_unique<Ring>(ring);
+  return true;
 }
 
 void SendRing::make_all(std::span<Send> sends) {

@@ -8,8 +8,6 @@
 
 #include "common/base/bytes.h"
 
-struct io_uring;
-
 namespace lockstep::io {
 
 struct Send {
@@ -28,18 +26,20 @@ class SendRing {
  public:
   static constexpr size_t kBatchMax = 128;
 
+  SendRing();
+  SendRing(const SendRing&) = delete;
+  ~SendRing();
+
   void make_all(std::span<Send> sends);  // in their order
 
  private:
-  struct Close {
-    void operator()(io_uring* ring) const;
-  };
+  struct Ring;
 
   bool has_ring();
   size_t submit(std::span<Send> sends);
 
   bool has_tried_ = false;
-  std::unique_ptr<io_uring, Close> ring_;
+  std::unique_ptr<Ring> ring_;
 };
 
 }  // namespace lockstep::io
