@@ -27,7 +27,8 @@ constexpr mode_t kFileMode = 0640;
 constexpr mode_t kDirectoryMode = 0750;
 constexpr size_t kPipeBytesMax = kMiB;
 constexpr Duration kSlowCall = 1ms;
-constexpr int kQuickCallsToRecover = 16;
+constexpr Duration kSlownessTolerated = 2ms;  // in all, beyond that for each call
+constexpr int kRoundsBetweenTrials = 16;
 constexpr size_t kOverlapMax = 24;
 constexpr size_t kOverlapStackBytes = kMiB;  // so that the C library keeps them all for the next time
 
@@ -178,21 +179,20 @@ class LocalDisk final : public Disk {
     return absl::OkStatus();
   }
 
-  // A thread costs far less than a wait for a busy disk, but about as much as one for a quick disk.
+  // A thread costs far less than a wait for a slow disk, but more than one for a quick disk. Only calls that are made
+  // one at a time show which this is: those made together also wait for each other.
   void overlap(size_t count, Visitor<void(size_t)> call) override {
     std::atomic<size_t> next = 0;
-    const auto call_next = [&] {
-      const size_t index = next++;
-      if (index >= count) return false;
-      const auto began = std::chrono::steady_clock::now();
-      call(index);
-      slowness_ =
-          std::chrono::steady_clock::now() - began > kSlowCall ? kQuickCallsToRecover : std::max(slowness_ - 1, 0);
-      return true;
-    };
-    while (slowness_ == 0 && call_next()) continue;
+    if (rounds_until_trial_ > 0) {
+      --rounds_until_trial_;
+    } else {
+      auto due = std::chrono::steady_clock::now() + kSlownessTolerated;
+      for (; next < count && std::chrono::steady_clock::now() < due; due += kSlowCall) call(next++);
+      if (next == count) return;
+      rounds_until_trial_ = kRoundsBetweenTrials;
+    }
     auto work = [&] {
-      while (call_next()) continue;
+      for (size_t index = next++; index < count; index = next++) call(index);
     };
     const auto start = [](void* argument) -> void* {
       (*static_cast<decltype(work)*>(argument))();
@@ -277,7 +277,7 @@ class LocalDisk final : public Disk {
   std::atomic<bool> lacks_direct_io_ = false;
   DeviceQueue device_;
   std::once_flag device_found_;
-  std::atomic<int> slowness_ = 0;  // how many quick calls in a row it takes before no more threads are used
+  std::atomic<int> rounds_until_trial_ = 0;  // of `overlap`, in which it uses threads without trying to do without
   std::mutex mutex_;
   std::map<Bytes, Descriptor> pipes_;
   std::vector<std::pair<Bytes, Descriptor>> locks_;
