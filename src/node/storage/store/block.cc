@@ -1,5 +1,6 @@
 #include "node/storage/store/block.h"
 
+#define LZ4_STATIC_LINKING_ONLY
 #include <lz4.h>
 
 #include <algorithm>
@@ -33,6 +34,8 @@ std::optional<View> decompress(View stored, size_t wanted_bytes, Bytes& scratch)
 
 }  // namespace
 
+RecordEncoder::RecordEncoder() : compressor_(LZ4_createStream(), LZ4_freeStream) {}
+
 RecordEncoder::Encoded RecordEncoder::encode(const Change& change) {
   const std::optional<View> compressed = change.value ? compress(*change.value) : std::nullopt;
   const View value = change.value.value_or(View());
@@ -63,8 +66,10 @@ std::optional<View> RecordEncoder::compress(View value) {
   const size_t room = value.size() - (value.size() / 8);
   if (compressed_.size() < record_.size() + room) compressed_.resize(record_.size() + room);
   std::ranges::copy(record_, compressed_.begin());
-  const int size = LZ4_compress_fast(value.data(), compressed_.data() + record_.size(), static_cast<int>(value.size()),
-                                     static_cast<int>(room), value.size() > kInlineBytesMax ? kAccelerationIfLarge : 1);
+  // Clearing the compressor's table of 16 KB would take a tenth as long as compressing a small value.
+  const int size = LZ4_compress_fast_extState_fastReset(
+      compressor_.get(), value.data(), compressed_.data() + record_.size(), static_cast<int>(value.size()),
+      static_cast<int>(room), value.size() > kInlineBytesMax ? kAccelerationIfLarge : 1);
   if (size <= 0) {
     if (++failures_ > kFailuresTolerated) skips_ = std::min(failures_ - kFailuresTolerated, kSkipsMax);
     return std::nullopt;

@@ -7,6 +7,8 @@
 #include "common/base/codec.h"
 #include "node/storage/store/store.h"
 
+union LZ4_stream_u;
+
 namespace lockstep::store {
 
 constexpr size_t kBlockHeaderBytes = 8;
@@ -46,11 +48,14 @@ class RecordEncoder {
     View outside;
   };
 
+  RecordEncoder();
+
   Encoded encode(const Change& change);  // the views last until the next call
 
  private:
   std::optional<View> compress(View value);
 
+  std::unique_ptr<LZ4_stream_u, int (*)(LZ4_stream_u*)> compressor_;
   Bytes record_;
   Bytes compressed_;
   size_t failures_ = 0;  // attempts in a row that saved too little

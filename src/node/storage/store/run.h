@@ -16,7 +16,7 @@ using OpenTables = std::map<uint64_t, std::shared_ptr<Table>>;  // by number
 inline size_t count_less(std::span<const uint64_t> sorted, uint64_t wanted) {
   size_t first = 0;
   for (size_t count = sorted.size(); count > 0; count /= 2) {
-    first += (count - (count / 2)) & -static_cast<size_t>(sorted[first + (count / 2)] < wanted);
+    first = __builtin_unpredictable(sorted[first + (count / 2)] < wanted) ? first + count - (count / 2) : first;
   }
   return first;
 }
