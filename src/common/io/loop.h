@@ -12,7 +12,8 @@ class Worker {
  public:
   virtual ~Worker() = default;
   virtual void run(Task job, Task done) = 0;  // `done` runs on the loop, where both tasks are destroyed
-  virtual void hurry() {}                     // the jobs given so far stop giving way
+  // The jobs given so far give way the less, the later they are: as usual at 0, and not at all at 1.
+  virtual void hurry(double /*lateness*/) {}
 };
 
 enum class Urgency : uint8_t {

@@ -335,8 +335,7 @@ void Machine::on_rest() {
 
 void Machine::write_if_due() {
   lender_.end_returned();
-  if (cache_.write_is_late()) store_->hurry();
-  if (cache_.writes_under_way() > 0) return;
+  if (cache_.writes_under_way() > 0) return store_->hurry(cache_.write_lateness());
   const bool checkpoint_due = checkpoint_wanted_ || store_->wants_checkpoint() ||
                               state_.version - checkpoint_version_ > kOperationsPerCheckpointMax ||
                               applier_->counters().busy - checkpoint_busy_ > kWorkPerCheckpointMax;

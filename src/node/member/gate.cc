@@ -30,7 +30,7 @@ class Gate::Worker final : public io::Worker {
           if (gate_.passes(1) && done) done();
         });
   }
-  void hurry() override { inner_->hurry(); }
+  void hurry(double lateness) override { inner_->hurry(lateness); }
 
  private:
   Gate& gate_;
@@ -90,7 +90,7 @@ class Gate::ThreadsReader final : public io::AsyncReader {
 
 void Gate::shut(Task on_still) {
   shut_ = true;
-  for (Worker* worker : workers_) worker->hurry();
+  for (Worker* worker : workers_) worker->hurry(1);
   still_ = outer_.loop.alarm([this, on_still = std::move(on_still)]() mutable {
     if (threads_reads_ > 0) return still_->after(kThreadsPollPeriod);
     is_still_ = true;

@@ -10,6 +10,7 @@ constexpr int kBackgroundNiceness = 4;
 constexpr Duration kStint = 250us;
 constexpr Duration kRest = 500us;
 constexpr Duration kRestWhenShortOfCores = 1500us;
+constexpr Duration kRestMax = 5ms;
 
 // What the job on this thread needs in order to give way.
 struct Running {
@@ -19,22 +20,37 @@ struct Running {
 };
 thread_local Running running;
 
+// While every core has a busy loop, clients queue as soon as the sum of all jobs takes more than those leave. So the
+// process's jobs take turns, at the pace of one job for every two cores. Returns when the caller's next stint begins.
+Instant book_stint(Instant now, size_t cores) {
+  static std::mutex mutex;
+  static Instant last_booked;
+  const Duration spacing = (kStint + kRestWhenShortOfCores) / std::max(static_cast<int>(cores / 2), 1);
+  const std::lock_guard lock(mutex);
+  // Late jobs do not wait for their turns, and so could book without end.
+  return last_booked = std::clamp(last_booked + spacing, now + kRestWhenShortOfCores, now + kRestMax);
+}
+
 }  // namespace
 
+// The rests shorten evenly as the job gets late, so its pace settles where it just keeps up.
 void give_way() {
   const ThreadPool* pool = running.pool;
-  if (pool == nullptr || running.job < pool->hurried_jobs_) return;
-  const Instant now = pool->loop_.now();
-  if (now - running.rested_at < kStint || !pool->loop_.any_busy(now)) return;
-  std::this_thread::sleep_for(pool->loop_.is_short_of_cores(now) ? kRestWhenShortOfCores : kRest);
-  running.rested_at = pool->loop_.now();
+  if (pool == nullptr) return;
+  const double patience = running.job < pool->hurried_jobs_ ? 1 - pool->lateness_ : 1;
+  if (patience <= 0) return;
+  EventLoop& loop = pool->loop_;
+  const Instant now = loop.now();
+  if (now - running.rested_at < kStint || !loop.any_busy(now)) return;
+  std::this_thread::sleep_for(patience * (loop.is_short_of_cores(now) ? book_stint(now, loop.cores()) - now : kRest));
+  running.rested_at = loop.now();
 }
 
 ThreadPool::ThreadPool(EventLoop& loop, View name, Urgency urgency, size_t threads_max)
     : loop_(loop), name_(name.substr(0, kThreadNameBytesMax)), urgency_(urgency), threads_max_(threads_max) {}
 
 ThreadPool::~ThreadPool() {
-  hurried_jobs_ = given_jobs_;
+  hurry(1);
   {
     const std::lock_guard lock(mutex_);
     closing_ = true;
@@ -50,6 +66,11 @@ void ThreadPool::run(Task job, Task done) {
   }
   if (threads_.size() < std::min(++under_way_, threads_max_)) threads_.emplace_back([this] { serve(); });
   wake_.notify_one();
+}
+
+void ThreadPool::hurry(double lateness) {
+  lateness_ = hurried_jobs_ == given_jobs_ ? std::max(lateness_.load(), lateness) : lateness;
+  hurried_jobs_ = given_jobs_;
 }
 
 void ThreadPool::serve() {

@@ -16,7 +16,7 @@ class ThreadPool final : public Worker {
   ~ThreadPool() override;
 
   void run(Task job, Task done) override;
-  void hurry() override { hurried_jobs_ = given_jobs_; }
+  void hurry(double lateness) override;
 
  private:
   struct Job {
@@ -37,6 +37,7 @@ class ThreadPool final : public Worker {
   size_t under_way_ = 0;
   uint64_t given_jobs_ = 0;
   std::atomic<uint64_t> hurried_jobs_ = 0;
+  std::atomic<double> lateness_ = 0;  // of those
 
   std::mutex mutex_;
   std::condition_variable wake_;

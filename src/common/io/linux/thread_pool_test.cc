@@ -18,7 +18,7 @@ int64_t sleeps_of_this_thread() {
 
 // How often a job sleeps while it calls `give_way` for a tenth of a second. Time in which a thread was kept from
 // running does not count: a spinning loop then ceases to be busy, and an idle one that starts late is busy for a while.
-int64_t sleeps(Urgency urgency, bool loop_is_busy, bool hurried, bool spins_on_thread = false) {
+int64_t sleeps(Urgency urgency, bool loop_is_busy, double lateness, bool spins_on_thread = false) {
   EventLoop loop;
   std::function<void()> spin;
   const std::unique_ptr<Thread> thread = loop.start_thread("clients");
@@ -41,7 +41,7 @@ int64_t sleeps(Urgency urgency, bool loop_is_busy, bool hurried, bool spins_on_t
         }
       },
       [&] { loop.stop(0); });
-  if (hurried) worker->hurry();
+  worker->hurry(lateness);
   started = true;
   loop.run();
   return count;
@@ -71,11 +71,12 @@ TEST(ThreadPool, OnlyTheLoopHasAShortTimeSlice) {
 }
 
 TEST(ThreadPool, AJobGivesWayOnlyToABusyLoopAndUntilItIsHurried) {
-  EXPECT_GT(sleeps(Urgency::kSteady, true, false), 0);
-  EXPECT_GT(sleeps(Urgency::kSteady, true, false, true), 0);
-  EXPECT_EQ(sleeps(Urgency::kSteady, false, false), 0);
-  EXPECT_EQ(sleeps(Urgency::kSteady, true, true), 0);
-  EXPECT_EQ(sleeps(Urgency::kPrompt, true, false), 0);
+  EXPECT_GT(sleeps(Urgency::kSteady, true, 0), 0);
+  EXPECT_GT(sleeps(Urgency::kSteady, true, 0, true), 0);
+  EXPECT_GT(sleeps(Urgency::kSteady, true, 0.5), 0);
+  EXPECT_EQ(sleeps(Urgency::kSteady, false, 0), 0);
+  EXPECT_EQ(sleeps(Urgency::kSteady, true, 1), 0);
+  EXPECT_EQ(sleeps(Urgency::kPrompt, true, 0), 0);
 }
 
 }  // namespace

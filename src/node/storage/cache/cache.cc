@@ -14,6 +14,7 @@ constexpr size_t kBudgetBytesPerChange = 4 * kKiB;  // fewer changes than that a
 constexpr size_t kHalvedChangesMin = 1024;
 constexpr size_t kLargeBytes = 64 * kKiB;  // smaller records take the memory of those that they evict
 constexpr size_t kBytesPerLoad = 256;      // besides its placeholder: the cache's, the store's and a hold's notes of it
+constexpr double kLatenessHeldBackMax = 0.625;
 constexpr Duration kHeldBackMax = 3s;
 constexpr Duration kHeldBackPollPeriod = 1ms;
 constexpr size_t kErasedUnreadKept = 1024;
@@ -389,8 +390,10 @@ void Cache::wake_holds() {
 
 bool Cache::wants_write() const {
   if (overflows_without_batch_ > 0) return true;
-  // Without spills every write is a checkpoint, which rewrites the hot records too, so it is put off longer.
-  return unwritten_bytes_ > std::min(budget_bytes_ / 24, 64 * kMiB) || unsaved_bytes() > unsaved_bytes_max() / 2;
+  // Records that were in the last write when they were due to leave also wait for the next, but add nothing to it.
+  const size_t spill_bytes = std::min(budget_bytes_ / 24, 64 * kMiB);
+  return changed_.leaving.item_bytes() > spill_bytes || unwritten_bytes_ > 2 * spill_bytes ||
+         unsaved_bytes() > unsaved_bytes_max() / 2;
 }
 
 void Cache::write(std::optional<Bytes> checkpoint, Task done) {
@@ -451,7 +454,7 @@ bool Cache::is_held_back(const ChangeBatch& batch) {
   if (oldest == snapshots.end() || (*oldest)->number() >= batch.removals_until) return false;
   if (!held_back_since_) held_back_since_ = loop_.now();
   if (batch.removals_until <= stored_removals_until_) return false;
-  const bool can_wait = !write_is_late() && loop_.now() < *held_back_since_ + kHeldBackMax;
+  const bool can_wait = write_lateness() < kLatenessHeldBackMax && loop_.now() < *held_back_since_ + kHeldBackMax;
   const auto is_spared = [&](const auto* each) { return each->number() < batch.removals_until && each->is_spared(); };
   return can_wait || rescue_erased((*oldest)->number(), batch.removals_until) ||
          std::ranges::any_of(snapshots, is_spared);

@@ -105,10 +105,8 @@ class Cache final : private store::Store::Reader {
   bool awaits_snapshot() {
     return (held_back_since_ && congested()) || (versions_.memory_bytes() > version_bytes_max() && spares_versions());
   }
-  // Whether the write under way keeps so much memory waiting that it had better end soon.
-  bool write_is_late() const {
-    return is_crowded(5) || batch_bytes_ > budget_bytes_ / 3 || awaits_write() || overflow_.files_to_drain() > 0;
-  }
+  // From 0 to 1, as the write under way keeps more memory waiting. It is 1 before the cache is nearly congested.
+  double write_lateness() const;
   void write(std::optional<Bytes> checkpoint, Task done);
 
   bool has_space(Space id) const { return spaces_.contains(id); }  // else it is empty, or has been dropped

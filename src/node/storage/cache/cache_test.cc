@@ -235,6 +235,18 @@ TEST(Cache, ChangedRecordsNeverTakeSoMuchThatItCannotShrink) {
   }
 }
 
+TEST(Cache, AWriteGetsLateByDegreesAndIsFullyLateBeforeClientsWaitForIt) {
+  Rig rig(1, 8 * kMiB);
+  std::set<double> degrees;
+  for (size_t number = 0; !rig.cache.nearly_congested(); ++number) {
+    degrees.insert(rig.cache.write_lateness());
+    rig.transact([&] { rig.txn.find(kSpace, std::to_string(number)).assign(Bytes(kKiB, 'v')); });
+    ASSERT_TRUE(rig.cache.wants_write() || rig.cache.write_lateness() < 0.01);
+  }
+  EXPECT_GT(degrees.size(), 20);
+  EXPECT_EQ(*degrees.rbegin(), 1);
+}
+
 TEST(Cache, ATransactionFarOverItsLimitDoesNotReadAllThatItNames) {
   Rig rig(1, kMiB);
   for (int key = 0; key < 4000; ++key) rig.put(std::to_string(key), Bytes(10 * kKiB, 'v'));

@@ -104,6 +104,19 @@ bool Cache::awaits_write() const {
   return memory_bytes() > budget_bytes_ + work_bytes_ / kExcessShare && (!batches_.empty() || wants_write());
 }
 
+double Cache::write_lateness() const {
+  constexpr double kOnTime = 0.5;  // at which a spill begins at the latest
+  constexpr double kLate = 0.7;
+  if (awaits_write() || overflow_.files_to_drain() > 0) return 1;
+  const auto share = [](size_t bytes, size_t most) {
+    return static_cast<double>(bytes) / static_cast<double>(most + 1);
+  };
+  const double crowding =
+      std::max({share(unwritten_bytes_, unwritten_bytes_max()), share(unsaved_bytes(), unsaved_bytes_max()),
+                share(batch_bytes_, budget_bytes_ / 2)});
+  return std::clamp((crowding - kOnTime) / (kLate - kOnTime), 0.0, 1.0);
+}
+
 bool Cache::has_room_to_hold(size_t bytes) const {
   return held_bytes_ + held_apart_bytes_ + bytes + unsaved_bytes() <=
          std::max(budget_bytes_ / 3 * 2, operation_bytes());

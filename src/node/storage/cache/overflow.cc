@@ -37,7 +37,7 @@ void Overflow::drain_on() {
   first.file->read(std::move(some), [this](store::OwnedBatch records) {
     batch_ = std::move(records);
     store_.write(batch_, [this] { drain_on(); });
-    store_.hurry();  // reads may be waiting
+    store_.hurry(1);  // reads may be waiting
   });
 }
 

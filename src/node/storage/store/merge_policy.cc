@@ -2,12 +2,15 @@
 
 #include <algorithm>
 
+#include "common/io/loop.h"
+
 namespace lockstep::store {
 namespace {
 
 constexpr uint64_t kSamplesPerRun = 256;
 constexpr double kFanIn = 8;
 constexpr size_t kRunsGoal = 12;
+constexpr size_t kRoomyRunsGoal = 16;  // which forces fewer merges of little worth, and keeps more garbage
 constexpr size_t kWideRunsGoal = 48;
 constexpr size_t kInputsOfLongMergeMax = 20;
 
@@ -20,6 +23,7 @@ uint64_t estimate_live_bytes(const Run& run, RunSpan newer) {
   uint64_t part_start = 0;
   const Run::Part* part = run.parts().data();
   for (uint64_t index = 0; index < kSamplesPerRun; ++index) {
+    io::give_way();
     const uint64_t byte = total_bytes * ((2 * index) + 1) / (2 * kSamplesPerRun);
     for (; byte - part_start >= part->segment->extent().bytes; ++part) part_start += part->segment->extent().bytes;
     const Segment& segment = *part->segment;
@@ -69,7 +73,8 @@ size_t merge_for_files(std::span<const RunWeight> runs, const MergeLimits& limit
 }
 
 // Waits until a merge replaces many times the bytes of its largest input, so that no byte is copied often.
-size_t merge_for_count(std::span<const RunWeight> runs, uint64_t small_run_bytes, size_t width) {
+size_t merge_for_count(std::span<const RunWeight> runs, const MergeLimits& limits) {
+  const uint64_t small_run_bytes = limits.small_run_bytes;
   size_t best = 0;
   double best_fan_in = 1;
   uint64_t replaced = 0;
@@ -80,9 +85,9 @@ size_t merge_for_count(std::span<const RunWeight> runs, uint64_t small_run_bytes
     const double fan_in = static_cast<double>(replaced) / static_cast<double>(largest);
     if (fan_in > best_fan_in) std::tie(best, best_fan_in) = std::pair(count, fan_in);
   }
-  return best_fan_in >= kFanIn * static_cast<double>(width) || runs.size() > (width > 1 ? kWideRunsGoal : kRunsGoal)
-             ? best
-             : 0;
+  const size_t narrow_goal = limits.has_room ? kRoomyRunsGoal : kRunsGoal;
+  const size_t goal = limits.width > 1 ? kWideRunsGoal : narrow_goal;
+  return best_fan_in >= kFanIn * static_cast<double>(limits.width) || runs.size() > goal ? best : 0;
 }
 
 // A merge's inputs all stay until it ends. With dozens of them writes would wait, and scans crawl, for all that time,
@@ -118,10 +123,9 @@ bool is_quiet(uint64_t recent_write_bytes, uint64_t garbage_bytes) {
 
 size_t choose_merge(std::span<const RunWeight> runs, const MergeLimits& limits) {
   if (runs.empty()) return 0;
-  return first_step_of(
-      runs.first(std::max({merge_for_space(runs, limits), merge_for_memory(runs, limits), merge_for_files(runs, limits),
-                           merge_for_count(runs, limits.small_run_bytes, limits.width)})),
-      limits.width);
+  return first_step_of(runs.first(std::max({merge_for_space(runs, limits), merge_for_memory(runs, limits),
+                                            merge_for_files(runs, limits), merge_for_count(runs, limits)})),
+                       limits.width);
 }
 
 }  // namespace lockstep::store

@@ -22,7 +22,8 @@ struct MergeLimits {
   uint64_t small_run_bytes = 0;    // smaller runs all count as this large
   bool includes_oldest = false;
   size_t tables = SIZE_MAX;
-  size_t width = 1;  // a factor for how many runs there may be, and how many a merge waits for
+  size_t width = 1;       // a factor for how many runs there may be, and how many a merge waits for
+  bool has_room = false;  // to spare, on the disk
 };
 
 // A very large store is thousands of times its batches, and would copy each byte five times on its way to the oldest

@@ -39,6 +39,12 @@ TEST(MergePolicy, BoundsTheNumberOfRunsWhateverTheirSizes) {
   std::vector<RunWeight> runs;
   for (uint64_t bytes = 1; runs.size() < 13; bytes *= 2) runs.push_back({bytes, bytes});
   EXPECT_GT(choose_merge(runs, kLimits), 1);
+
+  MergeLimits roomy = kLimits;
+  roomy.has_room = true;
+  EXPECT_EQ(choose_merge(runs, roomy), 0);
+  while (runs.size() < 17) runs.push_back({2 * runs.back().data_bytes, 2 * runs.back().data_bytes});
+  EXPECT_GT(choose_merge(runs, roomy), 1);
 }
 
 // Follows the policy through a month of a store of 2.4 TB, which takes 15 MB of writes a second and makes a checkpoint

@@ -11,15 +11,19 @@ constexpr size_t kMergesMax = 4;
 // second they no longer give way to clients, and writes wait. Three merges at once, each with a dozen inputs or more,
 // are not yet a sign of trouble.
 constexpr std::pair<double, double> kGarbageShares{1.1, 1.4};
+constexpr std::pair<double, double> kTightGarbageShares{1.1, 1.3};  // which keeps the disk under twice the data
 constexpr std::pair<double, double> kRunCounts{40, 56};
 // A wait ends after this long, and the longer the more waits in a row have not been enough. The node must keep applying
 // the log even on a disk that is far too slow, so only a full disk or memory, or this many runs, hold a write longer.
 constexpr Duration kPatienceMin = 60ms;
 constexpr Duration kPatienceMax = 240ms;
 constexpr size_t kRunsMax = 160;
-constexpr uint64_t kDebtPerWrittenByteMin = 4;  // a merge of everything needs 3 to free garbage as fast as it comes
+// Merges read so many bytes for each that is written. One of everything may need 3 to free garbage as fast as it comes.
+constexpr uint64_t kDebtPerWrittenByteMin = 4;  // each merge
 constexpr double kDebtPerWrittenByteMax = 12;
+constexpr double kSpreadDebtPerWrittenByte = 3;  // all of them together, which take 2 to 3 in the long run
 constexpr uint64_t kBytesPerSecondMin = 32 * kMiB;
+constexpr uint64_t kSpreadBytesPerSecondMin = 8 * kMiB;
 constexpr uint64_t kMergeSecondsMax = 3600;
 // A checkpoint brings ten seconds' debt at once, and paying that quickly would crowd out reads.
 constexpr double kSecondsToPayMax = 10;
@@ -49,9 +53,8 @@ Merger::Merger(io::Env& env, const Options& options, RunStack& stack, TableFacto
       always_wide_(env.chaos.sometimes("a small store merges as a very large one does")),
       patience_(kPatienceMin),
       patience_alarm_(env.loop.alarm([this] { owner_.on_progress(); })),
-      next_step_(env.loop.alarm([this] { step(); })),
-      worker_(env.loop.worker("store-merge", io::Urgency::kBackground)) {
-  for (auto& worker : hurried_workers_) worker = env.loop.worker("store-merge", io::Urgency::kPrompt);
+      next_step_(env.loop.alarm([this] { step(); })) {
+  for (auto& worker : workers_) worker = env.loop.worker("store-merge", io::Urgency::kSteady);
   for (size_t index = stack.runs()->size(); index-- > 0;) {
     const RunSpan inputs = RunSpan(*stack.runs()).subspan(index + 1, stack.resume_merge(index));
     if (!inputs.empty()) add_merge((*stack.runs())[index]->id(), weigh(inputs));
@@ -74,6 +77,7 @@ bool Merger::admits(uint64_t write_bytes) {
   patience_ = any_overdue() ? std::min(2 * patience_, kPatienceMax) : kPatienceMin;
   patience_alarm_->cancel();
   waiting_write_bytes_.reset();
+  writing_ = true;
   return true;
 }
 
@@ -86,11 +90,17 @@ void Merger::on_write(uint64_t stored_bytes, uint64_t index_bytes) {
   const uint64_t room = std::max({memory_left, options_.memory_bytes / 16, index_bytes});
   for (const auto& merge : merges_) {
     const uint64_t debt_for_memory = __uint128_t{merge->input_bytes} * index_bytes / room;
-    merge->debt_bytes += std::max(debt_for(counted_bytes), debt_for_memory);
+    merge->debt_bytes += std::max(spreads_merges() ? 0 : debt_for(counted_bytes), debt_for_memory);
     // Merges run flat out by now. A write waits only for so much as keeps things from getting worse.
     merge->overdue_bytes = behind() ? std::max(counted_bytes * kDebtPerWrittenByteMin, debt_for_memory) : 0;
   }
+  if (spreads_merges()) debt_bytes_ += debt_for(counted_bytes);
   plan();
+}
+
+void Merger::on_write_ended() {
+  writing_ = false;
+  resume();
 }
 
 void Merger::on_second() {
@@ -118,6 +128,13 @@ uint64_t Merger::spare_bytes_max() const {
       std::min(live_bytes_ + (garbage_goal() / 2 * 3) + (2 * table_bytes_min(options_)), options_.disk_bytes / 4 * 3);
   const uint64_t room = all_max - std::min(all_max, stack_.disk_bytes());
   return short_of_disk() ? 0 : std::min(room, 6 * recent_write_bytes_);
+}
+
+// What a spill replaces cannot be freed until a checkpoint, which writes all the hot records again. So that is put off
+// as far as the disk has room for garbage.
+uint64_t Merger::spilled_bytes_max() const {
+  if (short_of_disk()) return 0;
+  return std::max({options_.scale_bytes() / 16, live_bytes_ / 16, has_room_to_spare() ? live_bytes_ / 4 : 0});
 }
 
 struct Merger::Survey {
@@ -152,7 +169,7 @@ void Merger::plan() {
   planning_ = true;
   auto survey =
       std::make_shared<Survey>(Survey{stack_.runs(), stack_.spilled(), stack_.checkpointed(), recent_count()});
-  hurried_workers_.front()->run(
+  workers_.back()->run(
       [survey] {
         survey->spilled_weights = weigh(survey->spilled);
         survey->checkpointed_weights = weigh(survey->checkpointed);
@@ -166,6 +183,7 @@ void Merger::plan() {
         resume();
         owner_.on_progress();
       });
+  workers_.back()->hurry(lateness());
 }
 
 void Merger::on_surveyed(const Survey& survey) {
@@ -204,7 +222,8 @@ void Merger::consider(RunSpan side, std::span<const RunWeight> weights, uint64_t
                            .small_run_bytes = small_run_bytes(options_),
                            .includes_oldest = side[free_count - 1]->id() == runs.back()->id(),
                            .tables = 4 * tables_max(options_),
-                           .width = width()};
+                           .width = width(),
+                           .has_room = has_room_to_spare()};
   size_t count = choose_merge(weights.first(free_count), limits);
   if (count == 0 && free_count > 1 && env_.chaos.sometimes("the store merges early")) count = free_count;
   if (count == 0) return;
@@ -221,9 +240,15 @@ void Merger::add_merge(uint64_t output_id, std::span<const RunWeight> inputs) {
     merge.input_bytes += weight.data_bytes;
     merge.output_bytes += weight.live_bytes + weight.erasure_bytes;
   }
-  // So that a long one starts at the pace which the writes will set.
-  merge.debt_bytes = std::min(debt_for(recent_write_bytes_), merge.input_bytes);
+  if (merges_.empty()) debt_bytes_ = 0;
   merges_.push_back(std::make_unique<Merge>(std::move(merge)));
+  // So that a long one starts at the pace which the writes will set.
+  const uint64_t debt_bytes = debt_for(recent_write_bytes_);
+  if (spreads_merges()) {
+    debt_bytes_ = std::max(debt_bytes_, debt_bytes);
+  } else {
+    merges_.back()->debt_bytes = std::min(debt_bytes, merges_.back()->input_bytes);
+  }
 }
 
 uint64_t Merger::garbage_room() const {
@@ -273,13 +298,31 @@ double Merger::pressure() const {
   const auto garbage = static_cast<double>(garbage_bytes_ + std::min(stack_.spilled_bytes(), live_bytes_ / 4));
   const double share =
       (garbage - static_cast<double>(table_bytes_min(options_))) / static_cast<double>(garbage_goal() + 1);
-  return std::max(way_through(share, kGarbageShares),
+  return std::max(way_through(share, has_room_to_spare() ? kGarbageShares : kTightGarbageShares),
                   way_through(static_cast<double>(stack_.runs()->size()) / static_cast<double>(width()), kRunCounts));
 }
 
+// A slow merge keeps its inputs for longer. That takes a disk with room to spare.
+bool Merger::spreads_merges() const { return has_room_to_spare() && !is_quiet(recent_write_bytes_, garbage_bytes_); }
+
+// Of all merges together while they are spread, and otherwise of each.
 uint64_t Merger::debt_for(uint64_t written_bytes) const {
-  return static_cast<uint64_t>(static_cast<double>(written_bytes) *
-                               std::lerp(double{kDebtPerWrittenByteMin}, kDebtPerWrittenByteMax, pressure()));
+  const double per_byte = spreads_merges()
+                              ? std::lerp(kSpreadDebtPerWrittenByte,
+                                          static_cast<double>(merges_.size()) * kDebtPerWrittenByteMax, pressure())
+                              : std::lerp(double{kDebtPerWrittenByteMin}, kDebtPerWrittenByteMax, pressure());
+  return static_cast<uint64_t>(static_cast<double>(written_bytes) * per_byte);
+}
+
+// Merging between the batches keeps the sum of their work even. That ends once it has doubled the debt.
+bool Merger::waits_for_write() const {
+  return writing_ && lateness() == 0 && spreads_merges() && debt_bytes() < 2 * debt_for(recent_write_bytes_);
+}
+
+uint64_t Merger::debt_bytes() const {
+  uint64_t bytes = debt_bytes_;
+  for (const auto& merge : merges_) bytes += merge->debt_bytes;
+  return bytes;
 }
 
 bool Merger::any_overdue() const {
@@ -287,7 +330,7 @@ bool Merger::any_overdue() const {
       merges_, [&](const auto& merge) { return merge->overdue_bytes > 0 && !waits_for_snapshot(*merge); });
 }
 
-// The newest that is overdue, or else in debt, or else the newest.
+// The newest that is overdue, or else that has a debt of its own, or else the newest.
 Merger::Merge* Merger::most_urgent() const {
   // While a snapshot or the saved manifest holds its inputs, another leg only adds to the disk. But if each leg waited
   // for a save of its own, a waiting write would wait for dozens. So legs may use its room and a little more.
@@ -304,14 +347,14 @@ Merger::Merge* Merger::most_urgent() const {
 
 // Wide merges that have to hurry run side by side, each on a core of its own.
 void Merger::step() {
-  const bool hurries = behind() || waiting_write_bytes_;
-  while (!failed_ && steps_ < (hurries ? width() : 1)) {
+  if (waits_for_write()) return;
+  while (!failed_ && steps_ < (hurries() ? width() : 1)) {
     Merge* const next = most_urgent();
     if (next == nullptr) break;
     const auto is_free = [&](const auto& worker) {
       return std::ranges::none_of(merges_, [&](const auto& merge) { return merge->stepper == worker.get(); });
     };
-    begin_step(*next, hurries ? **std::ranges::find_if(hurried_workers_, is_free) : *worker_);
+    begin_step(*next, **std::ranges::find_if(workers_, is_free));
   }
   const auto waits = [&](const auto& merge) { return waits_for_snapshot(*merge); };
   if (steps_ == 0 && std::ranges::any_of(merges_, waits)) next_step_->after(kSnapshotPoll);
@@ -337,6 +380,7 @@ void Merger::begin_step(Merge& merge, io::Worker& worker) {
         runs.reset();  // `older` was a part of them
         on_step(merge, *status, merge.leg->bytes_read() - read_before, started);
       });
+  worker.hurry(lateness());
 }
 
 void Merger::on_step(Merge& merge, const Status& status, uint64_t bytes_read, Instant started) {
@@ -348,7 +392,9 @@ void Merger::on_step(Merge& merge, const Status& status, uint64_t bytes_read, In
     owner_.on_progress();
     return;
   }
-  merge.debt_bytes -= std::min(merge.debt_bytes, bytes_read);
+  const uint64_t own_bytes = std::min(merge.debt_bytes, bytes_read);
+  merge.debt_bytes -= own_bytes;
+  debt_bytes_ -= std::min(debt_bytes_, bytes_read - own_bytes);
   merge.overdue_bytes -= std::min(merge.overdue_bytes, bytes_read);
   const bool leg_ended = merge.leg->finished();
   if (leg_ended) end_leg(merge);
@@ -372,15 +418,13 @@ void Merger::end_leg(Merge& merge) {
 
 Duration Merger::time_for(uint64_t bytes) const {
   if (any_overdue() || !options_.paces_merges) return Duration(0);
-  uint64_t bytes_per_second = kBytesPerSecondMin;
-  uint64_t debt_bytes = 0;
+  uint64_t bytes_per_second = spreads_merges() ? kSpreadBytesPerSecondMin : kBytesPerSecondMin;
   for (const auto& merge : merges_) {
     bytes_per_second = std::max(bytes_per_second, merge->input_bytes / kMergeSecondsMax);
-    debt_bytes += merge->debt_bytes;
   }
   const double seconds_to_pay = std::lerp(kSecondsToPayMax, kSecondsToPayMin, pressure());
   return Duration(1s) * bytes /
-         std::max(bytes_per_second, static_cast<uint64_t>(static_cast<double>(debt_bytes) / seconds_to_pay));
+         std::max(bytes_per_second, static_cast<uint64_t>(static_cast<double>(debt_bytes()) / seconds_to_pay));
 }
 
 bool Merger::is_merging(const Run& run) const {

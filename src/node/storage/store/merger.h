@@ -1,9 +1,10 @@
 // Plans merges and runs them a step at a time, no faster than the writes make necessary, since every byte
 // that they move competes with reads. For the loop only.
 //
-// A long merge of old runs does not hold up short ones above it. Each write puts every merge under way in debt by a
-// multiple of its own size, and the debt sets the pace. Only if that has not been enough does a write wait, and then
-// just for the share of the one before it, so that writes slow down evenly and never stop for long.
+// A long merge of old runs does not hold up short ones above it. Each write puts the merges in debt by a multiple of
+// its own size, and the debt sets their pace. Long ones get what the short ones leave of that, so the disk has about
+// the same work in every second. Only if that has not been enough does a write wait, and then just for the share of the
+// one before it, so that writes slow down evenly and never stop for long.
 //
 // The newest of the checkpoint's runs, the *recent* ones, are merged only with each other while there is room for that.
 // So a peer that has been away for a short while can be given its changes without a read of the large runs.
@@ -34,6 +35,7 @@ class Merger {
   // Whether a write may start now. After a no, merges run flat out until the yes.
   bool admits(uint64_t write_bytes);
   void on_write(uint64_t stored_bytes, uint64_t index_bytes);
+  void on_write_ended();  // of each that was admitted
   void on_second();
   void on_snapshot(std::weak_ptr<const Snapshot> snapshot);
   void resume();  // disk space has come back
@@ -41,6 +43,7 @@ class Merger {
   uint64_t live_bytes() const { return live_bytes_; }  // of the last checkpoint, as last estimated
   uint64_t table_bytes() const;
   uint64_t spare_bytes_max() const;
+  uint64_t spilled_bytes_max() const;  // past which a checkpoint is due
   uint64_t disk_bytes() const { return stack_.disk_bytes() + factory_.spares.bytes(); }
   bool short_of_disk() const { return disk_bytes() + waiting_write_bytes_.value_or(0) > usual_bytes_max(options_); }
   bool short_of_memory() const;
@@ -52,8 +55,8 @@ class Merger {
     size_t input_count = 0;
     bool forgets = false;  // the erasures that hide nothing in this store, though they may at a peer
     uint64_t input_bytes = 0;
-    uint64_t output_bytes = 0;  // still to come, as estimated
-    uint64_t debt_bytes = 0;
+    uint64_t output_bytes = 0;      // still to come, as estimated
+    uint64_t debt_bytes = 0;        // of its own, so that it ends before the memory is full
     uint64_t overdue_bytes = 0;     // to be read before the next write
     io::Worker* stepper = nullptr;  // while a step is under way
     std::unique_ptr<MergeLeg> leg;
@@ -75,7 +78,13 @@ class Merger {
   bool waits_for_snapshot(const Merge& merge) const;
   double pressure() const;  // of garbage and runs, from 0 to 1
   bool behind() const { return pressure() >= 1 || short_of_memory(); }
+  bool hurries() const { return behind() || waiting_write_bytes_; }
+  double lateness() const { return hurries() ? 1 : pressure(); }
+  bool has_room_to_spare() const { return garbage_room() > 2 * live_bytes_ && !short_of_disk(); }
+  bool spreads_merges() const;
+  bool waits_for_write() const;
   uint64_t debt_for(uint64_t written_bytes) const;
+  uint64_t debt_bytes() const;
   bool any_overdue() const;
 
   Merge* most_urgent() const;
@@ -98,6 +107,8 @@ class Merger {
   uint64_t erasure_bytes_ = 0;
   uint64_t recent_write_bytes_ = 0;  // of about the last ten seconds
   std::optional<uint64_t> waiting_write_bytes_;
+  uint64_t debt_bytes_ = 0;  // of all merges together
+  bool writing_ = false;
   bool planning_ = false;
   bool plan_is_stale_ = false;
   size_t steps_ = 0;  // under way
@@ -110,9 +121,7 @@ class Merger {
   Duration patience_;
   std::unique_ptr<io::Alarm> patience_alarm_;
   std::unique_ptr<io::Alarm> next_step_;
-  std::unique_ptr<io::Worker> worker_;
-  std::array<std::unique_ptr<io::Worker>, kWidthMax>
-      hurried_workers_;  // for work that must not give way to other threads
+  std::array<std::unique_ptr<io::Worker>, kWidthMax> workers_;
 };
 
 }  // namespace lockstep::store

@@ -83,8 +83,8 @@ class RunStore final : public Store, PointReads::Owner, Merger::Owner {
 
   uint64_t batch_bytes_max() const override { return options_.disk_bytes / 16; }
 
-  void hurry() override {
-    if (write_ && !std::exchange(write_->hurried, true)) writer_->hurry();
+  void hurry(double lateness) override {
+    if (write_ && lateness > write_->lateness) writer_->hurry(write_->lateness = lateness);
   }
 
   void leave_room(uint64_t bytes) override {
@@ -94,10 +94,7 @@ class RunStore final : public Store, PointReads::Owner, Merger::Owner {
   void forget_before(Mark mark) override { stack_.forget_before(mark); }
 
   bool wants_checkpoint() const override {
-    if (stack_.has_spilled_drops()) return true;
-    const uint64_t tolerated =
-        merger_.short_of_disk() ? 0 : std::max(options_.scale_bytes() / 16, merger_.live_bytes() / 16);
-    return stack_.spilled_bytes() > tolerated;
+    return stack_.has_spilled_drops() || stack_.spilled_bytes() > merger_.spilled_bytes_max();
   }
 
   std::shared_ptr<const Snapshot> snapshot() override {
@@ -141,7 +138,7 @@ class RunStore final : public Store, PointReads::Owner, Merger::Owner {
     Instant issued;
     Instant admitted;
     std::optional<uint64_t> waiting_bytes;
-    bool hurried = false;
+    double lateness = 0;
     bool held = false;
   };
 
@@ -195,7 +192,7 @@ class RunStore final : public Store, PointReads::Owner, Merger::Owner {
           *tables = write_batch(factory_, *batch, *older, table_bytes);
         },
         [this, tables] { tables->ok() ? on_tables_written(std::move(**tables)) : halt(tables->status()); });
-    if (write_->hurried) writer_->hurry();
+    writer_->hurry(write_->lateness);
   }
 
   void on_tables_written(Tables tables) {
@@ -213,6 +210,7 @@ class RunStore final : public Store, PointReads::Owner, Merger::Owner {
       checkpoint_ = std::make_shared<const Bytes>(*batch.checkpoint);
     }
     if (changed) merger_.on_write(stored_bytes, index_bytes);
+    merger_.on_write_ended();
     batch.checkpoint ? save([this] { end_write(); }) : end_write();
   }
 

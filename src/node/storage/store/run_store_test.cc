@@ -311,6 +311,45 @@ TEST(RunStore, CopiesLessOfValuesThatAreAllRewrittenWithinASecond) {
   EXPECT_LT(node.machine.disk().used_bytes(), kValues * kValueBytes * 5 / 4) << "and the space comes back";
 }
 
+TEST(RunStore, SpreadsItsMergesEvenlyOverTheWrites) {
+  constexpr uint64_t kValues = 8000;
+  constexpr uint64_t kValueBytes = 20'000;
+  constexpr uint64_t kHot = 200;
+  constexpr uint64_t kCold = 100;
+  constexpr uint64_t kSeconds = 160;
+  Node node(1, 5 * kValues * kValueBytes, 64 * kMiB);
+  node.put(1, 0, kValues, kValueBytes);
+  const uint64_t loaded = node.store().usage().bytes_written;
+  uint64_t busiest = 0;
+  for (uint64_t second = 0; second < kSeconds;) {
+    const uint64_t before = node.store().usage().bytes_written;
+    for (const uint64_t end = second + 2; second < end; ++second) {
+      const auto began = node.world.now();
+      node.put(1, 0, kHot, kValueBytes, false);
+      node.put(1, second * kCold % kValues, kCold, kValueBytes);
+      node.world.run_for(began + 1s - node.world.now());
+    }
+    busiest = std::max(busiest, (node.store().usage().bytes_written - before) / 2);
+    ASSERT_LT(node.machine.disk().used_bytes(), kValues * kValueBytes / 2 * 5) << "second " << second;
+  }
+  const uint64_t mean = (node.store().usage().bytes_written - loaded) / kSeconds;
+  EXPECT_LT(busiest, 2 * mean);
+}
+
+TEST(RunStore, PutsOffACheckpointAsFarAsItsDiskHasRoom) {
+  constexpr uint64_t kValues = 8000;
+  const auto values_until_checkpoint = [&](uint64_t disk_bytes) {
+    Node node(1, disk_bytes);
+    node.put(1, 0, kValues, 1000);
+    node.world.run_for(1s);
+    uint64_t count = 0;
+    for (; !node.store().wants_checkpoint() && count < kValues; count += 100) node.put(1, count, 100, 1000, false);
+    return count;
+  };
+  EXPECT_NEAR(values_until_checkpoint(24 * kMiB), kValues / 16, 200);
+  EXPECT_NEAR(values_until_checkpoint(kGiB), kValues / 4, 200);
+}
+
 TEST(RunStore, WritesOverItsOldFilesWhileBusy) {
   Node node(1);
   const auto rewrite = [&](int rounds) {

@@ -17,8 +17,7 @@ Spares::Spares(io::Env& env, Bytes directory, uint64_t bytes_per_removal, Task o
       bytes_per_removal_(bytes_per_removal),
       on_removed_(std::move(on_removed)),
       pause_(env.loop.alarm([this] { remove_some(); })),
-      remover_(env.loop.worker("store-remove", io::Urgency::kBackground)),
-      hurried_remover_(env.loop.worker("store-remove", io::Urgency::kPrompt)) {}
+      remover_(env.loop.worker("store-remove", io::Urgency::kPrompt)) {}
 
 void Spares::keep(Spare spare) {
   const std::lock_guard lock(mutex_);
@@ -55,8 +54,7 @@ void Spares::remove_some() {
     }
   }
   if (going.empty()) return;
-  io::Worker& worker = urgent_ ? *hurried_remover_ : *remover_;
-  worker.run(
+  remover_->run(
       [this, going = std::move(going), urgent = urgent_] {
         for (const Spare& spare : going) {
           const Status removed = disk_.remove(spare.path);

@@ -48,7 +48,6 @@ class Spares {
   std::atomic<uint64_t> removing_bytes_ = 0;
   std::unique_ptr<io::Alarm> pause_;
   std::unique_ptr<io::Worker> remover_;
-  std::unique_ptr<io::Worker> hurried_remover_;  // for when writes wait for the space
 };
 
 }  // namespace lockstep::store

@@ -180,7 +180,7 @@ class Store {
   virtual void write(const Batch& batch, Task done) = 0;
   // Larger batches might not fit on the disk beside the records that they replace.
   virtual uint64_t batch_bytes_max() const { return UINT64_MAX; }
-  virtual void hurry() {}  // the write under way goes gently, for the sake of clients, until this is called
+  virtual void hurry(double /*lateness*/) {}      // the write under way: see io::Worker::hurry
   virtual void leave_room(uint64_t /*bytes*/) {}  // of its disk for something else, from now on
   virtual bool wants_checkpoint() const = 0;      // one would let merges free the disk space of what spills replaced
 
