@@ -4,6 +4,8 @@
 
 **The problem.** At 50,000 pooled operations a second on two cores, [259 of 600 seconds missed](where-the-time-goes.md), and only 1 in 25 of those without background work. The goal is 6.
 
+[A later attempt](less-and-even-background.md) kept its lateness by degrees, and a simpler budget.
+
 **The result. The goal is not met, and no gain is proved.** At 46,000, the runs with the changes missed in 14, 25 and 2 of 81 seconds, and those without most of them in 33, 18 and 27. The ranges overlap.
 The two serving threads took 1.74 to 1.79 cores throughout, so pacing has little room to work in. Nothing was run at 50,000, or for ten minutes.
 
