@@ -42,8 +42,14 @@ One node of twelve on two cores, one run each. The host took 1 to 7% of the time
 | | strict, with it | 23.3; it got 64,100 | 0.88 | 0.44 |
 | multiplexed, 60,000 | plain | 22.6 | 0.65 | 0.56 |
 | | strict, with it | 23.7 | 0.72 | 0.55 |
+| multiplexed, 70,000, on a later build | plain | 18.0 and 18.5 | 0.62 | 0.55 and 0.57 |
+| | strict, with it | 19.5, 21.0 and 20.6 | 0.81, 0.86 and 0.75 | 0.50, 0.44 and 0.53 |
 
-So it has 95% of the plain port's work for a core in the quietest pair, and 90% in the noisiest. The run at 70,000 that fell behind had the most stolen time, and was not repeated. What is left is on the loop: a `WATCH` there is a logged operation, and so is its end.
+So pooled clients lose nothing. Multiplexed ones get 88 to 95% of the plain port's work from a core, and the loop has up to a third more to do. **At 70,000 every run on the strict port had a longer tail:** a p99 of 69 ms to 5.6 s, against 15 to 35.
+We did not search for the highest rate that holds, which may be under nine tenths.
+
+In one such run the node applied a fifth more operations, and 195 writes bounced in ten seconds. A `WATCH` there is a logged operation, and so is its end. The bounces are probably contested transactions, since the rig sends to both nodes from one address, which a Sentinel would not have
+it do. The store also wrote twice as much in all those runs, and we do not know why.
 Checking the user's rules takes 0.4% of the client thread. `tools/headline.py --local-reads` measures this.
 
 ## What it does not give

@@ -19,6 +19,8 @@ Among twelve machines at 50,000 writes a second, a node that was killed and star
 A killed node lacks its absence and all since its last checkpoint, which is up to 10 s more. We guessed that a cold cache would leave it waiting for the disk. It does not: the loop is 98% busy throughout, and applies 80,000 writes in its first second and 138,000 in its sixth.
 The log grows by 50,000 meanwhile, so a tenth more speed is a fifth less time, and a machine that is a third slower takes several times as long.
 
+With that day's cheaper apply, on a quiet host, the node chose to replay. It went from 97,000 writes a second to 186,000, and served after **6.0 s**.
+
 ## The rule
 
 The node [used to](bugs/returning-node-replays-all-history.md) replay for as long as a copy takes, 4 to 5 s, before it looked at its pace. It now looks after one second, by the same measure: would the rest take over twice as long as a copy?

@@ -94,4 +94,5 @@ The rest is [spacing](way-of-a-write.md#shorter-waits), which begins only when a
 - A follower's stall now holds up its nodes' proposals, until they [go round it](../docs/architecture/log.md#the-relay-tree).
 - A write that still needs the round waits up to 2 ms more, for an entry to share.
 - A node that changes its way sends its unsettled proposals again.
+- Where a hop takes under 0.1 ms the gain is next to nothing, and may not be worth these. That was not measured.
 - Five replicas gain nothing, and nor does a member beside a leader or follower of 0.6.0.
