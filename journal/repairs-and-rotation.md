@@ -21,6 +21,8 @@ The last backup goes on, on a timer, while the next one's snapshot is copied, an
 - If the last backup can never go on, a new one begins. Ending there, under a supervisor, would mean no backups until somebody looks. Only a trimmed log, a rebuilt one and damage count as that: a fault that may pass ends the process, so that the gap can still be closed.
 - Backups of another cluster are refused. After a restore they may be all that is left of the earlier data, and `--keep` would delete them.
 
+A tester found two faults in our first form. An interrupted backup resumed under its old name, so it was due at once, and two old ones were deleted within a moment. And a stop while a new one was read back left the last writes only in the older.
+
 ## ONCE UNTIL
 
 The lasting ledger never removes a record, and its names and shelves rely on that. So brief ids have a ledger of their own, with one record for each number and no window.
@@ -29,3 +31,4 @@ The lasting ledger never removes a record, and its names and shelves rely on tha
 - Replies lie in a space apart, so that all can be dropped at once while the numbers stay.
 - A backdated script runs at an earlier time than sweeps have reached. Judged by that time, a resend could find its number swept and run again. So staleness goes by the entry's time.
 - A resend with a later time extends the number. Ignoring that time would let the same resend run once the first had passed.
+- In the wrapper, redis-py's own `SCRIPT LOAD` used up a purchase's key, and a watched transaction replayed its first nil for ever. A tester found both. Loading now takes an ordinary number, and a key takes no watch.

@@ -3,6 +3,7 @@
 import time
 
 import pytest
+import redis
 
 from harness import Error, wait_until
 from lockstep_once import Lockstep
@@ -57,3 +58,11 @@ def test_both_wrappers_take_a_key(upgraded):
         assert db.once("third", until).pipeline().incr("gold").execute() == [11]
         assert run_node_js(node, f"db.once('fourth', {until}).multi().incr('gold').exec()") == [[None, 12]]
     assert db.incr("gold") == 13
+
+
+def test_neither_loading_a_script_nor_a_watch_uses_up_a_key(upgraded):
+    db = Lockstep([upgraded.nodes[0].address])
+    keyed, buy = db.once("purchase", in_ms(3600)), db.register_script("return redis.call('INCR', KEYS[1])")
+    with pytest.raises(redis.DataError):
+        keyed.transaction(lambda transaction: transaction.multi(), "gold")
+    assert [buy(keys=["gold"], client=keyed) for _ in range(2)] == [1, 1]

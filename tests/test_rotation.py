@@ -1,7 +1,9 @@
 """Backups that begin anew after each span, and delete the oldest."""
 
+import os
 import re
 import signal
+import time
 
 import pytest
 
@@ -50,13 +52,15 @@ def test_the_oldest_go_and_no_moment_is_left_out_through_kills(cluster, tmp_path
     assert (tmp_path / "backups/notes").exists()
 
 
-def test_a_new_backup_begins_at_once_if_the_last_is_damaged(cluster, tmp_path):
+@pytest.mark.parametrize("files", ["snapshot/*.table", "*.log"])
+def test_a_new_backup_begins_at_once_if_the_last_is_damaged(cluster, tmp_path, files):
     cluster.client()("SET", "gold", 7)
     with rotation(cluster, tmp_path, "1d", 2) as process:
         wait_until(lambda: "following the log" in process.output())
+        cluster.client()("INCR", "gold")
         assert process.stop() == 0
         (first,) = folders(tmp_path)
-        next((first / "snapshot").glob("*.table")).write_bytes(b"")
+        max(first.glob(files)).write_bytes(b"")
         process.start()
         wait_until(lambda: process.output().count("following the log") == 2)
         assert "some moments will be in no backup" in process.output()
@@ -64,6 +68,34 @@ def test_a_new_backup_begins_at_once_if_the_last_is_damaged(cluster, tmp_path):
         assert process.wait() == 0
     assert folders(tmp_path)[0] == first
     lockstep("inspect", "--dir", folders(tmp_path)[1], check=True)
+
+
+def test_an_interrupted_backup_counts_from_when_it_goes_on(cluster, tmp_path):
+    kept = tmp_path / "backups/2020-01-01T000000Z"
+    lockstep("backup", *cluster.admin_flags, "--dir", kept, check=True)
+    (tmp_path / "backups/2020-01-02T000000Z").mkdir()
+    with rotation(cluster, tmp_path, "1d", 2) as process:
+        wait_until(lambda: process.output().count("following the log") >= 2)
+        assert process.stop() == 0
+    first, second = folders(tmp_path)
+    assert first == kept and second.name > "2021"
+
+
+def test_after_a_stop_during_a_rotation_the_newest_has_the_last_write(cluster, tmp_path):
+    client = cluster.client()
+    client.pipeline([("SET", number, os.urandom(100_000)) for number in range(600)])
+    with rotation(cluster, tmp_path, "1s", 9) as process:
+        (second,) = wait_until(lambda: folders(tmp_path)[1:2])
+        while not (second / "contents").exists() or (second / "contents").stat().st_size < 1000:  # with a checkpoint
+            assert process.running
+            time.sleep(0.001)
+        process.pause()
+        client("INCR", "gold")
+        acknowledged = client("LOCKSTEP", "POSITION")
+        process.signal(signal.SIGTERM)
+        process.resume()
+        assert process.wait() == 0
+    assert spans(tmp_path)[-1][1] >= acknowledged
 
 
 def test_backups_of_another_cluster_are_never_deleted(cluster, make_cluster, tmp_path):

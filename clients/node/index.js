@@ -270,7 +270,7 @@ class Lockstep extends Commands {
   once(key, untilMs) {
     const given = ["ONCE", "UNTIL", Number(untilMs), key, 1];
     const keyed = new Commands(this.keyPrefix);
-    keyed.take = (command) => this.take(command, given);
+    keyed.take = (command) => this.take(command, /^(script|function)$/.test(command.name) ? undefined : given);
     keyed.multi = (commands) => this.#transaction([], commands, given);
     return keyed;
   }

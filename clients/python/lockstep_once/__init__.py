@@ -424,7 +424,8 @@ class _Keyed(redis.Redis):  # type: ignore[misc]
         self._once = once
 
     def execute_command(self, *args: Any, **options: Any) -> Any:
-        return self._client._run(args, options, strict=False, given=self._once)
+        is_setup = _words(args)[0].lower() in ("script", "function")  # as when a registered script is first called
+        return self._client._run(args, options, strict=False, given=None if is_setup else self._once)
 
     def pipeline(self, transaction: bool = True, shard_hint: Any = None) -> Transaction:
         return Transaction(self._client, self._once)
@@ -453,6 +454,8 @@ class Transaction(redis.client.Pipeline):  # type: ignore[misc]
         self.reset()
 
     def watch(self, *names: Any) -> bool:
+        if self._once:
+            raise redis.DataError("a discarded transaction would use up its key, so check and write in a script")
         point = self._client._retry(lambda node: _send(node, [["LOCKSTEP", "WATCH", *names], ["UNWATCH"]]))[0]
         self._watches.append(["LOCKSTEP", "REWATCH", point, *names])
         self.watching = True

@@ -15,6 +15,13 @@ Status outcome_of(Visitor<void()> steps) {
   return {};
 }
 
+// A backup whose last entry cannot be read cannot go on.
+raft::Stamp last_stamp_of(const Archive& archive) {
+  raft::Stamp stamp;
+  if (const Status damage = outcome_of([&] { stamp = archive.last_stamp(); }); !damage.ok()) must(as_final(damage));
+  return stamp;
+}
+
 }  // namespace
 
 Status as_final(Status cause) {
@@ -36,10 +43,10 @@ Recorder::Recorder(Origin& origin, Archive& archive)
     : errand_(origin.errand),
       archive_(archive),
       tail_(origin,
-            archive.whole() ? std::min(archive.contents().last, archive.last_stamp().position - 1)
+            archive.whole() ? std::min(archive.contents().last, last_stamp_of(archive).position - 1)
                             : archive.contents().last - 1,
             *this) {
-  if (archive.whole()) tail_.expect(archive.last_stamp());
+  if (archive.whole()) tail_.expect(last_stamp_of(archive));
 }
 
 void Recorder::match(raft::Stamp snapshot) {

@@ -55,6 +55,7 @@ class Rotator {
         const Archive archive(disk_, folder.path);
         folder.is_whole = archive.whole();
         if (archive.exists()) cluster = archive.contents().cluster;
+        folder.is_damaged = !archive.exists() && disk_.list(archive.snapshot_directory()).ok();
       } catch (const Failed& failed) {
         log_warning("{}", message_of(failed.cause));
         folder.is_damaged = true;
@@ -86,15 +87,21 @@ class Rotator {
     });
   }
 
-  // One that was interrupted goes on with what it has copied.
-  void begin_next() {
+  // One that was interrupted goes on with what it has copied, but begins now.
+  Folder next_folder() const {
     const std::vector<Folder> folders = list();
     Folder next{.began = wall_time()};
-    if (!folders.empty()) {
-      const Folder& last = folders.back();
-      next.began = last.is_whole || last.is_damaged ? std::max(next.began, last.began + absl::Seconds(1)) : last.began;
-    }
+    if (!folders.empty()) next.began = std::max(next.began, folders.back().began + absl::Seconds(1));
     next.path = fmt::format("{}/{}", rotation_.directory, name_at(next.began));
+    if (folders.empty() || folders.back().is_whole || folders.back().is_damaged) return next;
+    std::error_code error;
+    std::filesystem::rename(folders.back().path, next.path, error);
+    if (error) fail("cannot rename {}: {}", folders.back().path, error.message());
+    return next;
+  }
+
+  void begin_next() {
+    const Folder next = next_folder();
     log_info("beginning a backup in {}", next.path);
     keep_current();
     errand_.carry_on();
@@ -106,7 +113,11 @@ class Rotator {
       if (current_) unless_final([&] { current_->recorder().reach(backup->archive().snapshot().position); });
     } catch (const Failed& failed) {
       if (!absl::IsCancelled(failed.cause) || !current_) throw;
-      return errand_.carry_on();
+      errand_.carry_on();
+      backup.reset();
+      // The newest that is whole must have the last write.
+      if (Archive(disk_, next.path).whole()) Backup(origin_, next.path).finish_after_a_signal();
+      return;
     }
     keeper_->cancel();
     current_ = std::move(backup);
