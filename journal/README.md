@@ -33,6 +33,9 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [Repairs from a backup, rotation, and ONCE UNTIL](repairs-and-rotation.md)
 - [Local reads that fail over](local-reads.md)
 - [The follower's reading](the-followers-reading.md)
+- [What the kernel costs a serving thread](cost-of-a-turn.md)
+- [Less background work, and more even](less-and-even-background.md)
+- [A plain read from socket to reply](way-of-a-read.md)
 
 ### The log
 
