@@ -42,8 +42,7 @@ Cache::Cache(io::Env& env, store::Store& store, const SpaceSizes& sizes, Callbac
       planted_{.late_reads_win = env.chaos.planted("late-prefetch-wins"),
                .probes_once = env.chaos.planted("no-second-probe"),
                .evicts_chains = env.chaos.planted("chain-is-evicted"),
-               .reads_before_drain = env.chaos.planted("read-before-drain"),
-               .edits_under_snapshot = env.chaos.planted("edit-under-a-snapshot")},
+               .reads_before_drain = env.chaos.planted("read-before-drain")},
       loop_(env.loop),
       heap_(&env.loop),
       store_(store),
@@ -239,20 +238,15 @@ void Cache::replace(SpaceState& space, Item* old, Item* item) {
   if (take_place(space, old, item)) heap_.retire(old, epochs_);
 }
 
-// A load owns its placeholder, and the store's threads read what is frozen. Snapshots that see the record get a copy,
-// unless a reader of theirs may have the item open. That is cheaper than moving it: its queue and its list of changes
-// stay as they are, and other cores keep the lines that the edit does not touch.
+// A load owns its placeholder, the store's threads read what is frozen, and older snapshots and overtaken readers read
+// the rest.
 bool Cache::may_edit(SpaceState& space, const Item& item) {
-  if (item.loading != 0 || frozen(&item)) return false;
-  const bool is_seen = versions_.is_seen(space.table, item);
-  if (is_seen && (item.slab_class == 0 || versions_.seems_to_have_readers())) return false;
-  locks_.lock_opened();
-  if (!locks_.allows_edits()) return false;
-  if (!is_seen) return true;
-  io::interleave();
-  versions_.keep(space.table, heap_.copy(item));
-  if (!versions_.has_readers() || strikes(planted_.edits_under_snapshot)) return true;
-  locks_.overtake();  // that reader may have the item, which no longer counts as seen
+  if (item.loading != 0) return false;
+  if (!versions_.is_seen(space.table, item) && !frozen(&item)) {
+    locks_.lock_opened();
+    if (locks_.allows_edits()) return true;
+  }
+  queues_[item.queue].fetch_place_of(&item);  // the commit will put the copy there
   return false;
 }
 

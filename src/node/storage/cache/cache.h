@@ -180,7 +180,6 @@ class Cache final : private store::Store::Reader {
     bool probes_once;
     bool evicts_chains;
     bool reads_before_drain;
-    bool edits_under_snapshot;
   };
   struct KeyHash {
     size_t operator()(const store::Key& key) const { return key.hash; }

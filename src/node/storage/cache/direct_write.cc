@@ -8,7 +8,7 @@ SpaceSize DirectWrite::size(Space space) const {
 }
 
 bool DirectWrite::may_edit(const Change& change) const {
-  return change.edited_original || cache().may_edit(*change.space, *change.slot->original);
+  return cache().may_edit(*change.space, *change.slot->original);
 }
 
 // An abort has undone the changes already. If the original was edited before the value moved, only the copy is right.

@@ -75,7 +75,6 @@ class KeyLocks {
     while (locked_ < opened_.size()) lock(locks_[opened_[locked_++] % kLocks]);
   }
   bool allows_edits() { return overtaken_before_ == 0 || have_overtaken_gone(); }  // in place, once they are locked
-  void overtake();                                                                 // all readers that are under way
   void set_version(uint64_t version) { version_ = version; }                       // of the operation that commits
   void unlock() {
     if (locked_ > 0) unlock_all();
@@ -87,6 +86,7 @@ class KeyLocks {
 
   void lock(Lock& lock);
   void unlock_all();
+  void overtake();
   bool have_overtaken_gone();
 
   alignas(64) std::array<Lock, kLocks> locks_;

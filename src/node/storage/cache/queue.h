@@ -34,6 +34,9 @@ class Queue {
     bytes_ -= item->allocation() + sizeof(Item*);
     return item;
   }
+  void fetch_place_of(const Item* item) const {
+    prefetch_to_write(static_cast<void*>(&at(item->queue_place)));
+  }  // for `replace`
   void replace(const Item* old, Item* item) {
     item->queue = id_;
     item->queue_place = old->queue_place;

@@ -54,11 +54,6 @@ void RetainedSnapshot::fail(Fetcher& fetcher) {
   fetcher.give_up();
 }
 
-void RetainedSnapshot::begin(const ReadSet& /*opened*/) {
-  ++readers_;
-  cache().versions_.begin_read();
-}
-
 Snapshot::Found RetainedSnapshot::open(const store::Key& key, Lookup lookup, Fetcher& fetcher) {
   Found found = locate(key, lookup, fetcher);
   // The cache's placeholder may be gone after the next pause.
@@ -100,7 +95,6 @@ void RetainedSnapshot::end(ReadSet& opened, uint64_t lookups) {
     cache().pins_.prefetch(opened.hash_near(place++ + kSlotsAhead));
     release(slot);
   }
-  cache().versions_.end_read();
   if (--readers_ == 0 && revoked()) detach();
   Snapshot::end(opened, lookups);
 }

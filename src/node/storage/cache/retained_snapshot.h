@@ -41,7 +41,7 @@ class RetainedSnapshot final : public Snapshot {
 
   std::optional<uint64_t> generation() const { return generation_; }  // none if it keeps old versions
 
-  void begin(const ReadSet& /*opened*/) override;
+  void begin(const ReadSet& /*opened*/) override { ++readers_; }
   void end(ReadSet& opened, uint64_t lookups) override;
   Found open(const store::Key& key, Lookup lookup, Fetcher& fetcher) override;
   bool releases_records() const override { return true; }

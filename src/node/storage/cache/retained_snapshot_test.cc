@@ -55,28 +55,6 @@ class Reader {
   machine::Fiber fiber_;
 };
 
-TEST(RetainedSnapshot, LetsARecordBeEditedInPlaceUnlessItIsBeingRead) {
-  CacheRig rig(1, kMiB);
-  const store::Key key = store::Key::of(kSpace, "k");
-  rig.put("k", "one");
-  const Item* item = rig.cache.peek(key);
-  RetainedSnapshot first(rig.cache, nullptr);
-  rig.put("k", "two");
-  EXPECT_EQ(rig.cache.peek(key), item);
-
-  RetainedSnapshot second(rig.cache, nullptr);
-  Txn reader(rig.cache, Txn::Kind::kRetained);
-  reader.read_from(&second);
-  reader.begin({});
-  const View open = reader.find(kSpace, "k").value();
-  rig.put("k", "six");
-  EXPECT_EQ(open, "two");
-  reader.commit();
-  reader.read_from(&first);
-  rig.transact(reader, [&] { EXPECT_EQ(reader.find(kSpace, "k").value(), "one"); });
-  EXPECT_EQ(rig.get("k"), "six");
-}
-
 TEST(RetainedSnapshot, ReadersSeeWhatWasThereWhenTheyBeganWhateverIsWrittenOrEvicted) {
   int finished = 0;
   for (uint64_t seed = 1; seed <= 10; ++seed) {

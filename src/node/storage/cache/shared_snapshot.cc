@@ -22,14 +22,6 @@ void SharedSnapshot::expect(Space space, std::span<const uint64_t> hashes) const
   for (const uint64_t hash : hashes) table.fetch_item(hash, 2 * HashIndex::kUsualBytes);
 }
 
-void SharedSnapshot::begin(const ReadSet& /*opened*/) {
-  if (reads_old_versions()) cache().versions_.begin_read();
-}
-
-void SharedSnapshot::end(ReadSet& /*opened*/, uint64_t /*lookups*/) {
-  reads_old_versions() ? cache().versions_.end_read() : locks_.end();
-}
-
 Snapshot::Found SharedSnapshot::open(const store::Key& key, Lookup lookup, Fetcher& fetcher) {
   if (!takes_locks_) return {.item = find(key, lookup, fetcher)};
   const RetainedSnapshot::SeenSpace* seen = retained_->find_space(key.space);

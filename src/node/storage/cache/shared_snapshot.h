@@ -37,8 +37,7 @@ class SharedSnapshot final : public Snapshot {
 
   void expect(Space space, std::span<const uint64_t> hashes) const;  // lets the processor fetch them side by side
 
-  void begin(const ReadSet& opened) override;
-  void end(ReadSet& opened, uint64_t lookups) override;
+  void end(ReadSet& /*opened*/, uint64_t /*lookups*/) override { locks_.end(); }
   Found open(const store::Key& key, Lookup lookup, Fetcher& fetcher) override;
   const Item* peek(const store::Key& key) override;
   SpaceSize size(Space space) const override {
@@ -49,7 +48,6 @@ class SharedSnapshot final : public Snapshot {
   bool make_room(size_t bytes) override { return bytes == 0; }
 
  private:
-  bool reads_old_versions() const { return retained_ != nullptr && !takes_locks_; }
   const SpaceState* state_of(Space space) const override;
   SpaceState* cached_space(Space space, Fetcher& fetcher) override;
   Item* find(const store::Key& key, Lookup lookup, Fetcher& fetcher);  // null: it is absent, or the run is cold

@@ -2,7 +2,7 @@
 //
 // Each is in the care of the newest snapshot that sees it. When that ends, it passes to the next older one or is
 // removed. So a snapshot keeps at most one version of a record, however often that changes. With no snapshot, none of
-// this costs anything. It is for the writer's thread, except where it says otherwise.
+// this costs anything. It is for the writer's thread.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -41,13 +41,6 @@ class Versions {
   void keep(HashIndex& table, Item* item);     // takes a share in one that is seen, and about to be replaced
   void fill(OldVersion& version, Item* item);  // in place of an `unread` one
 
-  // On any thread, around each transaction that reads from one of the snapshots.
-  void begin_read() { readers_.fetch_add(1, std::memory_order_acquire); }
-  void end_read() { readers_.fetch_sub(1, std::memory_order_release); }
-  bool seems_to_have_readers() const { return readers_.load(std::memory_order_relaxed) > 0; }
-  // If it has none, later ones will find all that has been kept so far.
-  bool has_readers() { return readers_.fetch_add(0, std::memory_order_acq_rel) > 0; }
-
   void settle(size_t count);  // passes on or removes so many versions of snapshots that have ended
   bool is_settled() const { return unsettled_.empty(); }
   void limit_to(size_t bytes);  // by revoking the oldest snapshots, up to one that is spared
@@ -70,7 +63,6 @@ class Versions {
   OldVersions unsettled_;
   SnapshotNumber last_number_ = 0;
   size_t bytes_ = 0;
-  alignas(64) std::atomic<uint32_t> readers_ = 0;
 };
 
 }  // namespace lockstep::cache

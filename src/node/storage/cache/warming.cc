@@ -45,6 +45,7 @@ void Cache::warm(std::span<Expected> records, Expected::Use use) {
     }
     item->fetch(sizeof(Item) + item->name_bytes + std::min<size_t>(item->value_bytes, kValueBytesMax));
     changed_.staying.fetch_place_of(item);
+    if (copies && item->loading == 0) queues_[item->queue].fetch_place_of(item);
   }
 }
 
