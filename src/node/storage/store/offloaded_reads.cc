@@ -2,6 +2,7 @@
 
 #include <atomic>
 
+#include "common/base/planted.h"
 #include "common/base/prefetch.h"
 #include "common/io/interleave.h"
 
@@ -35,12 +36,13 @@ class OffloadedReads::Reader final : public std::enable_shared_from_this<Reader>
  public:
   Reader(OffloadedReads& whole, io::Loop& loop)
       : whole_(whole),
+        keeps_old_runs_(whole.env_.chaos.planted("offloaded-reads-keep-old-runs")),
         send_(loop.alarm([this] { send(); })),
         reads_(loop, whole.env_.disk, *this, whole.memory_bytes_, whole.delay_) {}
 
   // A read may see later writes than it must, so the latest runs serve all.
   void read(std::span<const Key> keys, std::shared_ptr<const Runs> runs) {
-    runs_ = std::move(runs);
+    if (!runs_ || !strikes(keeps_old_runs_)) runs_ = std::move(runs);
     under_way_ += keys.size();
     for (const Key& key : keys) reads_.read(key);
     reads_.submit();
@@ -51,7 +53,9 @@ class OffloadedReads::Reader final : public std::enable_shared_from_this<Reader>
   using Outcome = Answers::Outcome;
 
   std::shared_ptr<const Runs> runs_with(Space /*space*/) override { return runs_; }
-  bool admits(const Key& /*key*/, size_t buffer_bytes) override { return buffer_bytes <= kReadBytesMax; }
+  bool admits(const Key& /*key*/, size_t buffer_bytes) override {
+    return buffer_bytes <= kReadBytesMax && !whole_.env_.chaos.sometimes("an offloaded read goes back to the loop");
+  }
   void on_read(const Key& key, std::optional<View> value) override {
     if (!value) return answer(key, {}, Outcome::kAbsent);
     const size_t bytes = untaken_bytes_.load(std::memory_order_relaxed) + answers_.values.size() + value->size();
@@ -67,7 +71,7 @@ class OffloadedReads::Reader final : public std::enable_shared_from_this<Reader>
   }
   void send() {
     under_way_ -= answers_.list.size();
-    under_way_ == 0 ? runs_.reset() : reads_.hurry();  // the runs hold disk space
+    under_way_ == 0 && !strikes(keeps_old_runs_) ? runs_.reset() : reads_.hurry();  // the runs hold disk space
     answers_.disk_reads = reads_.disk_reads();
     untaken_bytes_.fetch_add(answers_.values.size(), std::memory_order_relaxed);
     io::interleave();
@@ -79,6 +83,7 @@ class OffloadedReads::Reader final : public std::enable_shared_from_this<Reader>
   }
 
   OffloadedReads& whole_;
+  const bool keeps_old_runs_;  // a planted bug
   std::shared_ptr<const Runs> runs_;
   size_t under_way_ = 0;
   Answers answers_;
