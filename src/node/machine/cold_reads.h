@@ -89,8 +89,8 @@ class ColdReads final : public cache::ColdRecords, private store::PointReads::Ow
   };
   struct ByKey {
     using is_transparent = void;  // NOLINT(readability-identifier-naming)
-    static const store::Key& key_of(const store::Key& key) { return key; }
-    static const store::Key& key_of(const Fetch* fetch) { return fetch->key; }
+    static store::Key key_of(const store::Key& key) { return key; }
+    static store::Key key_of(const Fetch* fetch) { return fetch->key; }
     size_t operator()(const auto& one) const { return key_of(one).hash; }
     bool operator()(const auto& one, const auto& other) const { return key_of(one) == key_of(other); }
   };

@@ -15,6 +15,7 @@ void Epochs::collect() {
   advance();
   io::interleave();
   free_before(oldest_in_use() + (strikes(frees_early_) ? 1 : 0));
+  if (retired_.capacity() > std::max(8 * retired_.size(), kRetiredKept)) retired_.set_capacity(retired_.capacity() / 2);
 }
 
 void Epochs::await_readers() {
@@ -36,7 +37,6 @@ void Epochs::free_before(uint64_t epoch) {
     retired_bytes_ -= first.bytes;
     first.free(first.thing, first.owner);
   }
-  if (retired_.capacity() > std::max(8 * retired_.size(), kRetiredKept)) retired_.set_capacity(retired_.capacity() / 2);
 }
 
 }  // namespace lockstep::cache
