@@ -5,10 +5,12 @@
 #include "node/commands/collections.h"
 #include "node/commands/families.h"
 #include "node/data/types/hash.h"
+#include "node/resp/bulks.h"
 
 namespace lockstep::commands {
 namespace {
 
+using resp::Bulks;
 using types::Hash;
 
 constexpr uint64_t kQuickDraws = 256;
@@ -66,22 +68,24 @@ void hmget(Call& call) {
 void hgetall(Call& call) {
   const Hash hash(call.db, call.args[1]);
   call.reply.map(hash.size());
-  hash.each({}, [&](View field, View value) {
-    call.reply.bulk(field);
-    call.reply.bulk(value);
+  Bulks::write(call.reply, [&](Bulks& bulks) {
+    hash.each({}, [&](View field, View value) {
+      bulks.add(field);
+      bulks.add(value);
+    });
   });
 }
 
 void hkeys(Call& call) {
   const Hash hash(call.db, call.args[1]);
   call.reply.array(hash.size());
-  hash.each({}, [&](View field, View) { call.reply.bulk(field); });
+  Bulks::write(call.reply, [&](Bulks& bulks) { hash.each({}, [&](View field, View) { bulks.add(field); }); });
 }
 
 void hvals(Call& call) {
   const Hash hash(call.db, call.args[1]);
   call.reply.array(hash.size());
-  hash.each({}, [&](View, View value) { call.reply.bulk(value); });
+  Bulks::write(call.reply, [&](Bulks& bulks) { hash.each({}, [&](View, View value) { bulks.add(value); }); });
 }
 
 void hlen(Call& call) { reply_count(call, Hash(call.db, call.args[1]).size()); }

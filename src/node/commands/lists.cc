@@ -1,10 +1,12 @@
 #include "node/commands/collections.h"
 #include "node/commands/families.h"
 #include "node/data/types/list.h"
+#include "node/resp/bulks.h"
 
 namespace lockstep::commands {
 namespace {
 
+using resp::Bulks;
 using enum types::End;
 using types::End;
 using types::List;
@@ -152,7 +154,8 @@ void lrange(Call& call) {
   const List list(call.db, call.args[1]);
   const Range range = indexes.within(list.size());
   call.reply.array(range.count);
-  list.each(range, Direction::kForward, [&](View element) { call.reply.bulk(element); });
+  Bulks::write(call.reply,
+               [&](Bulks& bulks) { list.each(range, Direction::kForward, [&](View element) { bulks.add(element); }); });
 }
 
 void ltrim(Call& call) {

@@ -6,10 +6,12 @@
 #include "node/commands/collections.h"
 #include "node/commands/families.h"
 #include "node/data/types/set.h"
+#include "node/resp/bulks.h"
 
 namespace lockstep::commands {
 namespace {
 
+using resp::Bulks;
 using types::Set;
 using Members = std::deque<Bytes>;  // they stay where they are as it grows
 
@@ -37,7 +39,7 @@ void smismember(Call& call) {
 void smembers(Call& call) {
   const Set set(call.db, call.args[1]);
   call.reply.set(set.size());
-  set.each({}, [&](View member) { call.reply.bulk(member); });
+  Bulks::write(call.reply, [&](Bulks& bulks) { set.each({}, [&](View member) { bulks.add(member); }); });
 }
 
 void smove(Call& call) {

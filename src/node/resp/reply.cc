@@ -8,7 +8,6 @@
 namespace lockstep::resp {
 namespace {
 
-constexpr size_t kItemWeight = 16;
 constexpr size_t kHeaderBytesMax = 24;  // a type, a 64-bit number and a line end
 
 char* put(char* at, View text) { return std::copy(text.begin(), text.end(), at); }

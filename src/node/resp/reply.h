@@ -105,6 +105,9 @@ class Reply {
   void expect_long() { quiet_room_ = quiet_room_ > 0 ? room_ : 0; }  // it counts as large from here on
 
  private:
+  friend class Bulks;
+  static constexpr size_t kItemWeight = 16;
+
   struct Buffers {
     Bytes* resp2 = nullptr;
     Bytes* resp3 = nullptr;
@@ -117,6 +120,11 @@ class Reply {
 
   void write_to(Buffers buffers, Mark narrowed_at);
   void weigh(size_t bytes);
+  bool weigh_quietly(size_t bytes) {  // does nothing, and returns false, if there is more to do than to count
+    if (room_ < quiet_room_ + bytes + kItemWeight) return false;
+    room_ -= bytes + kItemWeight;
+    return true;
+  }
   void text(View resp2, View resp3);
   void header(char resp2, size_t items2, char resp3, size_t items3);
   void line(char type, View text);
