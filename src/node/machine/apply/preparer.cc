@@ -1,5 +1,7 @@
 #include "node/machine/apply/preparer.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "node/machine/apply/accounting.h"
 #include "node/machine/apply/trail.h"
 #include "node/machine/backdating.h"
@@ -50,6 +52,7 @@ bool Preparer::prepare_after(keyspace::Version passed, Instant deadline) {
   const keyspace::Version first = state_.version + 1;
   const keyspace::Version last = std::min(queue_.last_version(), state_.version + kPreparedAheadMax);
   prepared_ = std::max(prepared_, passed);
+  const absl::Cleanup finds_the_rest = [this] { find_pages(); };
   for (int steps = 1; !to_revisit_.empty() || (prepared_ < last && !cache_.much_is_held()); ++steps) {
     if (to_revisit_.empty()) {
       QueuedOperation& queued = queue_.at(++prepared_);
@@ -65,9 +68,9 @@ bool Preparer::prepare_after(keyspace::Version passed, Instant deadline) {
 }
 
 void Preparer::prepare(QueuedOperation& queued, bool has_keys) {
+  if (queued.plain.command != nullptr) return prepare_plain(queued, has_keys);
   if ((has_keys && !depths_.is_deep(queued.kind)) || !may_prepare(queued)) return;
   queued.was_cold = queued.was_cold || !has_keys;
-  if (queued.plain.command != nullptr) return prepare_plain(queued, has_keys);
   const Operation* operation = queue_.decode(queued);
   if (operation == nullptr || !is_to_be_run(*operation, state_)) return;
   ++counters_.prepared;
@@ -86,12 +89,28 @@ void Preparer::prepare(QueuedOperation& queued, bool has_keys) {
 }
 
 void Preparer::prepare_plain(QueuedOperation& queued, bool has_key) {
-  ++counters_.prepared;
-  plain_.decode(queued.bytes, queued.plain.command);
-  const store::Space space = state_.catalog.keys_of(queued.plain.database);
-  const View key = plain_.step.args[1];
-  if (!has_key && !plain_runner_.load_key(space, key, [&]() -> cache::Hold& { return queue_.hold_of(queued); })) return;
-  const Depths::Case which{is_paged(space, key), queued.was_cold};
+  if (!may_prepare(queued)) return;
+  if (!has_key) {
+    ++counters_.prepared;
+    queued.was_cold = true;
+    plain_.decode(queued.bytes, queued.plain.command);
+    const store::Space space = state_.catalog.keys_of(queued.plain.database);
+    if (!plain_runner_.load_key(space, plain_.step.args[1], [&]() -> cache::Hold& { return queue_.hold_of(queued); }))
+      return;
+  }
+  if (!pages_.is_paged(queued)) return run_plain_dry_if_deep(queued, false);
+  if (pages_.add(queued)) find_pages();
+}
+
+void Preparer::find_pages() {
+  pages_.find([this](QueuedOperation& queued, PagePrefetcher::Report report) {
+    if (report == PagePrefetcher::Report::kAllInMemory || !may_prepare(queued)) return;
+    report == PagePrefetcher::Report::kUnforeseen ? run_plain_dry_if_deep(queued, true) : void(run_plain_dry(queued));
+  });
+}
+
+void Preparer::run_plain_dry_if_deep(QueuedOperation& queued, bool is_paged) {
+  const Depths::Case which{is_paged, queued.was_cold};
   if (depths_.spend(queued.kind, which) && run_plain_dry(queued))
     depths_.went_deep(queued.kind, which, dry_runs_per_stall(false));
 }
@@ -142,7 +161,9 @@ bool Preparer::run_dry(QueuedOperation& queued, const Operation& operation) {
 
 bool Preparer::run_plain_dry(QueuedOperation& queued) {
   ++counters_.dry_runs;
+  ++counters_.prepared;
   const cache::Cache::Counters before = cache_.counters();
+  plain_.decode(queued.bytes, queued.plain.command);
   const UnixMs now = time_after_told(queued.time, state_.catalog);
   keyspace::Context context{.txn = runner_.txn(),
                             .catalog = state_.catalog,

@@ -5,7 +5,8 @@
 // records, the stage goes far ahead of apply, and starts the reads of cold keys as soon as their entry arrives. The
 // kinds of request that have lately needed more than their keys (a tree's pages, a script's other keys) are also run
 // dry, the more readily the longer the queue is. An operation is prepared again when its reads land, so a chain of
-// reads runs ahead too.
+// reads runs ahead too. A write to one element of a large collection gets a lookahead, and a dry run only if that
+// misses a page.
 //
 // A dry run sees the data as it is now, so it goes astray where an operation queued before it will change the way: the
 // second increment of a score, or the second pop of a queue of jobs. When such stalls begin to add up, the queued
@@ -15,6 +16,7 @@
 #include "node/machine/apply/counters.h"
 #include "node/machine/apply/crash_suspects.h"
 #include "node/machine/apply/key_prefetcher.h"
+#include "node/machine/apply/page_prefetcher.h"
 #include "node/machine/depths.h"
 #include "node/machine/dry_run.h"
 #include "node/machine/plain_runner.h"
@@ -25,7 +27,10 @@ class Preparer {
  public:
   Preparer(const DryRun::Ground& ground, OperationQueue& queue, CrashSuspects& suspects, ApplyCounters& counters);
 
-  void prefetch() { keys_.prefetch(); }  // before each attempt at the first operation
+  void prefetch() {  // before each attempt at the first operation
+    keys_.prefetch();
+    pages_.prefetch();
+  }
   bool prepare_ahead(Instant deadline);  // returns whether it ran out of time
   // Before a slice of apply, so that the disk works during it. The first operation is included unless it `has_begun`.
   void prepare_arrivals(Instant deadline, bool has_begun);
@@ -42,12 +47,14 @@ class Preparer {
   }
 
   size_t count_behind_first(View key) { return keys_.count_behind_first(key); }
-  size_t memory_bytes() const { return keys_.memory_bytes(); }
+  size_t memory_bytes() const { return keys_.memory_bytes() + pages_.memory_bytes(); }
 
  private:
   bool prepare_after(keyspace::Version passed, Instant deadline);
   void prepare(QueuedOperation& queued, bool has_keys);
   void prepare_plain(QueuedOperation& queued, bool has_key);
+  void find_pages();
+  void run_plain_dry_if_deep(QueuedOperation& queued, bool is_paged);
   Depths::Case case_of(const QueuedOperation& queued, const Request& request) const;
   bool is_paged(store::Space space, View key) const;
   uint16_t dry_runs_per_stall(bool is_dear) const;
@@ -71,6 +78,7 @@ class Preparer {
   ApplyCounters& counters_;
 
   KeyPrefetcher keys_{cache_, state_.catalog, queue_};
+  PagePrefetcher pages_{cache_, state_.catalog, queue_, suspects_};
   Depths depths_;
   keyspace::Version prepared_ = 0;  // the last operation that has had its first visit
   std::deque<keyspace::Version> to_revisit_;

@@ -23,6 +23,33 @@ Bytes separator_of(View item, size_t shared, bool ordered) {
 // sense is less than it, and a single comparison, which is nearly always true, passes over it.
 ptrdiff_t lowness(size_t place, char byte) { return static_cast<ptrdiff_t>(place << 8) - static_cast<uint8_t>(byte); }
 
+// Passes entries that are lower than `bar`, but not the last. This loop is most of a search, so it leaves to the caller
+// each entry whose length is 0, or takes more than a byte.
+[[gnu::always_inline]] inline const char* pass_lower(const char* from, const char* end, ptrdiff_t bar,
+                                                     uint32_t& passed) {
+  for (const char* last = end - 2;; ++passed) {
+    const ptrdiff_t size = static_cast<int8_t>(from[1]);
+    if (size <= 0 || lowness(static_cast<uint8_t>(from[0]), from[2]) <= bar || from + size >= last) return from;
+    from += size + 2;
+  }
+}
+
+// The first 8 bytes as a number, filled up with zeros. Where two such numbers differ, the strings differ likewise.
+uint64_t head_of(View key) {
+  if (key.size() >= sizeof(uint64_t)) return __builtin_bswap64(load<uint64_t>(key.data()));
+  uint64_t head = 0;
+  for (size_t index = 0; index < sizeof head; ++index) {
+    head = head << 8 | (index < key.size() ? static_cast<uint8_t>(key[index]) : 0);
+  }
+  return head;
+}
+
+// The same with one load, which may reach back into the rest of the page.
+uint64_t head_of_separator(View separator) {
+  const size_t lacking = sizeof(uint64_t) - std::min(separator.size(), sizeof(uint64_t));
+  return __builtin_bswap64(load<uint64_t>(separator.data() - lacking)) << (8 * lacking);
+}
+
 // For the children of `old` before `first`, then `children`, then those from `end` on.
 void append_notes(Bytes& page, Inner old, uint32_t first, uint32_t end, std::span<const Child> children) {
   const auto each_note = [&](auto visit) {
@@ -92,12 +119,7 @@ LeafPlace search_leaf(const char* from, const char* end, View key, size_t shared
   uint32_t passed = 0;
   ptrdiff_t bar = lowness(shared, key.empty() ? '\0' : key[shared]);
   for (; from != end; ++passed) {
-    // This loop is most of a search, so it takes only entries whose length is one byte, and not 0.
-    for (ptrdiff_t size = 0; (size = static_cast<int8_t>(from[1])) > 0; ++passed) {
-      const char* next = from + 2 + size;
-      if (lowness(static_cast<uint8_t>(from[0]), from[2]) <= bar || next == end) break;
-      from = next;
-    }
+    from = pass_lower(from, end, bar, passed);
     const Entry entry = Entry::at(from);
     if (lowness(entry.shared, entry.suffix.empty() ? '\0' : entry.suffix[0]) <= bar) {
       const View wanted = key.substr(entry.shared);
@@ -117,6 +139,34 @@ LeafPlace search_leaf(const char* from, const char* end, View key, size_t shared
   place.passed = passed;
   place.shared_before = shared;
   return place;
+}
+
+uint32_t Inner::route(View key, Visitor<bool(uint32_t child)> reaches) const {
+  const Inner inner = *this;  // in registers
+  const uint64_t head = head_of(key);
+  uint32_t low = 0;
+  uint32_t span = size_;
+  const auto narrow_to = [&](uint32_t span_max) {
+    for (; span > span_max; span -= span / 2) {
+      const uint32_t middle = low + span / 2;
+      __builtin_assume(middle > 0);
+      const View separator = inner.separator(middle);
+      const uint64_t separator_head = head_of_separator(separator);
+      bool before = head < separator_head;
+      if (head == separator_head) [[unlikely]] {
+        const bool undecided = separator.size() == kSeparatorBytesMax && key.starts_with(separator);
+        before = undecided ? reaches(middle - 1) : key < separator;
+      }
+      low = __builtin_unpredictable(before) ? low : middle;
+    }
+  };
+  narrow_to(kLineBytes / sizeof(PageId));
+  // The child's id and count come from memory during the last steps.
+  __builtin_prefetch(name(low).data());
+  __builtin_prefetch(name(low + span - 1).data());
+  __builtin_prefetch(data_ + count_offset(low + span / 2));
+  narrow_to(1);
+  return low;
 }
 
 uint32_t Inner::child_holding(uint64_t rank, uint64_t& start) const {

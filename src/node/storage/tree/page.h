@@ -25,7 +25,7 @@ constexpr size_t kUsualHeadBytes = 384;  // of an inner page with notes, up to t
 constexpr size_t kLineBytes = 64;
 
 inline void fetch_lines(View bytes) {  // into the processor's cache
-  for (size_t at = 0; at < bytes.size(); at += kLineBytes) __builtin_prefetch(bytes.data() + at);
+  for (const char* at = bytes.begin(); at < bytes.end(); at += kLineBytes) __builtin_prefetch(at);
 }
 
 // No bytes at all count as an empty leaf.
@@ -182,6 +182,9 @@ class Inner {
     for (size_t index = 0; index < child; ++index) sum += count(index);
     return sum;
   }
+  // The child that `key` belongs to. Only for a key of kSeparatorBytesMax or more may it ask whether a child `reaches`
+  // it, with its last item.
+  uint32_t route(View key, Visitor<bool(uint32_t child)> reaches) const;
   // The last child if `rank` is past the end. Sets `start` to the number of items before it.
   uint32_t child_holding(uint64_t rank, uint64_t& start) const;
 

@@ -11,22 +11,6 @@ constexpr uint64_t kReadAhead = 8;
 constexpr uint32_t kStreamedPerLook = 16;
 constexpr size_t kSmallLeafBytes = 32 * kKiB;
 
-// The first 8 bytes as a number, filled up with zeros. Where two such numbers differ, the strings differ likewise.
-uint64_t head_of(View key) {
-  if (key.size() >= sizeof(uint64_t)) return __builtin_bswap64(load<uint64_t>(key.data()));
-  uint64_t head = 0;
-  for (size_t index = 0; index < sizeof head; ++index) {
-    head = head << 8 | (index < key.size() ? static_cast<uint8_t>(key[index]) : 0);
-  }
-  return head;
-}
-
-// The same with one load, which may reach back into the rest of the page.
-uint64_t head_of_separator(View separator) {
-  const size_t lacking = sizeof(uint64_t) - std::min(separator.size(), sizeof(uint64_t));
-  return __builtin_bswap64(load<uint64_t>(separator.data() - lacking)) << (8 * lacking);
-}
-
 class Walk {
  public:
   Walk(const Home& home, Direction direction, bool may_stop, Visitor<bool(View)> visit, View ending = {})
@@ -202,34 +186,7 @@ bool Tree::reaches(View name, View key) const {
 uint32_t Tree::route(View page, View key) const {
   const Inner inner(page);
   fetch_lines(inner.searched_bytes());
-  const uint64_t head = head_of(key);
-  uint32_t low = 0;
-  uint32_t span = inner.size();
-  const auto narrow_to = [&](uint32_t span_max) {
-    for (; span > span_max; span -= span / 2) {
-      const uint32_t middle = low + span / 2;
-      __builtin_assume(middle > 0);
-      const View separator = inner.separator(middle);
-      const uint64_t separator_head = head_of_separator(separator);
-      bool before = head < separator_head;
-      if (head == separator_head) [[unlikely]]
-        before = is_before(inner, middle, key);
-      low = __builtin_unpredictable(before) ? low : middle;
-    }
-  };
-  narrow_to(kLineBytes / sizeof(PageId));
-  // The child's id and count come from memory during the last steps.
-  __builtin_prefetch(inner.name(low).data());
-  __builtin_prefetch(inner.name(low + span - 1).data());
-  __builtin_prefetch(page.data() + Inner::count_offset(low + span / 2));
-  narrow_to(1);
-  return low;
-}
-
-bool Tree::is_before(Inner inner, uint32_t child, View key) const {
-  const View separator = inner.separator(child);
-  const bool undecided = separator.size() == kSeparatorBytesMax && key.starts_with(separator);
-  return undecided ? reaches(inner.name(child - 1), key) : key < separator;
+  return inner.route(key, [&](uint32_t child) { return reaches(inner.name(child), key); });
 }
 
 void Tree::begin(Location& location, View key) const {

@@ -92,7 +92,6 @@ class Location {
   bool reached_ = false;
 };
 
-class Inner;
 struct LeafEdit;
 struct LeafPlace;
 
@@ -163,7 +162,6 @@ class Tree {
   void finish(Location& location) const;  // its descent
   void arrive(Location& location, const LeafPlace& place) const;
   uint32_t route(View page, View key) const;
-  bool is_before(Inner inner, uint32_t child, View key) const;
   bool reaches(View name, View key) const;
   static LeafEdit inserting(const Location& location, View rest);
   static LeafEdit moving_in_leaf(const Location& from, const Location& to);
