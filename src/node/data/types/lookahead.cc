@@ -17,7 +17,6 @@ bool Lookahead::begin(const cache::HashIndex& pages, View record, const ElementW
   pages_ = &pages;
   write_ = write;
   from_ = to_ = {};
-  hints_.erase(hints_.begin(), hints_.end());
   name_key_.clear();
   const View key = NameTree::write_key(name_key_, write.name);
   const View root = body.substr(contents_offset(body));
@@ -28,10 +27,10 @@ bool Lookahead::begin(const cache::HashIndex& pages, View record, const ElementW
 }
 
 bool Lookahead::step() {
-  if (by_name_.step(*pages_, hints_)) return true;
+  if (by_name_.step(*pages_)) return true;
   if (order_ && by_name_.state() == State::kAtLeaf) enter_order();
-  const bool goes_on = from_.step(*pages_, hints_);
-  return to_.step(*pages_, hints_) || goes_on;
+  const bool goes_on = from_.step(*pages_);
+  return to_.step(*pages_) || goes_on;
 }
 
 void Lookahead::enter_order() {

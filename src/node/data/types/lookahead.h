@@ -1,5 +1,5 @@
 // Goes ahead of a write to one element of a large hash, set or sorted set, through the pages that it will need. That
-// takes a third of the instructions of a dry run, and many lookaheads can wait for memory together: see tree/descent.h.
+// takes half the instructions of a dry run, and many lookaheads can wait for memory together: see tree/descent.h.
 #pragma once
 
 #include "node/storage/tree/descent.h"
@@ -23,7 +23,7 @@ class Lookahead {
 
   // These two are for after the last step.
   bool has_found_all() const;  // in memory, as the collection is now
-  const tree::PageHints& hints() const { return hints_; }
+  int pages() const { return by_name_.pages() + from_.pages() + to_.pages(); }
 
  private:
   void enter_order();
@@ -34,7 +34,6 @@ class Lookahead {
   tree::Descent by_name_;
   tree::Descent from_;  // these two by score
   tree::Descent to_;
-  tree::PageHints hints_;
   tree::Scratch name_key_;
   tree::Scratch from_key_;
   tree::Scratch to_key_;

@@ -68,9 +68,9 @@ bool Preparer::prepare_after(keyspace::Version passed, Instant deadline) {
 }
 
 void Preparer::prepare(QueuedOperation& queued, bool has_keys) {
-  if (queued.plain.command != nullptr) return prepare_plain(queued, has_keys);
   if ((has_keys && !depths_.is_deep(queued.kind)) || !may_prepare(queued)) return;
   queued.was_cold = queued.was_cold || !has_keys;
+  if (queued.plain.command != nullptr) return prepare_plain(queued, has_keys);
   const Operation* operation = queue_.decode(queued);
   if (operation == nullptr || !is_to_be_run(*operation, state_)) return;
   ++counters_.prepared;
@@ -89,30 +89,28 @@ void Preparer::prepare(QueuedOperation& queued, bool has_keys) {
 }
 
 void Preparer::prepare_plain(QueuedOperation& queued, bool has_key) {
-  if (!may_prepare(queued)) return;
-  if (!has_key) {
-    ++counters_.prepared;
-    queued.was_cold = true;
-    plain_.decode(queued.bytes, queued.plain.command);
-    const store::Space space = state_.catalog.keys_of(queued.plain.database);
-    if (!plain_runner_.load_key(space, plain_.step.args[1], [&]() -> cache::Hold& { return queue_.hold_of(queued); }))
-      return;
-  }
-  if (!pages_.is_paged(queued)) return run_plain_dry_if_deep(queued, false);
+  ++counters_.prepared;
+  if (!has_key && !load_key(queued)) return;
+  const bool is_paged = pages_.is_paged(queued);
+  if (!depths_.spend(queued.kind, {is_paged, queued.was_cold})) return;
+  if (!is_paged) return try_depth(queued, false);
   if (pages_.add(queued)) find_pages();
 }
 
+bool Preparer::load_key(QueuedOperation& plain) {
+  plain_.decode(plain.bytes, plain.plain.command);
+  return plain_runner_.load_key(state_.catalog.keys_of(plain.plain.database), plain_.step.args[1],
+                                [&]() -> cache::Hold& { return queue_.hold_of(plain); });
+}
+
 void Preparer::find_pages() {
-  pages_.find([this](QueuedOperation& queued, PagePrefetcher::Report report) {
-    if (report == PagePrefetcher::Report::kAllInMemory || !may_prepare(queued)) return;
-    report == PagePrefetcher::Report::kUnforeseen ? run_plain_dry_if_deep(queued, true) : void(run_plain_dry(queued));
+  pages_.find([this](QueuedOperation& plain) {
+    if (may_prepare(plain)) try_depth(plain, true);
   });
 }
 
-void Preparer::run_plain_dry_if_deep(QueuedOperation& queued, bool is_paged) {
-  const Depths::Case which{is_paged, queued.was_cold};
-  if (depths_.spend(queued.kind, which) && run_plain_dry(queued))
-    depths_.went_deep(queued.kind, which, dry_runs_per_stall(false));
+void Preparer::try_depth(QueuedOperation& plain, bool is_paged) {
+  if (run_plain_dry(plain)) depths_.went_deep(plain.kind, {is_paged, plain.was_cold}, dry_runs_per_stall(false));
 }
 
 Depths::Case Preparer::case_of(const QueuedOperation& queued, const Request& request) const {
@@ -161,7 +159,6 @@ bool Preparer::run_dry(QueuedOperation& queued, const Operation& operation) {
 
 bool Preparer::run_plain_dry(QueuedOperation& queued) {
   ++counters_.dry_runs;
-  ++counters_.prepared;
   const cache::Cache::Counters before = cache_.counters();
   plain_.decode(queued.bytes, queued.plain.command);
   const UnixMs now = time_after_told(queued.time, state_.catalog);

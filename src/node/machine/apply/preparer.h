@@ -16,7 +16,7 @@
 #include "node/machine/apply/counters.h"
 #include "node/machine/apply/crash_suspects.h"
 #include "node/machine/apply/key_prefetcher.h"
-#include "node/machine/apply/page_prefetcher.h"
+#include "node/machine/apply/page_finder.h"
 #include "node/machine/depths.h"
 #include "node/machine/dry_run.h"
 #include "node/machine/plain_runner.h"
@@ -27,10 +27,7 @@ class Preparer {
  public:
   Preparer(const DryRun::Ground& ground, OperationQueue& queue, CrashSuspects& suspects, ApplyCounters& counters);
 
-  void prefetch() {  // before each attempt at the first operation
-    keys_.prefetch();
-    pages_.prefetch();
-  }
+  void prefetch() { keys_.prefetch(); }  // before each attempt at the first operation
   bool prepare_ahead(Instant deadline);  // returns whether it ran out of time
   // Before a slice of apply, so that the disk works during it. The first operation is included unless it `has_begun`.
   void prepare_arrivals(Instant deadline, bool has_begun);
@@ -47,14 +44,15 @@ class Preparer {
   }
 
   size_t count_behind_first(View key) { return keys_.count_behind_first(key); }
-  size_t memory_bytes() const { return keys_.memory_bytes() + pages_.memory_bytes(); }
+  size_t memory_bytes() const { return keys_.memory_bytes(); }
 
  private:
   bool prepare_after(keyspace::Version passed, Instant deadline);
   void prepare(QueuedOperation& queued, bool has_keys);
   void prepare_plain(QueuedOperation& queued, bool has_key);
+  bool load_key(QueuedOperation& plain);  // returns whether it is in memory
   void find_pages();
-  void run_plain_dry_if_deep(QueuedOperation& queued, bool is_paged);
+  void try_depth(QueuedOperation& plain, bool is_paged);
   Depths::Case case_of(const QueuedOperation& queued, const Request& request) const;
   bool is_paged(store::Space space, View key) const;
   uint16_t dry_runs_per_stall(bool is_dear) const;
@@ -78,7 +76,7 @@ class Preparer {
   ApplyCounters& counters_;
 
   KeyPrefetcher keys_{cache_, state_.catalog, queue_};
-  PagePrefetcher pages_{cache_, state_.catalog, queue_, suspects_};
+  PageFinder pages_{cache_, state_.catalog, suspects_};
   Depths depths_;
   keyspace::Version prepared_ = 0;  // the last operation that has had its first visit
   std::deque<keyspace::Version> to_revisit_;

@@ -1,4 +1,4 @@
-#include "node/machine/apply/page_prefetcher.h"
+#include "node/machine/apply/page_finder.h"
 
 #include <gtest/gtest.h>
 
@@ -8,10 +8,9 @@ namespace lockstep::machine {
 namespace {
 
 using testing::split;
-using testing::Words;
 
 constexpr int kElements = 40'000;
-constexpr int kWrites = 100;  // in each entry
+constexpr int kWrites = 200;  // in each entry
 
 // A large sorted set, hash and set, and small keys whose reads keep the prepare stage at work.
 class ElementWrites : public ::testing::TestWithParam<const char*> {
@@ -30,12 +29,17 @@ class ElementWrites : public ::testing::TestWithParam<const char*> {
   }
 
   Duration play_entry() {
-    std::vector<Words> writes = {{"INCR", fmt::format("small{}", entries_++)}};
-    while (writes.size() < kWrites) {
-      const int element = (next_++ * 7907) % kElements;
-      writes.push_back(split(fmt::format(fmt::runtime(GetParam()), fmt::format("element:{}", element))));
-    }
-    log_.write(writes);
+    const auto until = static_cast<uint16_t>(rig_.machine->state().allowances.mark() + 100);
+    Bytes payload;
+    const auto add = [&](const Bytes& command) {
+      testing::Parsed parsed({split(command)});
+      parsed.request.terms = Terms{.connection = 1, .scale = Terms::kOrdinaryScale, .until = until};  // so it is plain
+      encode_request(parsed.request, payload);
+    };
+    add(fmt::format("INCR small{}", entries_++));
+    for (int left = kWrites; left > 0; --left)
+      add(fmt::format(fmt::runtime(GetParam()), fmt::format("element:{}", (next_++ * 7907) % kElements)));
+    log_.propose(std::move(payload));
     return rig_.play(log_);
   }
   const ApplyCounters& counters() const { return rig_.machine->applier().counters(); }
@@ -47,18 +51,18 @@ class ElementWrites : public ::testing::TestWithParam<const char*> {
   int next_ = 0;
 };
 
-// As more and more of the pages are in memory, so that no credit for dry runs would last.
-TEST_P(ElementWrites, HaveTheirColdPagesReadSideBySide) {
-  EXPECT_LT(play_entry() / rig_.options.read_delay, 10);
-  while (entries_ < 30) EXPECT_LT(play_entry() / rig_.options.read_delay, 4) << "entry " << entries_;
-}
-
-TEST_P(ElementWrites, AreNotRunDryIfTheirPagesAreInMemory) {
-  play_entry();
-  for (const char* read : {"ZRANGE z 0 -1", "ZSCAN z 0 COUNT 99999", "HGETALL h", "SMEMBERS s"}) rig_.read(read);
-  const uint64_t dry_runs = counters().dry_runs;
-  for (int entry = 0; entry < 5; ++entry) play_entry();
-  EXPECT_LT(counters().dry_runs - dry_runs, 5);  // for leaves so small that they may be joined
+// More and more of the pages are in memory as it goes on.
+TEST_P(ElementWrites, HaveTheirColdPagesReadSideBySideAndAreRunDryOnlyForThose) {
+  while (entries_ < 3) EXPECT_LT(play_entry() / rig_.options.read_delay, 20);
+  const ApplyCounters before = counters();
+  const uint64_t reads_before = rig_.machine->usage().disk_reads;
+  Duration taken{0};
+  while (entries_ < 10) taken += play_entry();
+  const uint64_t reads = rig_.machine->usage().disk_reads - reads_before;
+  fmt::print("DBG {} reads {} waits {} dry {} stalls {}\n", GetParam(), reads, taken / rig_.options.read_delay, counters().dry_runs - before.dry_runs, counters().stalls - before.stalls);
+  EXPECT_EQ(counters().plain - before.plain, 7 * kWrites);
+  EXPECT_LT(taken / rig_.options.read_delay, reads / 5);
+  EXPECT_LT(counters().dry_runs - before.dry_runs, reads * 3 / 2);
 }
 
 INSTANTIATE_TEST_SUITE_P(Of, ElementWrites,

@@ -1,0 +1,42 @@
+// Finds out whether the pages that plain writes to large collections will need are in memory, with a Lookahead for each
+// and a dozen at a time. That spares most of them a dry run. Nothing but speed depends on it.
+#pragma once
+
+#include "node/data/types/lookahead.h"
+#include "node/machine/apply/crash_suspects.h"
+#include "node/machine/apply/operation_queue.h"
+
+namespace lockstep::machine {
+
+class PageFinder {
+ public:
+  PageFinder(cache::Cache& cache, const keyspace::Catalog& catalog, CrashSuspects& suspects)
+      : records_(cache), catalog_(catalog), suspects_(suspects) {}
+
+  bool is_paged(const QueuedOperation& plain) const;  // its key, if that is in memory
+
+  // The queue must stay as it is until the next `find`, which is due once this returns true.
+  bool add(QueuedOperation& plain) {
+    added_.push_back(&plain);
+    return added_.size() == kTogether;
+  }
+  void find(Visitor<void(QueuedOperation&)> on_doubt);  // it is called for each that may need the disk
+
+ private:
+  static constexpr size_t kTogether = 12;  // about as many lines as a core can wait for
+
+  View record_of(const QueuedOperation& plain) const;
+  const keyspace::Contents& database_of(const QueuedOperation& plain) const {
+    return catalog_.databases[std::min(plain.plain.database, catalog_.database_count() - 1)];
+  }
+  bool begin(types::Lookahead& lookahead, const QueuedOperation& plain);
+
+  cache::LiveSnapshot records_;
+  const keyspace::Catalog& catalog_;
+  CrashSuspects& suspects_;
+  PlainOperation decoded_;
+  std::vector<QueuedOperation*> added_;
+  std::array<types::Lookahead, kTogether> lookaheads_;
+};
+
+}  // namespace lockstep::machine
