@@ -118,10 +118,15 @@ class Walk {
   size_t largest_leaf_bytes_ = 0;
 };
 
-// Each step of a search depends on the last, so the lines of a leaf would otherwise come from memory one by one. Of an
-// inner page little is read, and `route` asks for that.
+// Each step of a search depends on the last, so the lines of a page would otherwise come from memory one by one. The
+// pages further up are few, and so are near the processor already.
 cache::Record find_child(const Home& home, Inner parent, uint32_t child) {
-  if (parent.height() > 1) return home.txn().find(home.space(), parent.name(child), kLineBytes);
+  if (parent.height() > 2) return home.txn().find(home.space(), parent.name(child));
+  if (parent.height() == 2) {
+    const cache::Record record = home.txn().find(home.space(), parent.name(child), kUsualHeadBytes);
+    if (!parent.has_notes() && !is_leaf(record.value())) fetch_lines(Inner(record.value()).searched_bytes());
+    return record;
+  }
   if (parent.count(child) == 1) return home.txn().find_maybe_huge(home.space(), parent.name(child));
   const cache::Record record = home.txn().find(home.space(), parent.name(child), kUsualLeafBytes);
   const View page = record.value().substr(0, kInnerBytes);
@@ -185,7 +190,6 @@ bool Tree::reaches(View name, View key) const {
 
 uint32_t Tree::route(View page, View key) const {
   const Inner inner(page);
-  fetch_lines(inner.searched_bytes());
   return inner.route(key, [&](uint32_t child) { return reaches(inner.name(child), key); });
 }
 
