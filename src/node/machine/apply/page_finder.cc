@@ -4,9 +4,19 @@
 
 namespace lockstep::machine {
 
-View PageFinder::record_of(const QueuedOperation& plain) const {
+const cache::Item* PageFinder::item_of(const QueuedOperation& plain) const {
   const cache::Item* item = records_.table_of(database_of(plain).keys).fetch_item(plain.plain.key_hash, 0);
-  return item != nullptr && item->hash == plain.plain.key_hash ? item->value() : View();
+  return item != nullptr && item->hash == plain.plain.key_hash ? item : nullptr;
+}
+
+View PageFinder::record_of(const QueuedOperation& plain) const {
+  const cache::Item* item = item_of(plain);
+  return item != nullptr ? item->value() : View();
+}
+
+bool PageFinder::is_loading(const QueuedOperation& plain) const {
+  const cache::Item* item = item_of(plain);
+  return item != nullptr && item->loading != 0;
 }
 
 bool PageFinder::is_paged(const QueuedOperation& plain) const { return keyspace::Header::read(record_of(plain)).paged; }

@@ -13,7 +13,9 @@ class PageFinder {
   PageFinder(cache::Cache& cache, const keyspace::Catalog& catalog, CrashSuspects& suspects)
       : records_(cache), catalog_(catalog), suspects_(suspects) {}
 
-  bool is_paged(const QueuedOperation& plain) const;  // its key, if that is in memory
+  // Both are about its key, and judge by the hash alone.
+  bool is_loading(const QueuedOperation& plain) const;
+  bool is_paged(const QueuedOperation& plain) const;
 
   // The queue must stay as it is until the next `find`, which is due once this returns true.
   bool add(QueuedOperation& plain) {
@@ -25,6 +27,7 @@ class PageFinder {
  private:
   static constexpr size_t kTogether = 12;  // about as many lines as a core can wait for
 
+  const cache::Item* item_of(const QueuedOperation& plain) const;
   View record_of(const QueuedOperation& plain) const;
   const keyspace::Contents& database_of(const QueuedOperation& plain) const {
     return catalog_.databases[std::min(plain.plain.database, catalog_.database_count() - 1)];

@@ -47,6 +47,7 @@ PlainExecutor::Batch PlainExecutor::apply(int count_max, Preparer& preparer) {
   do {
     QueuedOperation& first = queue.front();
     preparer.prefetch();
+    preparer.await_key(first);
     if (!may_take(first)) break;
     if (observer == nullptr) {  // a node that joins again gets one in the middle of a batch
       observer = parts_.listener.observer();

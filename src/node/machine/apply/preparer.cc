@@ -10,6 +10,8 @@ namespace lockstep::machine {
 namespace {
 
 constexpr uint64_t kPreparedAheadMax = 4096;
+constexpr size_t kShareReadAhead = 16;
+constexpr size_t kKeysAveraged = 32;
 constexpr int kOperationsPerClockReading = 8;
 constexpr int kWaitsMax = 2 * cache::FootprintLimit::kOthersMaxIfPreflighted;  // or queued scripts' chains would add up
 constexpr uint8_t kFutileRunsMax = 8;  // writes that work off one queue all wait for each page at its head
@@ -34,7 +36,9 @@ Preparer::Preparer(const DryRun::Ground& ground, OperationQueue& queue, CrashSus
       state_(ground.state),
       queue_(queue),
       suspects_(suspects),
-      counters_(counters) {}
+      counters_(counters) {
+  cache_.on_read_ahead([this](uint64_t version, const cache::Item& item) { on_key_read(version, item); });
+}
 
 // Where all is in memory, going far ahead would only look up each key twice. A lone operation gains nothing either.
 void Preparer::prepare_arrivals(Instant deadline, bool has_begun) {
@@ -69,8 +73,8 @@ bool Preparer::prepare_after(keyspace::Version passed, Instant deadline) {
 
 void Preparer::prepare(QueuedOperation& queued, bool has_keys) {
   if ((has_keys && !depths_.is_deep(queued.kind)) || !may_prepare(queued)) return;
-  queued.was_cold = queued.was_cold || !has_keys;
   if (queued.plain.command != nullptr) return prepare_plain(queued, has_keys);
+  queued.was_cold = queued.was_cold || !has_keys;
   const Operation* operation = queue_.decode(queued);
   if (operation == nullptr || !is_to_be_run(*operation, state_)) return;
   ++counters_.prepared;
@@ -90,11 +94,27 @@ void Preparer::prepare(QueuedOperation& queued, bool has_keys) {
 
 void Preparer::prepare_plain(QueuedOperation& queued, bool has_key) {
   ++counters_.prepared;
+  if (!has_key && !std::exchange(queued.was_cold, true) && read_key_ahead(queued)) return;
   if (!has_key && !load_key(queued)) return;
   const bool is_paged = pages_.is_paged(queued);
   if (!depths_.spend(queued.kind, {is_paged, queued.was_cold})) return;
   if (!is_paged) return try_depth(queued, false);
   if (pages_.add(queued)) find_pages();
+}
+
+// Nothing keeps what is read so, and therefore all of it together has to be a small part of the cache.
+bool Preparer::read_key_ahead(const QueuedOperation& plain) {
+  if ((plain.version - state_.version) * mean_key_bytes_ > cache_.budget_bytes() / kShareReadAhead) return false;
+  plain_.decode(plain.bytes, plain.plain.command);
+  const uint64_t misses = cache_.counters().misses;
+  cache_.read_ahead({state_.catalog.keys_of(plain.plain.database), plain.plain.key_hash, plain_.step.args[1]},
+                    plain.version);
+  return cache_.counters().misses > misses;
+}
+
+void Preparer::on_key_read(keyspace::Version version, const cache::Item& item) {
+  mean_key_bytes_ = ((mean_key_bytes_ * (kKeysAveraged - 1)) + item.allocation()) / kKeysAveraged;
+  if (version > state_.version && depths_.is_deep(queue_.at(version).kind)) on_loaded(version);
 }
 
 bool Preparer::load_key(QueuedOperation& plain) {

@@ -26,11 +26,19 @@ namespace lockstep::machine {
 class Preparer {
  public:
   Preparer(const DryRun::Ground& ground, OperationQueue& queue, CrashSuspects& suspects, ApplyCounters& counters);
+  Preparer(const Preparer&) = delete;
+  Preparer& operator=(const Preparer&) = delete;
+  ~Preparer() { cache_.on_read_ahead(nullptr); }
 
   void prefetch() { keys_.prefetch(); }  // before each attempt at the first operation
   bool prepare_ahead(Instant deadline);  // returns whether it ran out of time
   // Before a slice of apply, so that the disk works during it. The first operation is included unless it `has_begun`.
   void prepare_arrivals(Instant deadline, bool has_begun);
+  // Before a plain run. A key is mostly read ahead without a hold, so the write gets one now if it has yet to come.
+  // One that has been lost again must stall, so that those behind it are prepared anew.
+  void await_key(QueuedOperation& first) {
+    if (first.was_cold && !first.hold && first.plain.command != nullptr && pages_.is_loading(first)) load_key(first);
+  }
   void rehearse_if_due();
   void start_afresh();  // and drop what has been asked for
 
@@ -50,7 +58,9 @@ class Preparer {
   bool prepare_after(keyspace::Version passed, Instant deadline);
   void prepare(QueuedOperation& queued, bool has_keys);
   void prepare_plain(QueuedOperation& queued, bool has_key);
-  bool load_key(QueuedOperation& plain);  // returns whether it is in memory
+  bool read_key_ahead(const QueuedOperation& plain);  // returns whether it has begun a read, which needs no hold
+  bool load_key(QueuedOperation& plain);              // returns whether it is in memory
+  void on_key_read(keyspace::Version version, const cache::Item& item);
   void find_pages();
   void try_depth(QueuedOperation& plain, bool is_paged);
   Depths::Case case_of(const QueuedOperation& queued, const Request& request) const;
@@ -81,6 +91,7 @@ class Preparer {
   keyspace::Version prepared_ = 0;  // the last operation that has had its first visit
   std::deque<keyspace::Version> to_revisit_;
   keyspace::Version expects_misses_until_ = 0;
+  size_t mean_key_bytes_ = 0;  // of the records that have lately been read ahead
 
   std::optional<Instant> stalled_at_;
   Duration mean_stall_{0};
