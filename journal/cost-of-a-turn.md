@@ -3,7 +3,7 @@
 **The problem.** With pooled clients, sockets took 15 to 18 µs of an operation's 36 at 50,000 a second, but only 8 on an overloaded node. So a node that could serve some 70,000 missed its limits at 50,000, and we did not know why.
 
 **The result.** A full node on two cores serves 14% more, because its replies leave in one system call and in the order of their clients' cores. **Most of that gain needs clients on the node's own machine,** as the benchmark's are.
-Replies also gather over turns, which gains a little more. Nothing else that we tried gained anything that we could measure. The misses come from bursts of background work, and not from the loop.
+Replies also gather over turns, which saves 2% of the time, and the balancer no longer leaves two nearly full threads uneven, which could cost a tenth. Nothing else that we tried gained anything that we could measure. The misses come from bursts of background work, and not from the loop.
 
 ## How we compared
 
@@ -55,6 +55,21 @@ Long turns make large batches, but a write takes several turns, and holds one of
 | up to 1.3 ms | 26.6 | 1.01, 6.2 | 1.7, 4.3 |
 
 We had reckoned on 5%. A thread runs out of input more often than we had thought.
+Two later runs confirmed the 0.5 µs, and writes quicker by 0.4 to 0.7 ms. **They showed no gain in rate,** nor in reads.
+
+| on a later program, with plain reads and a cheaper cache | overloaded, beside 70,000 writes of others | 75,000 offered: late or dropped; mean read and write, ms | 10,000: the same means |
+| --- | --- | --- | --- |
+| as before | 72.1 ± 1.1 thousand, 26.0 µs | 27%; 2.7, 8.9 | 0.24, 3.6 |
+| one call, ordered | 82.0 ± 1.3, 23.0 | 12%; 1.5, 7.0 | |
+| and gathered | 82.5 ± 1.4, 22.5 | 13%; 1.5, 6.6 | 0.23, 3.6 |
+
+## Threads that are nearly full
+
+The balancer moved connections only for a gap of a tenth in the threads' busy time. But a thread with short turns fills its time with sends that cost double. In one overloaded run the loop was 3% idle and sent 4 replies at a time, while the client thread was 1% idle and sent 50.
+So the gap that counts is now half of the idler thread's idle time, between 1% and 10%.
+
+We put a tenth or six tenths of the connections on the loop, gave the balancer 0.6 s, and then timed 0.3 s, 34 times each. The overloaded node made **84.3 ± 2.2 thousand, against 76.2 ± 2.0.** That is the gain from a bad start; a node that was even already gains nothing.
+Fixed shares of two, three and four tenths had made 82.5, 83.4 and 81.0, so the best share need not be hit closely. We did not time multiplexed clients, whose few connections are too large to move for so small a gap.
 
 ## Why it misses below what it can do
 
@@ -74,7 +89,7 @@ Overloaded, where the unchanged node made 77.1 ± 1.1 thousand of 80 offered. Th
 | raw system calls, without glibc's cancellation | 77.6 |
 | a clock from the time stamp counter, which would be unsafe for leases | 76.7 |
 | looking for finished disk reads in every turn | 77.7; 82.4¹ |
-| arming the timer only before a real sleep | 84.8¹ |
+| arming the timer only before a real sleep | 84.8¹. With the row above, 84.4 ± 1.5 against 82.5 ± 1.4, so perhaps worth a longer run |
 | the loop replies before its slice of apply | 78.0; 79.2¹ |
 | each reply straight after its request | 76.0 |
 | 16 events a turn, not 64 | 75.2 |
