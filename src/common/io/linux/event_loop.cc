@@ -1,6 +1,9 @@
 #include "common/io/linux/event_loop.h"
 
 #include <absl/time/time.h>
+#include <liburing.h>
+#include <x86intrin.h>
+#include <sys/syscall.h>
 #include <sys/eventfd.h>
 #include <sys/random.h>
 #include <sys/timerfd.h>
@@ -10,6 +13,8 @@
 #include "common/base/check.h"
 #include "common/io/linux/thread_pool.h"
 #include "common/io/linux/time_slice.h"
+
+#include "common/base/knobs.h"
 
 namespace lockstep::io {
 namespace {
@@ -22,11 +27,20 @@ std::atomic<Duration> clock_steps_back;  // in all
 // taken out.
 Instant read_clock() {
   thread_local Instant latest;
+  thread_local Instant base;
+  thread_local uint64_t base_ticks;
+  if (knobs::get(knobs::clock)) {
+    const uint64_t ticks = __rdtsc() - base_ticks;
+    if (ticks < 300'000) return latest = std::max(latest, base + Duration(ticks / 2700));
+    base_ticks += ticks;
+  }
   for (Duration lost = clock_steps_back.load(std::memory_order_relaxed);;) {
     timespec time{};
     clock_gettime(CLOCK_BOOTTIME, &time);
     const Instant read(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec / 1000) + lost);
+    base = read;
     if (read >= latest) return latest = read;
+    if (latest - read < 50us) return latest;
     if (clock_steps_back.compare_exchange_strong(lost, lost + (latest - read))) return latest;
   }
 }
@@ -36,19 +50,22 @@ Instant read_clock() {
 EventLoop::Watch::~Watch() {
   if (!events_) return;
   control(EPOLL_CTL_DEL, 0);
-  for (epoll_event& event : loop_.events_) {
-    if (event.data.ptr == this) event.data.ptr = nullptr;
-  }
+  loop_.watches_[descriptor_] = nullptr;
 }
 
 void EventLoop::Watch::set(uint32_t events) {
   if (events_ == events) return;
+  if (!events_) {
+    if (loop_.watches_.size() <= size_t(descriptor_)) loop_.watches_.resize(descriptor_ + 1);
+    loop_.watches_[descriptor_] = this;
+    id_ = ++loop_.ids_ << 32 | descriptor_;
+  }
   control(events_ ? EPOLL_CTL_MOD : EPOLL_CTL_ADD, events);
   events_ = events;
 }
 
 void EventLoop::Watch::control(int operation, uint32_t events) {
-  epoll_event event{.events = events, .data = {.ptr = this}};
+  epoll_event event{.events = events, .data = {.u64 = id_}};
   CHECK(epoll_ctl(*loop_.epoll_, operation, descriptor_, &event) == 0);
   if (rank_ == Rank::kPrompt) CHECK(epoll_ctl(*loop_.prompt_epoll_, operation, descriptor_, &event) == 0);
 }
@@ -94,6 +111,7 @@ void EventLoop::free_new_thread() {
 
 int EventLoop::run() {
   ask_for_time_slice(kTimeSlice);
+  if (knobs::role == "node") knobs::row = cores_ > 1 ? 0 : 1;
   while (!exit_status_) turn();
   return *std::exchange(exit_status_, std::nullopt);
 }
@@ -105,6 +123,7 @@ void EventLoop::post(Task task) {
     asleep = std::exchange(needs_doorbell_, false);
     posted_.push_back(std::move(task));
   }
+  knobs::count(knobs::bells, asleep);
   if (asleep) eventfd_write(*doorbell_, 1);
 }
 
@@ -156,7 +175,12 @@ bool EventLoop::leave_turn(std::optional<Instant> asleep_since) {
 bool EventLoop::enter_turn() {
   std::unique_lock lock(mutex_);
   needs_doorbell_ = false;
-  if (asleep_since_) idle_ += now() - *std::exchange(asleep_since_, std::nullopt);
+  if (asleep_since_) {
+    const Duration slept = now() - *std::exchange(asleep_since_, std::nullopt);
+    idle_ += slept;
+    knobs::count(knobs::idle, slept.count());
+    knobs::count(knobs::sleeps, slept > 12us);
+  }
   turning_changed_.wait(lock, [this] { return turning_ || !held_; });
   turning_ = true;
   return std::exchange(was_held_, false);
@@ -180,6 +204,7 @@ void EventLoop::arm_timer() {
   const Instant on_boot_clock = std::max(*deadline - clock_steps_back.load(), Instant(1us));
   if (on_boot_clock >= armed_for_) return;
   armed_for_ = on_boot_clock;
+  knobs::count(knobs::timers);
   const itimerspec when{.it_value = absl::ToTimespec(absl::FromChrono(on_boot_clock.time_since_epoch()))};
   CHECK(timerfd_settime(*timer_, TFD_TIMER_ABSTIME, &when, nullptr) == 0);
 }
@@ -191,18 +216,15 @@ int EventLoop::look_for_events() {
   weigh_load(began);
   const bool may_sleep = leave_turn(free && !group_->sends.wants_help() ? std::optional(began) : std::nullopt);
   int count = may_sleep ? await_events(began) : ask_epoll(false);
-  if (enter_turn()) {  // the holder may have destroyed watches, so those events are void, the timer's too
-    armed_for_ = Instant::max();
-    count = exit_status_ ? -1 : ask_epoll(false);
-  }
+  if (enter_turn() && exit_status_) return -1;
   if (free && count == 0) help_with_sends();
-  return count == kEventsPerTurn ? add_prompt_events() : count;
+  return count == most_ ? add_prompt_events() : count;
 }
 
 // Sleeping and being woken take about as long as `kPollMax`, so that is spent only while waits are that short anyway.
 int EventLoop::await_events(Instant began) {
   constexpr Duration kPollMax = 40us;
-  if (!group_->polls.load(std::memory_order_relaxed)) return ask_epoll(true);
+  if (!knobs::get(knobs::spin) && !group_->polls.load(std::memory_order_relaxed)) return ask_epoll(true);
   int count = 0;
   while (usual_wait_ < 2 * kPollMax && count == 0 && now() < began + kPollMax) count = ask_epoll(false);
   if (count == 0) count = ask_epoll(true);
@@ -211,7 +233,8 @@ int EventLoop::await_events(Instant began) {
 }
 
 int EventLoop::ask_epoll(bool may_sleep) {
-  const int count = epoll_wait(*epoll_, event_space_.data(), kEventsPerTurn, may_sleep ? -1 : 0);
+  most_ = knobs::get(knobs::events) ? knobs::get(knobs::events) : 64;
+  const int count = knobs::get(knobs::raw) ? syscall(SYS_epoll_wait, *epoll_, event_space_.data(), most_, may_sleep ? -1 : 0) : epoll_wait(*epoll_, event_space_.data(), most_, may_sleep ? -1 : 0);
   CHECK(count >= 0 || errno == EINTR);
   return count;
 }
@@ -234,8 +257,8 @@ void EventLoop::weigh_load(Instant now) {
 
 // A write passes through the members' sockets several times, and must not wait behind thousands of clients at each.
 int EventLoop::add_prompt_events() {
-  const std::span found = std::span(event_space_).first(kEventsPerTurn);
-  const std::span space = std::span(event_space_).last(kEventsPerTurn);
+  const std::span found = std::span(event_space_).first(most_);
+  const std::span space = std::span(event_space_).subspan(most_);
   const std::span more = space.first(std::max(epoll_wait(*prompt_epoll_, space.data(), kEventsPerTurn, 0), 0));
   for (epoll_event& event : more) {
     const auto same = [&](const epoll_event& other) { return other.data.ptr == event.data.ptr; };
@@ -244,27 +267,82 @@ int EventLoop::add_prompt_events() {
   return static_cast<int>(found.size() + more.size());
 }
 
-void EventLoop::turn() {
-  const int count = look_for_events();
-  if (count < 0) return;  // interrupted, as after a pause, and then the sockets must be seen before the timers
-
-  schedule_.begin_turn();
-  for (events_ = std::span(event_space_).first(count); !events_.empty();) {
-    const epoll_event event = events_.front();
-    events_ = events_.subspan(1);
-    if (event.data.ptr != nullptr) static_cast<Watch*>(event.data.ptr)->ready_(event.events);
+void EventLoop::ring_sends() {
+  thread_local io_uring* ring = [] {
+    auto* made = new io_uring;
+    CHECK(io_uring_queue_init(256, made, IORING_SETUP_SINGLE_ISSUER | IORING_SETUP_DEFER_TASKRUN) == 0);
+    io_uring_register_ring_fd(made);
+    return made;
+  }();
+  for (Send& send : sends_) {
+    io_uring_sqe* request = io_uring_get_sqe(ring);
+    io_uring_prep_send(request, send.descriptor, send.bytes.data(), send.bytes.size(), MSG_NOSIGNAL | MSG_DONTWAIT);
+    io_uring_sqe_set_data(request, &send);
   }
-  run_posted();
-  schedule_.run_timers();
-  schedule_.run_deferred();
-  send(senders_, SIZE_MAX);
+  io_uring_submit(ring);
+  for (size_t left = sends_.size(); left > 0; --left) {
+    io_uring_cqe* done = nullptr;
+    while (io_uring_wait_cqe(ring, &done) != 0) {
+    }
+    Send& send = *static_cast<Send*>(io_uring_cqe_get_data(done));
+    send.sent = std::max(done->res, 0);
+    send.error = done->res < 0 && done->res != -EAGAIN ? -done->res : 0;
+    io_uring_cqe_seen(ring, done);
+  }
+}
+
+void EventLoop::send_crowd() {
+  if (knobs::get(knobs::sort)) {
+    const auto core = [](const Sender& one) { return one.core; };
+    crowd_of_senders_.sort([&](const Sender& a, const Sender& b) { return core(a) < core(b); });
+  }
   share_sends();
   send(crowd_of_senders_, kCrowdSendsPerTurn);
 }
 
+void EventLoop::turn() {
+  if (const int slice = knobs::get(knobs::tslice); std::exchange(slice_, slice) != slice)
+    ask_for_time_slice(slice ? Duration(slice) : kTimeSlice);
+  if (const Duration period(knobs::get(knobs::nap)); period > 0us && !schedule_.busy()) {
+    const Instant began = now();
+    if (const Duration left = turn_began_ + period - began - 50us; left > 20us) {
+      std::this_thread::sleep_for(left);
+      const std::lock_guard lock(mutex_);
+      idle_ += now() - began;
+      knobs::count(knobs::idle, (now() - began).count());
+    }
+  }
+  const int count = look_for_events();
+  if (knobs::get(knobs::nap)) turn_began_ = now();
+  knobs::count(knobs::turns);
+  if (count < 0) return;  // interrupted, as after a pause, and then the sockets must be seen before the timers
+
+  schedule_.begin_turn();
+  if (knobs::get(knobs::pref)) {
+    for (const epoll_event& event : std::span(event_space_).first(count)) {
+      for (int at = -128; at < 192; at += 64) __builtin_prefetch(reinterpret_cast<char*>(watches_[uint32_t(event.data.u64)]) + at);
+    }
+  }
+  for (events_ = std::span(event_space_).first(count); !events_.empty();) {
+    const epoll_event event = events_.front();
+    events_ = events_.subspan(1);
+    Watch* watch = watches_[uint32_t(event.data.u64)];
+    if (watch != nullptr && watch->id_ == event.data.u64) watch->ready_(event.events);
+    if (knobs::get(knobs::atonce)) send(crowd_of_senders_, kCrowdSendsPerTurn);
+  }
+  if (knobs::get(knobs::look) && look) look();
+  run_posted();
+  if (knobs::get(knobs::early) && cores_ > 1) send_crowd();
+  schedule_.run_timers();
+  schedule_.run_deferred();
+  send(senders_, SIZE_MAX);
+  send_crowd();
+}
+
 // A thread that helps may lose its core in the middle of a send, so it takes a spare core to be worth that.
 void EventLoop::share_sends() {
-  if (is_short_of_cores(weighed_at_)) return;
+  const bool by_ring = knobs::get(knobs::ring);
+  if (!by_ring && is_short_of_cores(weighed_at_)) return;
   for (size_t count = 0; Sender & sender : crowd_of_senders_) {
     if (++count > kCrowdSendsPerTurn) break;
     if (const std::optional<Send> due = sender.due_send()) {
@@ -272,7 +350,7 @@ void EventLoop::share_sends() {
       sending_.push_back(&sender);
     }
   }
-  group_->sends.make_all(sends_);
+  by_ring && sends_.size() > 1 ? ring_sends() : group_->sends.make_all(sends_);
   for (size_t index = 0; index < sends_.size(); ++index) sending_[index]->on_sent(sends_[index]);
   sends_.clear();
   sending_.clear();

@@ -29,6 +29,7 @@ class EventLoop final : public Loop, SharedSends::Helper {
         : loop_(loop), descriptor_(descriptor), rank_(rank), ready_(std::move(ready)) {}
     Watch(const Watch&) = delete;
     ~Watch();
+    void rearm() { if (events_) control(EPOLL_CTL_MOD, *events_); }
     void set(uint32_t events);  // errors and hang-ups are reported even with no bits set
 
    private:
@@ -40,12 +41,14 @@ class EventLoop final : public Loop, SharedSends::Helper {
     Rank rank_;
     Callback<void(uint32_t)> ready_;
     std::optional<uint32_t> events_;
+    uint64_t id_ = 0;
   };
 
   // Output that is gathered during a turn and handed to the kernel at its end.
   class Sender : public ChainLink {
    public:
     virtual ~Sender() = default;
+    int core = 0;
     virtual void send_gathered() = 0;
     // Before that, one of a crowd may be asked for the system call that it would make, and be given its outcome.
     // Neither of these may run a callback.
@@ -82,6 +85,7 @@ class EventLoop final : public Loop, SharedSends::Helper {
   void release();
 
   int run();
+  Task look;
   void send_later(Sender& sender, Watch::Rank rank = Watch::Rank::kPrompt) {
     if (!sender.is_linked()) (rank == Watch::Rank::kPrompt ? senders_ : crowd_of_senders_).push_back(sender);
   }
@@ -103,6 +107,11 @@ class EventLoop final : public Loop, SharedSends::Helper {
   static constexpr size_t kCrowdSendsPerTurn = 2 * kEventsPerTurn;
 
   void turn();
+  void ring_sends();
+  void send_crowd();
+  Instant turn_began_;
+  int slice_ = 0;
+  int most_ = 64;
   static void send(Chain<Sender>& senders, size_t count_max);
   void share_sends();
   void help_with_sends();
@@ -119,11 +128,13 @@ class EventLoop final : public Loop, SharedSends::Helper {
 
   const size_t cores_;
   const std::shared_ptr<Group> group_;
+  std::vector<Watch*> watches_;
+  uint64_t ids_ = 0;
   Descriptor epoll_;
   Descriptor prompt_epoll_;  // also has the prompt watches, and is asked when the first has more than a turn takes
   Descriptor timer_;
   Descriptor doorbell_;
-  std::array<epoll_event, 2 * kEventsPerTurn> event_space_{};
+  std::array<epoll_event, 4 * kEventsPerTurn> event_space_{};
   std::span<epoll_event> events_;  // of this turn, and not yet handled
   Watch timer_watch_;
   Watch doorbell_watch_;

@@ -3,6 +3,9 @@
 #include <linux/sockios.h>
 #include <poll.h>
 #include <sys/ioctl.h>
+#include <sys/syscall.h>
+
+#include "common/base/knobs.h"
 
 namespace lockstep::io {
 namespace {
@@ -105,6 +108,7 @@ void PolledSocket::on_sent(const Send& send) {
     if (handler_ != nullptr) send_later();
     return;
   }
+  knobs::count(knobs::sends);
   blocked_ = send.sent < send.bytes.size();
   sent_ += send.sent;
   output_.consume(send.sent);
@@ -136,6 +140,14 @@ void PolledSocket::send_gathered() {
 }
 
 void PolledSocket::on_ready(uint32_t events) {
+  if (traffic_ == Traffic::kClients && edged_ != (knobs::get(knobs::edge) != 0)) {
+    edged_ = !edged_;
+    update_watch();
+  }
+  if (knobs::get(knobs::sort) && receives_++ % 32 == 0) {
+    socklen_t length = sizeof core;
+    getsockopt(*descriptor_, SOL_SOCKET, SO_INCOMING_CPU, &core, &length);
+  }
   if ((events & EPOLLOUT) != 0) {
     blocked_ = false;
     send_later();
@@ -151,7 +163,9 @@ void PolledSocket::receive() {
   const size_t appetite = handler_->appetite();
   const bool has_usual_share = traffic_ == Traffic::kClients && (appetite <= kClientReadBytes || appetite == SIZE_MAX);
   const std::span<char> space = loop_->input_space(has_usual_share ? kClientReadBytes : kMemberReadBytes);
-  const ssize_t result = recv(*descriptor_, space.data(), std::min(space.size(), appetite), 0);
+  const size_t most = std::min(space.size(), appetite);
+  const ssize_t result = knobs::get(knobs::raw) ? syscall(SYS_recvfrom, *descriptor_, space.data(), most, 0, 0, 0) : recv(*descriptor_, space.data(), most, 0);
+  if (edged_ && std::cmp_equal(result, most)) watch_->rearm();
   if (result > 0) return handler_->on_data({space.data(), static_cast<size_t>(result)});
   if (result < 0 && errno == EAGAIN) return;
   if (result < 0) return fail(connection_error(peer_, errno));
@@ -178,7 +192,7 @@ void PolledSocket::update_watch() {
   if (!watch_) {
     watch_.emplace(*loop_, *descriptor_, [this](uint32_t events) { on_ready(events); }, rank());
   }
-  watch_->set((reading() ? EPOLLIN : 0U) | (blocked_ ? EPOLLOUT : 0U));
+  watch_->set((edged_ ? EPOLLET : 0U) | (reading() ? EPOLLIN : 0U) | (blocked_ ? EPOLLOUT : 0U));
 }
 
 }  // namespace lockstep::io

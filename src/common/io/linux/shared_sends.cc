@@ -1,6 +1,10 @@
 #include "common/io/linux/shared_sends.h"
 
 #include <sys/socket.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include "common/base/knobs.h"
 
 namespace lockstep::io {
 namespace {
@@ -12,7 +16,7 @@ constexpr auto kSpinMax = 50us;  // a send that takes longer is large, or its th
 }  // namespace
 
 void Send::make() {
-  const ssize_t result = send(descriptor, bytes.data(), bytes.size(), flags | MSG_NOSIGNAL);
+  const ssize_t result = knobs::get(knobs::raw) ? syscall(SYS_sendto, descriptor, bytes.data(), bytes.size(), flags | MSG_NOSIGNAL, 0, 0) : send(descriptor, bytes.data(), bytes.size(), flags | MSG_NOSIGNAL);
   sent = std::max<ssize_t>(result, 0);
   error = result < 0 && errno != EAGAIN ? errno : 0;
 }

@@ -18,6 +18,7 @@ struct Send {
   int descriptor = -1;
   View bytes;
   int flags = 0;
+  int core = 0;
   // The outcome.
   size_t sent = 0;
   int error = 0;  // a full buffer is none

@@ -4,6 +4,8 @@
 #include "node/machine/backdating.h"
 #include "node/machine/capacity.h"
 
+#include "common/base/knobs.h"
+
 namespace lockstep::machine {
 namespace {
 
@@ -70,7 +72,7 @@ void Applier::pump_soon() {
 void Applier::pump() {
   const Instant start = env_.loop.now();
   const bool is_behind = queue_.size() > kBehindOperations;
-  const Duration slice = is_behind ? kSliceMax : std::clamp(2 * (start - rested_at_), kSliceMin, kSliceMax);
+  const Duration slice = is_behind ? kSliceMax : knobs::get(knobs::slice) ? Duration(knobs::get(knobs::slice)) : std::clamp(2 * (start - rested_at_), kSliceMin, kSliceMax);
   executor_.set_slice_deadline(start + std::min(slice, kSliceOfLongOperation));
   late_replies_ = 0;
   if (apply_until(start + slice, is_behind)) pump_->next_turn();
@@ -90,7 +92,7 @@ bool Applier::apply_until(Instant deadline, bool is_behind) {
     if (const Observer* observer = listener_.observer(); observer != nullptr && observer->needs_turn()) return true;
     if (steps % kOperationsPerClockReading != 0) continue;
     const Instant now = env_.loop.now();
-    if (now + (is_behind ? 0 : late_replies_) * kSlicePerLateReply > deadline || env_.chaos.sometimes("slice ends")) {
+    if (now + (is_behind || knobs::get(knobs::late) ? 0 : late_replies_) * kSlicePerLateReply > deadline || env_.chaos.sometimes("slice ends")) {
       if (late_replies_ > 0 && now < deadline) preparer_.prepare_ahead(deadline);
       return true;
     }

@@ -2,6 +2,8 @@
 
 #include "node/server/clients.h"
 
+#include "common/base/knobs.h"
+
 namespace lockstep::server {
 namespace {
 
@@ -177,6 +179,7 @@ void ClientThreads::review() {
     const Duration idle = (number == 0 ? clients_.loop : runners_[number - 1].thread->loop()).idle_time();
     loads[number] = std::clamp(1 - ((idle - std::exchange(idle_times_[number], idle)) / period), 0.0, 1.0);
   }
+  loads[0] += knobs::get(knobs::bias) / 100.0;
   balancer_.review(loads);
   if (loads[0] > kLoopLoadForHelp && clients_.connection_count() >= handed_over_ + kLoopConnectionsForHelp)
     started(std::min(kHelpingThreads, threads_max_ - 1));
