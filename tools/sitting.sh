@@ -2,7 +2,8 @@
 # EXPERIMENT: one step of a sitting for each call.
 H="tools/headline.py --binary build/dev/lockstep --dir data --cores 0-31 twelve --verify-sample 5000"
 if [ "$1" = build ]; then
-  cmake --preset dev >/dev/null && ninja -C build/dev lockstep | tail -2
+  make packages >/dev/null 2>&1; cmake --preset dev -DCMAKE_CXX_COMPILER_LAUNCHER= | tail -3; ninja -C build/dev lockstep | tail -8; [ -x build/dev/lockstep ] || exit 1
+  which perf || apt-get install -qy linux-perf >/dev/null
   (cp -r ../shared/floor floor; make -s -j2 -C floor node driver) &
   $H --rows p10 --warm-up 1 --seconds 2; wait; exit
 fi
@@ -17,7 +18,7 @@ case $n in
 3) $H --rows $EDGE --warm-up 15 --seconds 6 --profile 5; f=$(find data -name perf.data); parts $f; kernel $f 36;;
 4) tools/knobs.py "$H --rows $OVER --bench-args '--one-of 9' --profile 5" 12 3 none | tail -3;  f=$(find data -name perf.data); parts $f; kernel $f 45;;
 5) cd floor; taskset -c 0,1 ./node store=runs > log & p=$!
-   until grep -q ready log; do sleep .3; done
+   for i in $(seq 200); do grep -q ready log && break; sleep .3; done
    D="taskset -c 2-4 ./driver threads=shared share=56 gather=0 spin=0"
    $D rate=100000 warm=10 seconds=1 >/dev/null
    for r in 50000 100000 100000 140000; do for s in ring epoll; do echo $s $($D rate=$r others=$((r > 100000 ? 90000 : r * 11 / 12)) sockets=$s warm=1 seconds=3 | tr ' ' '\n' | grep -E '^(ops|r99|us|first|second|send|submit|receive_and_wait|turns)='); done; done
