@@ -9,7 +9,7 @@
 #include <string>
 namespace lockstep::knobs {
 enum Knob { ring, edge, raw, sort, events, gap, look, early, clock, bias, slice, nap, atonce, late, tslice, pref, spin, ka, kb, kc };
-enum Count { turns, sleeps, sends, bells, submits, dreads, timers, idle, ops, rus, wops, wus, drops, slow };
+enum Count { turns, sleeps, sends, bells, submits, dreads, timers, idle, ops, rus, wops, wus, drops, slow, longest, dus, ddone, applied, waits };
 inline const std::string role = [] {
   std::string line;
   std::getline(std::ifstream("/proc/self/cmdline"), line);

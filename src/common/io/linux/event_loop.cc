@@ -315,6 +315,13 @@ void EventLoop::turn() {
   const int count = look_for_events();
   if (knobs::get(knobs::nap)) turn_began_ = now();
   knobs::count(knobs::turns);
+  struct Timed {
+    Instant began = read_clock();
+    ~Timed() {
+      int64_t& longest = knobs::all[64 + 32 * knobs::row + knobs::longest];
+      longest = std::max(longest, (read_clock() - began).count());
+    }
+  } timed;
   if (count < 0) return;  // interrupted, as after a pause, and then the sockets must be seen before the timers
 
   schedule_.begin_turn();

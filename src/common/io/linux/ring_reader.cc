@@ -79,6 +79,7 @@ class RingReader final : public AsyncReader, EventLoop::Sender {
     uint64_t offset = 0;
     size_t bytes = 0;
     Done done;
+    Instant at;
     int retries = 0;
     char* into = nullptr;  // a pinned buffer, unless it has its own
     AlignedBuffer own;
@@ -118,6 +119,7 @@ class RingReader final : public AsyncReader, EventLoop::Sender {
   }
 
   void prepare(Read& read) {
+    read.at = loop_.now();
     if (read.into == nullptr) give_buffer(read);
     io_uring_sqe* request = io_uring_get_sqe(&ring_);
     if (read.into == read.own.data()) {
@@ -162,6 +164,8 @@ class RingReader final : public AsyncReader, EventLoop::Sender {
       if (!retry_->pending()) retry_->after(kReadRetryPause);
       return;
     }
+    knobs::count(knobs::dus, (loop_.now() - read.at).count());
+    knobs::count(knobs::ddone);
     read.done(read.file->outcome_of_read(read.into, returned));
     if (read.into != read.own.data()) free_pinned_.push_back(read.into);
     read = {};

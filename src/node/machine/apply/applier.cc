@@ -87,6 +87,8 @@ bool Applier::apply_until(Instant deadline, bool is_behind) {
     if (steps == 0 && !suspended()) preparer_.prepare_arrivals(deadline, executor_.has_begun());
     const Progress progress = apply_next(steps);
     if (!Executor::is_done(progress)) return prepare_while_waiting(deadline);
+    knobs::count(knobs::applied);
+    knobs::all[64 + knobs::waits] = queue_.size();
     if (queue_.first_entry_is_applied()) end_entry();
     if (progress == Progress::kDoneAfterLongWork || replies_pile_up_) return true;
     if (const Observer* observer = listener_.observer(); observer != nullptr && observer->needs_turn()) return true;
