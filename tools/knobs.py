@@ -36,7 +36,7 @@ while time.monotonic() < end and run.poll() is None:
         got[s].append({k: b[k] - a[k] for k in a})
 put(settings[0])
 print(run.communicate()[0].strip()[-int(os.environ.get("TAIL", 190)):]); os.remove(path)
-print(f"n={len(got[s])} k/s+-se us r,w_ms late% idle0,1 turns0,1/ms loop% subm/ms")
+print(f"n={len(got[s])} k/s+-se us r,w_ms late% idle0,1 batches0,1/ms loop% subm/ms")
 for s, slots in got.items():
     slots = [d for d in slots if d["ops"] and d["wops"]]
     def mid(g):
@@ -45,6 +45,6 @@ for s, slots in got.items():
     rate = lambda d: n(d) / d["t"] / 1e3
     ms = lambda k: mid(lambda d: d[k] / d["t"] / 1e3)
     print(f"{s} {mid(rate):.1f}+-{st.stdev(map(rate, slots)) / len(slots) ** .5:.1f} {mid(lambda d: d['cpu'] / n(d)):.1f} {mid(lambda d: d['rus'] / d['ops'] / 1e3):.2f},{mid(lambda d: d['wus'] / d['wops'] / 1e3):.1f}"
-          f" {100 * sum(d['slow'] + d['drops'] for d in slots) / sum(n(d) + d['drops'] for d in slots):.1f} {ms('idle0') / 10:.0f},{ms('idle1') / 10:.0f} {ms('turns0'):.1f},{ms('turns1'):.1f}"
+          f" {100 * sum(d['slow'] + d['drops'] for d in slots) / sum(n(d) + d['drops'] for d in slots):.1f} {ms('idle0') / 10:.0f},{ms('idle1') / 10:.0f} {ms('batches0'):.1f},{ms('batches1'):.1f}"
           f" {mid(lambda d: 100 * d['sends0'] / (d['sends0'] + d['sends1'])):.0f} {ms('submits0'):.1f},{ms('submits1'):.1f}")
 print("per ms:", *(f"{k}={ms(k + '0'):.1f},{ms(k + '1'):.1f}" for k in ("sleeps", "bells", "timers", "dreads", "moved")))

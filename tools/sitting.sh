@@ -7,13 +7,16 @@ if [ "$1" = build ]; then
   $H --rows p10 --warm-up 1 --seconds 2; wait; exit
 fi
 echo >> runs; n=$(wc -l < runs)
-if grep -q AMD /proc/cpuinfo; then OVER=p105 EDGE=p60; else OVER=p140 EDGE=p75; fi
+if grep -q AMD /proc/cpuinfo; then OVER=p115 EDGE=p68; else OVER=p150 EDGE=p85; fi
 kernel() { perf report -i $1 --no-children -g none --sort sym -q 2>/dev/null | grep '\[k\]' | head -$2 | awk '{sub("%","",$1); printf "%s=%.1f ", substr($3,1,22), $1}'; echo; }
 parts() { perf report -i $1 --children -g none --sort sym -q 2>/dev/null | grep -E ' (try_to_wake_up|__x64_sys_(sendto|recvfrom|epoll_wait|epoll_ctl|write|timerfd_settime|futex)|__do_sys_io_uring_enter|tcp_sendmsg|tcp_v4_rcv|sock_def_readable|tcp_recvmsg|schedule|do_syscall_64|io_submit_sqes|task_work_run|io_run_local_work|virtio_queue_rqs|asm_common_interrupt|asm_sysvec.*)$' | awk '{printf "%s=%.1f ", $4, $1}'; echo; }
+S="none hl=400,hc=400 hl=800,hc=800 hl=1300,hc=1300 hc=800 hl=800 lazy,late,look hl=800,hc=800,lazy,late,look"
 case $n in
-1) lscpu | grep 'Model name'; tools/knobs.py "$H --rows $OVER --bench-args '--one-of 8'" 15 80 rand=3 rand=3,{noring,nosort,edge,look,early,lazy,late,gap=300} rand=3,noring,nosort group=3 group=4 rand=4 rand=2;;
-2) tools/stalls.py "$H --rows $EDGE" 20 45 none;;
-3) tools/stalls.py "$H --rows $EDGE" 20 45 group=3,look;;
-4) tools/knobs.py "$H --rows $EDGE" 15 30 rand=3 rand=3,{edge,look,early,lazy} rand=3,noring,nosort group=3;;
+1) lscpu | grep 'Model name'; tools/knobs.py "$H --rows $OVER --bench-args '--one-of 8'" 15 85 $S;;
+2) SETTLE=.04 QUEUE=30 tools/knobs.py "$H --rows $EDGE" 20 80 $S;;
+3) tools/knobs.py "$H --rows $OVER --bench-args '--one-of 8' --profile 14" 12 3 none | tail -3;  f=$(find data -name perf.data); parts $f; kernel $f 40;;
+4) E="tools/headline.py --binary build/dev/lockstep --dir data --cores 0-31 eight --rows pooled8"
+   tools/knobs.py "$E" 2 10 none noshare noring,nosort any,hl=200,hc=200
+   tools/knobs.py "$E" 2 6 rand=10 rand=10,noshare rand=10,noring,nosort;;
 esac
 true

@@ -8,8 +8,8 @@
 #include <fstream>
 #include <string>
 namespace lockstep::knobs {
-enum Knob { noring, nosort, edge, look, early, lazy, group, rand, gap, late, ka, kb, kc };
-enum Count { turns, sleeps, sends, bells, submits, dreads, timers, idle, ops, rus, wops, wus, drops, slow, longest, dus, ddone, applied, waits, moved };
+enum Knob { noring, nosort, edge, look, early, lazy, group, rand, gap, late, hl, hc, noshare, any };
+enum Count { turns, sleeps, sends, bells, submits, dreads, timers, idle, ops, rus, wops, wus, drops, slow, longest, dus, ddone, applied, waits, moved, batches };
 inline const std::string role = [] {
   std::string line;
   std::getline(std::ifstream("/proc/self/cmdline"), line);

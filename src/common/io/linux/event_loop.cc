@@ -282,6 +282,14 @@ void EventLoop::turn() {
   schedule_.run_timers();
   schedule_.run_deferred();
   send(senders_, SIZE_MAX);
+  thread_local std::optional<Instant> held_since;
+  if (const Duration most(knobs::get(cores_ > 1 ? knobs::hl : knobs::hc));
+      most > 0us && count > 0 && !crowd_of_senders_.empty() && (knobs::get(knobs::any) ? busy(weighed_at_) : is_short_of_cores(weighed_at_))) {
+    if (!held_since) held_since = timed.began;
+    if (now() - *held_since < most) return;
+  }
+  held_since.reset();
+  knobs::count(knobs::batches, !crowd_of_senders_.empty());
   send_in_batch();
   send(crowd_of_senders_, kCrowdSendsPerTurn);
 }
@@ -295,7 +303,7 @@ void EventLoop::send_in_batch() {
   }
   if (!knobs::get(knobs::nosort)) std::ranges::sort(sends_, {}, [](const Send& send) { return static_cast<Sender*>(send.owner)->peer_core_; });
   // A thread that helps may lose its core in the middle of a send, so it takes a spare core to be worth that.
-  is_short_of_cores(weighed_at_) ? send_ring_.make_all(sends_) : group_->sends.make_all(sends_, send_ring_);
+  is_short_of_cores(weighed_at_) || knobs::get(knobs::noshare) ? send_ring_.make_all(sends_) : group_->sends.make_all(sends_, send_ring_);
   for (const Send& send : sends_) static_cast<Sender*>(send.owner)->on_sent(send);
   sends_.clear();
 }
