@@ -11,7 +11,12 @@ constexpr double kBusy = 0.6;   // if all in use are, one more is taken
 constexpr double kFull = 0.9;   // or twice as many
 constexpr double kLight = 0.4;  // one is given up, if that leaves the others no busier than this
 constexpr double kUneven = 0.1;
+constexpr double kUnevenMin = 0.01;
 constexpr int kLightPeriodsMin = 20;  // a lull, as when the log stalls, is no reason to move connections
+
+// The gap that is worth moving connections for. A thread with long turns spends less on each request, so one that has
+// hardly any idle time left may still take on a fifth more. Near that point a small gap stands for a large one.
+double uneven_beside(double load) { return std::clamp((1 - load) / 2, kUnevenMin, kUneven); }
 
 }  // namespace
 
@@ -42,7 +47,7 @@ void Balancer::review(std::span<const double> loads) {
     Thread& thread = all_[number];
     // One period alone may have held a burst of apply, or a stall of one core.
     const double gap = std::min(loads[number] - loads[*heir], last_loads_[number] - last_loads_[*heir]);
-    const bool hands_over = gap > kUneven && thread.busy_connections > (number == 0 ? 0 : 1);
+    const bool hands_over = gap > uneven_beside(loads[*heir]) && thread.busy_connections > (number == 0 ? 0 : 1);
     thread.heir = *heir;
     thread.surplus = hands_over ? std::chrono::duration_cast<Duration>(kPeriod * gap / 2) : 0us;
     thread.busy_connections = 0;

@@ -71,6 +71,15 @@ TEST(Balancer, OnTwoCoresTheLoopTakesWhatApplyLeavesItTimeFor) {
   }
 }
 
+TEST(Balancer, NoThreadStaysFullWhileAnotherHasSomeTimeLeft) {
+  Model model(2);
+  model.apply = 0.5;
+  model.connect(128, 1.45 / 128);
+  EXPECT_THAT(model.run(30), Each(DoubleNear(0.975, 0.015)));
+  model.run(20);
+  EXPECT_EQ(model.moves, 0);
+}
+
 TEST(Balancer, ABurstOfApplyMovesNothing) {
   Model model(2);
   model.connect(128, 0.01);
