@@ -31,7 +31,7 @@ class Socket {
   virtual void leave_loop() = 0;
   virtual void join_loop(Loop& loop) = 0;
 
-  // Append to this buffer; it is sent at the end of the turn, or some turns later if very many clients have output.
+  // Append to this buffer; it is sent at the end of the turn. A client's may leave some turns later under a heavy load.
   // Ask again in each callback: asking is what schedules the send, and bytes appended in one callback may be cut off
   // again until it returns. The owner bounds it by `unsent`.
   virtual Bytes& output() = 0;

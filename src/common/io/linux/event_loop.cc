@@ -15,6 +15,9 @@ namespace lockstep::io {
 namespace {
 
 constexpr Duration kTimeSlice = 300us;  // about one turn
+// A send costs less in a large batch, and a write is quicker with short turns. So while every core is busy, replies to
+// clients gather over turns, for at most so long. They leave after the first turn that has no events.
+constexpr Duration kGatheringMax = 800us;
 
 std::atomic<Duration> clock_steps_back;  // in all
 
@@ -248,6 +251,7 @@ void EventLoop::turn() {
   const int count = look_for_events();
   if (count < 0) return;  // interrupted, as after a pause, and then the sockets must be seen before the timers
 
+  if (crowd_of_senders_.empty()) gathering_until_ = is_short_of_cores(weighed_at_) ? now() + kGatheringMax : Instant();
   schedule_.begin_turn();
   for (events_ = std::span(event_space_).first(count); !events_.empty();) {
     const epoll_event event = events_.front();
@@ -258,6 +262,8 @@ void EventLoop::turn() {
   schedule_.run_timers();
   schedule_.run_deferred();
   send(senders_, SIZE_MAX);
+  if (count > 0 && gathering_until_ != Instant() && now() < gathering_until_) return;
+  gathering_until_ = {};
   send_in_batch();
   send(crowd_of_senders_, kCrowdSendsPerTurn);
 }

@@ -138,6 +138,7 @@ class EventLoop final : public Loop, SharedSends::Helper {
   Instant armed_for_ = Instant::max();
   Chain<Sender> senders_;
   Chain<Sender> crowd_of_senders_;
+  Instant gathering_until_;  // of the crowd's output
   SendRing send_ring_;
   std::vector<Send> sends_;  // of this turn
   Bytes input_;
