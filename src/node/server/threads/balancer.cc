@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <vector>
 
+#include "common/base/knobs.h"
+
 namespace lockstep::server {
 namespace {
 
@@ -16,7 +18,7 @@ constexpr int kLightPeriodsMin = 20;  // a lull, as when the log stalls, is no r
 
 // The gap that is worth moving connections for. A thread with long turns spends less on each request, so one that has
 // hardly any idle time left may still take on a fifth more. Near that point a small gap stands for a large one.
-double uneven_beside(double load) { return std::clamp((1 - load) / 2, kUnevenMin, kUneven); }
+double uneven_beside(double load) { return knobs::get(knobs::wide) ? kUneven : std::clamp((1 - load) / 2, kUnevenMin, kUneven); }
 
 }  // namespace
 
