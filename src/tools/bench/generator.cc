@@ -4,6 +4,8 @@
 
 #include "tools/bench/reads.h"
 
+#include "common/base/knobs.h"
+
 namespace lockstep::bench {
 namespace {
 
@@ -187,6 +189,11 @@ void Generator::dispatch(Op& op, uint32_t node, Instant now) {
     }
     if (had_room) return;
   }
+  if (node == 0 && knobs::all[63] && std::cmp_greater_equal(pool.waiting.size(), knobs::all[63])) {
+    knobs::row = 3 + parts_.share.index;
+    knobs::count(knobs::drops);
+    return fail_unsent(op, node, now);
+  }
   if (waiting_ >= kWaitingMax) return fail_unsent(op, node, now);
   ++waiting_;
   pool.waiting.push_back(op);
@@ -273,6 +280,12 @@ void Generator::finish(const Op& op, uint32_t node, Outcome outcome, Instant now
   const Duration latency = now - op.due;
   if (op.due >= phase_.measured_from()) stats_.nodes[node].add(write, outcome, latency);
   if (is_background(node) && succeeded(outcome)) return;
+  if (succeeded(outcome)) {
+    knobs::row = 3 + parts_.share.index;
+    knobs::count(write ? knobs::wops : knobs::ops);
+    knobs::count(write ? knobs::wus : knobs::rus, latency.count());
+    knobs::count(knobs::slow, latency > (write ? 20ms : 5ms));
+  }
   second_.add(write, outcome, latency);
   if (succeeded(outcome) && now >= phase_.measured_from() && now < phase_.end()) {
     ++stats_.finished_in_time;

@@ -11,6 +11,8 @@
 #include "common/io/linux/thread_pool.h"
 #include "common/io/linux/time_slice.h"
 
+#include "common/base/knobs.h"
+
 namespace lockstep::io {
 namespace {
 
@@ -36,19 +38,22 @@ Instant read_clock() {
 EventLoop::Watch::~Watch() {
   if (!events_) return;
   control(EPOLL_CTL_DEL, 0);
-  for (epoll_event& event : loop_.events_) {
-    if (event.data.ptr == this) event.data.ptr = nullptr;
-  }
+  loop_.watches_[descriptor_] = nullptr;
 }
 
 void EventLoop::Watch::set(uint32_t events) {
   if (events_ == events) return;
+  if (!events_) {
+    if (loop_.watches_.size() <= size_t(descriptor_)) loop_.watches_.resize(descriptor_ + 1);
+    loop_.watches_[descriptor_] = this;
+    id_ = ++loop_.ids_ << 32 | descriptor_;
+  }
   control(events_ ? EPOLL_CTL_MOD : EPOLL_CTL_ADD, events);
   events_ = events;
 }
 
 void EventLoop::Watch::control(int operation, uint32_t events) {
-  epoll_event event{.events = events, .data = {.ptr = this}};
+  epoll_event event{.events = events, .data = {.u64 = id_}};
   CHECK(epoll_ctl(*loop_.epoll_, operation, descriptor_, &event) == 0);
   if (rank_ == Rank::kPrompt) CHECK(epoll_ctl(*loop_.prompt_epoll_, operation, descriptor_, &event) == 0);
 }
@@ -94,6 +99,7 @@ void EventLoop::free_new_thread() {
 
 int EventLoop::run() {
   ask_for_time_slice(kTimeSlice);
+  if (knobs::role == "node") knobs::row = cores_ > 1 ? 0 : 1;
   while (!exit_status_) turn();
   return *std::exchange(exit_status_, std::nullopt);
 }
@@ -105,6 +111,7 @@ void EventLoop::post(Task task) {
     asleep = std::exchange(needs_doorbell_, false);
     posted_.push_back(std::move(task));
   }
+  knobs::count(knobs::bells, asleep);
   if (asleep) eventfd_write(*doorbell_, 1);
 }
 
@@ -156,7 +163,12 @@ bool EventLoop::leave_turn(std::optional<Instant> asleep_since) {
 bool EventLoop::enter_turn() {
   std::unique_lock lock(mutex_);
   needs_doorbell_ = false;
-  if (asleep_since_) idle_ += now() - *std::exchange(asleep_since_, std::nullopt);
+  if (asleep_since_) {
+    const Duration slept = now() - *std::exchange(asleep_since_, std::nullopt);
+    idle_ += slept;
+    knobs::count(knobs::idle, slept.count());
+    knobs::count(knobs::sleeps, slept > 12us);
+  }
   turning_changed_.wait(lock, [this] { return turning_ || !held_; });
   turning_ = true;
   return std::exchange(was_held_, false);
@@ -180,21 +192,22 @@ void EventLoop::arm_timer() {
   const Instant on_boot_clock = std::max(*deadline - clock_steps_back.load(), Instant(1us));
   if (on_boot_clock >= armed_for_) return;
   armed_for_ = on_boot_clock;
+  knobs::count(knobs::timers);
   const itimerspec when{.it_value = absl::ToTimespec(absl::FromChrono(on_boot_clock.time_since_epoch()))};
   CHECK(timerfd_settime(*timer_, TFD_TIMER_ABSTIME, &when, nullptr) == 0);
 }
 
 int EventLoop::look_for_events() {
-  const bool free = !schedule_.busy() && senders_.empty() && crowd_of_senders_.empty();
+  bool free = !schedule_.busy() && senders_.empty() && crowd_of_senders_.empty();
+  thread_local bool had_events = false;
+  if (knobs::get(knobs::lazy) && had_events && busy(weighed_at_) && schedule_.first_deadline().value_or(Instant::max()) < armed_for_) free = false;
   if (free) arm_timer();
   const Instant began = now();
   weigh_load(began);
   const bool may_sleep = leave_turn(free && !group_->sends.wants_help() ? std::optional(began) : std::nullopt);
   int count = may_sleep ? await_events(began) : ask_epoll(false);
-  if (enter_turn()) {  // the holder may have destroyed watches, so those events are void, the timer's too
-    armed_for_ = Instant::max();
-    count = exit_status_ ? -1 : ask_epoll(false);
-  }
+  if (enter_turn() && exit_status_) return -1;
+  had_events = count > 0;
   if (free && count == 0) help_with_sends();
   return count == kEventsPerTurn ? add_prompt_events() : count;
 }
@@ -246,15 +259,26 @@ int EventLoop::add_prompt_events() {
 
 void EventLoop::turn() {
   const int count = look_for_events();
+  knobs::count(knobs::turns);
+  struct Timed {
+    Instant began = read_clock();
+    ~Timed() {
+      int64_t& longest = knobs::all[64 + 32 * knobs::row + knobs::longest];
+      longest = std::max(longest, (read_clock() - began).count());
+    }
+  } timed;
   if (count < 0) return;  // interrupted, as after a pause, and then the sockets must be seen before the timers
 
   schedule_.begin_turn();
   for (events_ = std::span(event_space_).first(count); !events_.empty();) {
     const epoll_event event = events_.front();
     events_ = events_.subspan(1);
-    if (event.data.ptr != nullptr) static_cast<Watch*>(event.data.ptr)->ready_(event.events);
+    Watch* watch = watches_[uint32_t(event.data.u64)];
+    if (watch != nullptr && watch->id_ == event.data.u64) watch->ready_(event.events);
   }
+  if (knobs::get(knobs::look) && look) look();
   run_posted();
+  if (knobs::get(knobs::early) && cores_ > 1) send_in_batch();
   schedule_.run_timers();
   schedule_.run_deferred();
   send(senders_, SIZE_MAX);
@@ -269,7 +293,7 @@ void EventLoop::send_in_batch() {
     if (++count > kCrowdSendsPerTurn) break;
     if (const std::optional<Send> due = sender.due_send()) sends_.emplace_back(*due).owner = &sender;
   }
-  std::ranges::sort(sends_, {}, [](const Send& send) { return static_cast<Sender*>(send.owner)->peer_core_; });
+  if (!knobs::get(knobs::nosort)) std::ranges::sort(sends_, {}, [](const Send& send) { return static_cast<Sender*>(send.owner)->peer_core_; });
   // A thread that helps may lose its core in the middle of a send, so it takes a spare core to be worth that.
   is_short_of_cores(weighed_at_) ? send_ring_.make_all(sends_) : group_->sends.make_all(sends_, send_ring_);
   for (const Send& send : sends_) static_cast<Sender*>(send.owner)->on_sent(send);

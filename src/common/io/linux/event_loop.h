@@ -29,6 +29,7 @@ class EventLoop final : public Loop, SharedSends::Helper {
         : loop_(loop), descriptor_(descriptor), rank_(rank), ready_(std::move(ready)) {}
     Watch(const Watch&) = delete;
     ~Watch();
+    void rearm() { if (events_) control(EPOLL_CTL_MOD, *events_); }
     void set(uint32_t events);  // errors and hang-ups are reported even with no bits set
 
    private:
@@ -40,6 +41,7 @@ class EventLoop final : public Loop, SharedSends::Helper {
     Rank rank_;
     Callback<void(uint32_t)> ready_;
     std::optional<uint32_t> events_;
+    uint64_t id_ = 0;
   };
 
   // Output that is gathered during a turn and handed to the kernel at its end.
@@ -55,7 +57,6 @@ class EventLoop final : public Loop, SharedSends::Helper {
    protected:
     void set_peer_core(int core) { peer_core_ = core; }  // on which its input reaches this machine's kernel
 
-   private:
     friend EventLoop;
     int peer_core_ = 0;
   };
@@ -89,6 +90,7 @@ class EventLoop final : public Loop, SharedSends::Helper {
   void release();
 
   int run();
+  Task look;
   void send_later(Sender& sender, Watch::Rank rank = Watch::Rank::kPrompt) {
     if (!sender.is_linked()) (rank == Watch::Rank::kPrompt ? senders_ : crowd_of_senders_).push_back(sender);
   }
@@ -126,6 +128,8 @@ class EventLoop final : public Loop, SharedSends::Helper {
 
   const size_t cores_;
   const std::shared_ptr<Group> group_;
+  std::vector<Watch*> watches_;
+  uint64_t ids_ = 0;
   Descriptor epoll_;
   Descriptor prompt_epoll_;  // also has the prompt watches, and is asked when the first has more than a turn takes
   Descriptor timer_;

@@ -4,6 +4,8 @@
 #include <poll.h>
 #include <sys/ioctl.h>
 
+#include "common/base/knobs.h"
+
 namespace lockstep::io {
 namespace {
 
@@ -106,6 +108,7 @@ void PolledSocket::on_sent(const Send& send) {
     if (handler_ != nullptr) send_later();
     return;
   }
+  knobs::count(knobs::sends);
   blocked_ = send.sent < send.bytes.size();
   sent_ += send.sent;
   output_.consume(send.sent);
@@ -137,6 +140,10 @@ void PolledSocket::send_gathered() {
 }
 
 void PolledSocket::on_ready(uint32_t events) {
+  if (traffic_ == Traffic::kClients && edged_ != (knobs::get(knobs::edge) != 0)) {
+    edged_ = !edged_;
+    update_watch();
+  }
   if ((events & EPOLLOUT) != 0) {
     blocked_ = false;
     send_later();
@@ -153,7 +160,14 @@ void PolledSocket::receive() {
   const bool has_usual_share = traffic_ == Traffic::kClients && (appetite <= kClientReadBytes || appetite == SIZE_MAX);
   const std::span<char> space = loop_->input_space(has_usual_share ? kClientReadBytes : kMemberReadBytes);
   const ssize_t result = recv(*descriptor_, space.data(), std::min(space.size(), appetite), 0);
-  if (result > 0 && meter_ && receives_++ % kReceivesPerCoreCheck == 0) set_peer_core(incoming_core(*descriptor_));
+  if (result > 0 && meter_ && receives_++ % kReceivesPerCoreCheck == 0) {
+    const int core = incoming_core(*descriptor_);
+    knobs::count(knobs::moved, core != peer_core_);
+    set_peer_core(core);
+  }
+  if (edged_ && std::cmp_equal(result, std::min(space.size(), appetite))) watch_->rearm();
+  knobs::core = peer_core_;
+  struct Forget { ~Forget() { knobs::core = -1; } } forget;
   if (result > 0) return handler_->on_data({space.data(), static_cast<size_t>(result)});
   if (result < 0 && errno == EAGAIN) return;
   if (result < 0) return fail(connection_error(peer_, errno));
@@ -180,7 +194,7 @@ void PolledSocket::update_watch() {
   if (!watch_) {
     watch_.emplace(*loop_, *descriptor_, [this](uint32_t events) { on_ready(events); }, rank());
   }
-  watch_->set((reading() ? EPOLLIN : 0U) | (blocked_ ? EPOLLOUT : 0U));
+  watch_->set((edged_ ? EPOLLET : 0U) | (reading() ? EPOLLIN : 0U) | (blocked_ ? EPOLLOUT : 0U));
 }
 
 }  // namespace lockstep::io

@@ -67,6 +67,7 @@ class PolledSocket final : public Socket, EventLoop::Sender {
   int error_ = 0;         // reported once what the peer had sent is read
   bool blocked_ = false;  // the kernel's buffer is full
   bool paused_ = false;
+  bool edged_ = false;
   bool peer_finished_ = false;
   bool failed_ = false;
   bool drain_watched_ = false;

@@ -10,6 +10,8 @@
 #include "common/io/aligned_buffer.h"
 #include "common/io/linux/async_reader.h"
 
+#include "common/base/knobs.h"
+
 namespace lockstep::io {
 namespace {
 
@@ -37,6 +39,7 @@ class RingReader final : public AsyncReader, EventLoop::Sender {
         batch_due_(loop.alarm([this] { loop_.send_later(*this); })),
         retry_(loop.alarm([this] { retry(); })) {
     watch_.emplace(loop, ring_.ring_fd, [this](uint32_t) { deliver(); }).set(EPOLLIN);
+    loop.look = [this] { if (io_uring_cq_ready(&ring_) > 0) deliver(); };
   }
   ~RingReader() override {
     for (size_t left = under_way_ - io_uring_sq_ready(&ring_); left > 0;) {
@@ -47,6 +50,7 @@ class RingReader final : public AsyncReader, EventLoop::Sender {
     }
     set_under_way(0);
     watch_.reset();
+    loop_.look = nullptr;
     io_uring_queue_exit(&ring_);
   }
 
@@ -75,6 +79,7 @@ class RingReader final : public AsyncReader, EventLoop::Sender {
     uint64_t offset = 0;
     size_t bytes = 0;
     Done done;
+    Instant at;
     int retries = 0;
     char* into = nullptr;  // a pinned buffer, unless it has its own
     AlignedBuffer own;
@@ -89,7 +94,7 @@ class RingReader final : public AsyncReader, EventLoop::Sender {
       return true;
     }
     batch_due_->cancel();
-    next_batch_ = now + (loop_.is_short_of_cores(now) ? kBatchSpacingWhenShortOfCores : kBatchSpacing);
+    next_batch_ = now + (knobs::get(knobs::gap) ? Duration(knobs::get(knobs::gap)) : loop_.is_short_of_cores(now) ? kBatchSpacingWhenShortOfCores : kBatchSpacing);
     return false;
   }
 
@@ -114,6 +119,7 @@ class RingReader final : public AsyncReader, EventLoop::Sender {
   }
 
   void prepare(Read& read) {
+    read.at = loop_.now();
     if (read.into == nullptr) give_buffer(read);
     io_uring_sqe* request = io_uring_get_sqe(&ring_);
     if (read.into == read.own.data()) {
@@ -132,6 +138,8 @@ class RingReader final : public AsyncReader, EventLoop::Sender {
     const size_t count = std::min<size_t>(allowed, io_uring_sq_space_left(&ring_));
     for (size_t left = count; left > 0; --left, waiting_.pop_front()) prepare(*waiting_.front());
     set_under_way(under_way_ + count);
+    knobs::count(knobs::submits, count > 0);
+    knobs::count(knobs::dreads, count);
     io_uring_submit(&ring_);
     // The kernel leaves some behind if it is short of memory.
     if (count < allowed || io_uring_sq_ready(&ring_) > 0) loop_.send_later(*this);
@@ -156,6 +164,8 @@ class RingReader final : public AsyncReader, EventLoop::Sender {
       if (!retry_->pending()) retry_->after(kReadRetryPause);
       return;
     }
+    knobs::count(knobs::dus, (loop_.now() - read.at).count());
+    knobs::count(knobs::ddone);
     read.done(read.file->outcome_of_read(read.into, returned));
     if (read.into != read.own.data()) free_pinned_.push_back(read.into);
     read = {};

@@ -8,6 +8,8 @@
 
 #include "common/base/check.h"
 
+#include "common/base/knobs.h"
+
 namespace lockstep::io {
 namespace {
 
@@ -44,7 +46,7 @@ bool SendRing::has_ring() {
 
 void SendRing::make_all(std::span<Send> sends) {
   CHECK(sends.size() <= kBatchMax);
-  if (sends.size() > 1 && has_ring()) sends = sends.subspan(submit(sends));
+  if (sends.size() > 1 && !knobs::get(knobs::noring) && has_ring()) sends = sends.subspan(submit(sends));
   for (Send& send : sends) send.make();
 }
 

@@ -4,6 +4,8 @@
 #include "node/machine/backdating.h"
 #include "node/machine/capacity.h"
 
+#include "common/base/knobs.h"
+
 namespace lockstep::machine {
 namespace {
 
@@ -85,12 +87,14 @@ bool Applier::apply_until(Instant deadline, bool is_behind) {
     if (steps == 0 && !suspended()) preparer_.prepare_arrivals(deadline, executor_.has_begun());
     const Progress progress = apply_next(steps);
     if (!Executor::is_done(progress)) return prepare_while_waiting(deadline);
+    knobs::count(knobs::applied);
+    knobs::all[64 + knobs::waits] = queue_.size();
     if (queue_.first_entry_is_applied()) end_entry();
     if (progress == Progress::kDoneAfterLongWork || replies_pile_up_) return true;
     if (const Observer* observer = listener_.observer(); observer != nullptr && observer->needs_turn()) return true;
     if (steps % kOperationsPerClockReading != 0) continue;
     const Instant now = env_.loop.now();
-    if (now + (is_behind ? 0 : late_replies_) * kSlicePerLateReply > deadline || env_.chaos.sometimes("slice ends")) {
+    if (now + (is_behind || knobs::get(knobs::late) ? 0 : late_replies_) * kSlicePerLateReply > deadline || env_.chaos.sometimes("slice ends")) {
       if (late_replies_ > 0 && now < deadline) preparer_.prepare_ahead(deadline);
       return true;
     }

@@ -2,6 +2,8 @@
 
 #include "node/server/clients.h"
 
+#include "common/base/knobs.h"
+
 namespace lockstep::server {
 namespace {
 
@@ -82,6 +84,12 @@ size_t ClientThreads::destination_of(Connection& connection) {
   if (here.is_loop() && chaos_.sometimes("a connection leaves the loop at once")) connection.placement.stay.cut_short();
   if (here.is_loop() && !connection.can_leave_loop()) return 0;
   if (chaos_.sometimes("a connection goes to any thread")) return here.loop.entropy() % threads_max_;
+  if (const size_t share = knobs::get(knobs::group) + knobs::get(knobs::rand)) {
+    if (knobs::core < 0) return here.number;
+    const size_t to = (knobs::get(knobs::group) ? knobs::core % 10 : (connection.session().id * 0x9e3779b97f4a7c15 >> 32) * 10 >> 32) < share ? 0 : 1;
+    connection.placement.account.assign(to);
+    return to;
+  }
   return balancer_.choose(connection.placement.account, here.number);
 }
 
