@@ -39,7 +39,8 @@ enum class Line : uint8_t { kRead, kIncomplete, kMalformed };
 // As `read_number`, for a line of that type with up to four digits. Returns false for any other, or an incomplete one.
 [[gnu::always_inline]] inline bool read_short_number(const char*& at, const char* end, char type, size_t& number) {
   const auto digit_at = [](const char* place) -> size_t { return static_cast<uint8_t>(*place - '0'); };
-  if (end - at < 4 || at[0] != type || (number = digit_at(at + 1)) > 9) return false;
+  if (end - at < 4 || at[0] != type || digit_at(at + 1) > 9) return false;
+  number = digit_at(at + 1);
   const char* const digits_end = std::min(end - at, ptrdiff_t{7}) - 2 + at;
   for (at += 2; at < digits_end && digit_at(at) <= 9; ++at) number = (number * 10) + digit_at(at);
   at += 2;
