@@ -28,6 +28,7 @@ ptrdiff_t lowness(size_t place, char byte) { return static_cast<ptrdiff_t>(place
 [[gnu::always_inline]] inline const char* pass_lower(const char* from, const char* end, ptrdiff_t bar,
                                                      uint32_t& passed) {
   for (const char* last = end - 2;; ++passed) {
+    // NOLINTNEXTLINE(bugprone-signed-char-misuse): the first byte of a longer length is to be negative
     const ptrdiff_t size = static_cast<int8_t>(from[1]);
     if (size <= 0 || lowness(static_cast<uint8_t>(from[0]), from[2]) <= bar || from + size >= last) return from;
     from += size + 2;
