@@ -11,8 +11,6 @@ using keyspace::BriefOnce;
 using keyspace::Context;
 using keyspace::Share;
 
-constexpr uint64_t kRemovedPerSweep = 512;
-
 // The record of one number.
 struct Used {
   UnixMs until = 0;
@@ -40,12 +38,12 @@ class Index final : private tree::Home {
   }
 
   // Takes out the first ones whose times are before `now`, and gives their names.
-  std::vector<Bytes> take_overdue(UnixMs now) {
+  std::vector<Bytes> take_overdue(UnixMs now, uint64_t count_max) {
     std::vector<Bytes> names;
     UnixMs first_left = keyspace::kNever;
-    tree_.search({0, kRemovedPerSweep + 1}, tree::Direction::kForward, [&](View item) {
+    tree_.search({0, count_max + 1}, tree::Direction::kForward, [&](View item) {
       const auto until = static_cast<UnixMs>(__builtin_bswap64(load<uint64_t>(item.data())));
-      const bool is_taken = until < now && names.size() < kRemovedPerSweep;
+      const bool is_taken = until < now && names.size() < count_max;
       is_taken ? void(names.emplace_back(item.substr(sizeof until))) : void(first_left = until);
       return is_taken;
     });
@@ -141,13 +139,15 @@ void BriefOnceLedger::remember(View resp2, View resp3, const Outcome& /*outcome*
     used.reply_bytes = kept.size();
   }
   txn.find(state.numbers, bytes_of(name_)).assign(serialize(used));
+  context_.note_deadline();
   Index(context_).add(once_.until, name_);
 }
 
 void remove_overdue_once_numbers(Context& context) {
   const BriefOnce& state = context.catalog.brief_once;
   if (state.first_until >= context.now) return;
-  for (const Bytes& name : Index(context).take_overdue(context.now)) {
+  const keyspace::SweepWidth width = context.catalog.since3.sweeps.width(context.catalog.capacity.memory_bytes);
+  for (const Bytes& name : Index(context).take_overdue(context.now, keyspace::SweepPace::kKeysPerStep * width.items)) {
     cache::Record record = context.txn.find(state.numbers, name);
     const std::optional<Used> used = deserialize<Used>(record.value());
     if (!used || used->until >= context.now) continue;  // it has got a later time

@@ -22,7 +22,7 @@ class BriefOnceLedger {
   StrongHash name_;
 };
 
-// Of a sweep. It takes a bounded step.
+// Of a sweep. It goes first, and takes a step as wide as that for keys.
 void remove_overdue_once_numbers(keyspace::Context& context);
 
 }  // namespace lockstep::machine

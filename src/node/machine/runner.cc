@@ -161,10 +161,10 @@ Runner::End Runner::try_run(const Request* request, const Run& how, resp::Reply&
   if (request == nullptr) {
     txn_.lift_limit();  // a sweep bounds itself, and a low limit must not stop expiry
     try {
+      if (how.sweep_pass == 0) remove_overdue_once_numbers(context);
       outcome.sweeps_on = keyspace::sweep_pass(context, how.sweep_pass);
       if (how.sweep_pass == 0) {
         convert_old_once_ids(context);
-        remove_overdue_once_numbers(context);
         types::repair_sorted_sets(context);
       }
     } catch (const cache::OverWorkLimit&) {  // NOLINT(bugprone-empty-catch): it has met enough cold records for one run
