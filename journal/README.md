@@ -36,6 +36,8 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [What the kernel costs a serving thread](cost-of-a-turn.md)
 - [Less background work, and more even](less-and-even-background.md)
 - [A plain read from socket to reply](way-of-a-read.md)
+- [What a command itself costs](cheaper-commands.md)
+- [Sharing the cache, and taking its work off the loop](sharing-the-cache.md)
 
 ### The log
 
