@@ -103,6 +103,25 @@ TEST_P(Time, OneFollowerOverrulesALeaderAndANodeThatStoodStill) {
 
 // One that overtook another would not count, and would be sent again only after seconds.
 TEST_P(Time, ANodesWritesStayInOrderWhileTheyWaitForARound) {
+  begin_under(0);  // the leader feeds the first node, so no follower reads the time for it
+  world().network().timing().delay = {10ms, 10ms};
+  // The node is half a hop away, so with a round and a commit a write takes as long as five hops.
+  world().network().set_delay(cluster().node_machine(0).name(), replica(0).name(), {5ms, 5ms});
+  world().network().set_delay(replica(0).name(), cluster().node_machine(0).name(), {5ms, 5ms});
+  world().network().timing().split_chance = 0;
+  world().run_for(2s);
+  cluster().node(0)->take_slowest_write();
+  cluster().load(1ms, 10);
+  for (int step = 1; step <= 200; ++step) {
+    cluster().node_machine(0).loop().set_wall_error(step % 2 * 1s);
+    world().run_for(7ms);
+  }
+  cluster().load(0ms, 0);
+  ASSERT_TRUE(cluster().settles_within(2s));
+  EXPECT_THAT(cluster().node(0)->take_slowest_write(), ::testing::AllOf(::testing::Gt(50ms), ::testing::Lt(65ms)));
+}
+
+TEST_P(Time, AlsoWhileTheyGoThroughAFollowerAndNeedNoRound) {
   begin();
   world().network().timing().delay = {10ms, 10ms};
   world().network().timing().split_chance = 0;
