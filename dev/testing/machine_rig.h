@@ -50,6 +50,7 @@ class AdmittingListener : public machine::Machine::Listener {
  public:
   machine::Outbox* outbox() override { return admits_to; }
   feed::Incarnation incarnation() const override { return admits_to != nullptr ? 1 : 0; }
+  bool waits_for_slower_nodes(bool /*in_crowd*/) const override { return others_lag; }
   Instant renewed_expiry(uint64_t /*ticket*/) override { return renewed_until; }
   std::optional<uint64_t> promise_room(uint64_t /*ticket*/, uint64_t needed) override {
     return usual_room > 0 ? std::max(usual_room, needed) : 0;
@@ -58,6 +59,7 @@ class AdmittingListener : public machine::Machine::Listener {
   machine::Outbox* admits_to = nullptr;
   uint64_t usual_room = 0;                 // for the reply of a request from a queue. 0: any
   Instant renewed_until = Instant::min();  // for all requests
+  bool others_lag = false;
 };
 
 class MachineRig final : private AdmittingListener, private feed::LogClient {
@@ -68,6 +70,7 @@ class MachineRig final : private AdmittingListener, private feed::LogClient {
     bool on_disk = false;  // the real store, in place of the one in memory
   };
 
+  using AdmittingListener::others_lag;
   using AdmittingListener::renewed_until;
   using AdmittingListener::usual_room;
 

@@ -18,6 +18,8 @@ constexpr size_t kUnseenConnections = 3;    // on other nodes. Their windows mat
 constexpr Duration kHandicapPerUnit = 4us;  // how long a dearer request lets cheaper ones pass
 constexpr Duration kLastMoment = Margins::kGrace - 50ms;
 constexpr Duration kHeldUpMax = 300ms;
+constexpr Duration kStandstillMax = 500ms;  // of a pipeline that waits for slower nodes: a third of a write's time
+constexpr Duration kLagToKeepUp = 100ms;
 constexpr Duration kLinger = 200ms;  // a costly connection keeps its empty queue, so that its next burst is paced
 constexpr size_t kLoggedFootprintBytesMax = 256 * kKiB;
 constexpr Duration kPeriod = 25ms;
@@ -243,7 +245,8 @@ void Admission::on_bounced(Submission& own, View operation, uint64_t granted_uni
   }
   if (own.needs_quiet_preflight || chaos_.sometimes("a write seems heavy")) own.scale = Terms::kUnlimitedScale;
   Queue& queue = queue_of(own.connection);
-  queue.cost = std::max(granted_units, Allowances::kSmallUnits) + 1;
+  // A bounce shows only the least that it can cost. One that came too late was granted next to nothing.
+  queue.cost = std::max({queue.cost, granted_units + 1, Allowances::kSmallUnits + 1});
   if (granted_units > 0 && !outcome.outgrew_room) queue.costly = true;  // else it only has to wait for room
   if (own.kind && outcome.crowded_out) {
     link_needs_.on_crowded_out(*own.kind, loop_.now());
@@ -513,8 +516,14 @@ void Admission::send_ordinary(Outbox& outbox, bool waits) {
   // A costly queue that has its part of the window on its way comes after all others, so that each makes headway.
   using Due = std::tuple<bool, Instant, uint32_t>;
   std::priority_queue<Due, std::vector<Due>, std::greater<>> order;
+  // The wait for slower nodes can outlast a write's time. It should slow a pipeline, and not have it refused.
+  const auto needs_headway = [&](const Queue& queue) {
+    return queue.has_run && queue.sent == 0 && !queue.waiting.empty() && now - queue.moved_at > kStandstillMax &&
+           listener_.lag() < kLagToKeepUp;
+  };
   const auto enqueue = [&](uint32_t connection, const Queue& queue) {
-    if ((holds_back && queue.cost > uint64_t{1} << kModestScale) || (waits && queue.costly)) return;
+    if (holds_back && queue.cost > uint64_t{1} << kModestScale) return;
+    if (waits && queue.costly && !needs_headway(queue)) return;
     if (queue.sent >= queue.sent_max) return;
     if (!may_send(queue, false) || !would_be_in_time(queue, now)) return;
     const uint64_t expected = expected_units(queue);

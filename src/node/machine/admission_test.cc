@@ -393,6 +393,37 @@ TEST_F(Admitted, ACostlyPipelineGoesOnForAsLongAsItsTimeIsRenewed) {
   EXPECT_LT(rig.env.loop.now(), rig.renewed_until + Margins::kGrace);
 }
 
+TEST_F(Admitted, ACostlyPipelineIsSlowedButNotRefusedHoweverLongOtherNodesLag) {
+  world.run_for(100ms);
+  rig.renewed_until = rig.env.loop.now() + 1500ms;
+  int ran = 0;
+  rig.on_reply = [&](uint64_t /*ticket*/, View /*reply*/) {
+    rig.others_lag = ++ran >= 5;
+    rig.renewed_until = rig.env.loop.now() + 1500ms;
+  };
+  for (int write = 0; write < 40; ++write) send({{"EVAL", "for i = 1, 7e6 do end", "0"}}, kPipeline);
+  world.run_for(5s);
+  EXPECT_LT(ran, 20);
+  world.run_for(25s);
+  EXPECT_EQ(ran, 40);
+}
+
+// Else it would send many at once with a small allowance, and they would bounce again.
+TEST_F(Admitted, APipelineKeepsItsMeasuredCostWhenAWriteComesTooLate) {
+  world.run_for(100ms);
+  const Admission::Counters& counters = rig.machine->admission().counters();
+  for (int write = 0; write < 100; ++write) send({{"EVAL", "for i = 1, 1e6 do end", "0"}}, kPipeline);
+  ASSERT_TRUE(world.run_until([&] { return replies.size() >= 40; }, 10s));
+  const uint64_t earlier_bounces = counters.bounces;
+  testing::Parsed other({{"EVAL", "for i = 1, 14e6 do end", "0"}});
+  other.request.terms = {.connection = kPipeline + 1,
+                         .scale = Terms::kOrdinaryScale,
+                         .until = rig.machine->state().allowances.mark(100 * Allowances::kOrdinaryUnits)};
+  for (int write = 0; write < 5; ++write) rig.outbox.add(other.request, ++tickets);
+  ASSERT_TRUE(world.run_until([&] { return replies.size() == tickets; }, 10s));
+  EXPECT_EQ(counters.bounces, earlier_bounces + 1);
+}
+
 // Walking a chain in apply would take 4 s.
 TEST_F(Admitted, AScriptWhosePathChangesAfterEachPreflightHoldsUpNobody) {
   fill_and_go_cold(kChains);

@@ -10,6 +10,10 @@ namespace {
 
 // Of this node's operations that are on their way through the log. Beyond this, or its write window, it is crowded.
 constexpr size_t kOutboxBytesMax = 4 * kMiB;
+// On slow cores that many bytes are seconds of work, and the other nodes' strains wait behind them. A node that is
+// behind in applying gains nothing by logging more, so it is crowded sooner.
+constexpr size_t kOutboxBytesMaxIfBehind = 256 * kKiB;
+constexpr Duration kLagIfBehind = 150ms;
 constexpr size_t kOutgoingBytesMax = 16 * kMiB;  // past this even small writes wait, and are then refused
 
 // What FLUSHALL and FUNCTION FLUSH would leave.
@@ -174,7 +178,9 @@ size_t Node::log_room() {
   machine::Machine& machine = copy_->machine();
   const size_t operations_max = outbox_->window().operations_max(now_, machine.state().roster.seats().size());
   const size_t operations = outbox_->operations() + machine.admission().waiting_operations();
-  return std::min(kOutboxBytesMax - std::min(kOutboxBytesMax, outgoing_bytes()),
+  const size_t bytes = outgoing_bytes();
+  if (bytes > kOutboxBytesMaxIfBehind && machine.applier().backlog_bytes() > 0 && copy_->lag() > kLagIfBehind) return 0;
+  return std::min(kOutboxBytesMax - std::min(kOutboxBytesMax, bytes),
                   (operations_max - std::min(operations_max, operations)) * kBytesPerRequest);
 }
 

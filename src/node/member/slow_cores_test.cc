@@ -13,10 +13,11 @@ using Kind = sim::Answer::Kind;
 
 class SlowCores : public ::testing::Test {
  protected:
-  explicit SlowCores(uint64_t retain_bytes_min = 0)
+  explicit SlowCores(uint64_t retain_bytes_min = 0, int seeds_to_skip = 0)
       : world(sim::first_seed([&](sim::Cluster& drawn) {
           return drawn.nodes().size() == 3 &&
-                 drawn.replicas()[0].replica()->standing(false).retain_bytes >= retain_bytes_min;
+                 drawn.replicas()[0].replica()->standing(false).retain_bytes >= retain_bytes_min &&
+                 seeds_to_skip-- == 0;
         })) {}
 
   void SetUp() override {
@@ -203,10 +204,10 @@ TEST_F(SlowCores, KnownFaultOneSlowNodeGetsTheCostlyWritesOfOthersRefused) {
 // A short log would leave the slower node behind before its lag did.
 class SlowCoresWithALongLog : public SlowCores {
  protected:
-  SlowCoresWithALongLog() : SlowCores(4 * kMiB) {}
+  explicit SlowCoresWithALongLog(int seeds_to_skip = 0) : SlowCores(4 * kMiB, seeds_to_skip) {}
 
   // Like an MSET, each write does little work for its size. Unlike it, a script takes simulated time.
-  bool serves_through_a_bulk_load(double speed) {
+  void begin_bulk_load(double speed) {
     constexpr int kUnits = 1000;
     slow_down_last_node(speed, 140us);
     const Bytes padding(32 * kUnits, 'v');
@@ -217,9 +218,29 @@ class SlowCoresWithALongLog : public SlowCores {
                     [](const sim::Answer& answer) { EXPECT_EQ(answer.kind, Kind::kReply); });
       }
     }
+  }
+  bool serves_through_a_bulk_load(double speed) {
+    begin_bulk_load(speed);
     return last_node_serves_throughout();
   }
 };
+
+// Some clusters have a log that is too slow to outrun the nodes.
+class BulkLoadOnSlowCores : public ::testing::WithParamInterface<int>, public SlowCoresWithALongLog {
+ protected:
+  BulkLoadOnSlowCores() : SlowCoresWithALongLog(GetParam()) {}
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, BulkLoadOnSlowCores, ::testing::Range(0, 4));
+
+// Each write takes 10 ms, so all nodes would else lag by over a second, and refuse other writes.
+TEST_P(BulkLoadOnSlowCores, NodesThatAreBehindLogLessOfIt) {
+  begin_bulk_load(1);
+  const auto in_flight = [&](size_t node) { return cluster.node(node).figure("operations_in_flight"); };
+  while (!std::ranges::all_of(connections, &sim::Connection::idle)) {
+    world.run_for(100ms);
+    ASSERT_LT(in_flight(0) + in_flight(1), 160) << "the usual bounds let in 256";
+  }
+}
 
 TEST_F(SlowCoresWithALongLog, KnownFaultCheapWritesInBulkOutrunOneSlightlySlowerNode) {
   ASSERT_TRUE(serves_through_a_bulk_load(1));
