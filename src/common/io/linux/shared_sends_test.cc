@@ -121,7 +121,7 @@ TEST(SharedSends, EachSendIsMadeOnceWhileThreadsOwnAndHelpByTurns) {
     thread = std::jthread([&] {
       Batch batch(24);
       SendRing ring;
-      for (int round = 0; round < 500; ++round) {
+      for (int round = 0; round < 1000; ++round) {
         shared.make_all(batch.sends, ring);
         batch.expect_each_once();
         shared.help();
