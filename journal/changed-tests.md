@@ -230,3 +230,30 @@ A known fault fails once it no longer shows. So a harder story asks more of a fi
 | `test_a_node_that_does_not_know_the_clusters_rules_yet...` | 30 MB, not 20; a command of behaviour 6 | A node no longer begins with an older behaviour's limit, so 20 MB fit. The assertions are the same |
 | `Snapshots.CanBePublishedBeforeTheReplyToAWrite` | Forces readers onto old versions | Its planted bug has no effect under locks. The assertions are the same |
 | `Gate` in `test_export_faults.py`, `tests/chart/`, `request_rig_test.cc` | Helpers and bounds | No assertion is looser |
+
+## 0.7.0, a second reading
+
+By: a review (a model), which wrote none of the changes but those that it put back.
+
+It covers every removed or altered line of the tests, the simulator and the models from 57c82e39 to 8409fb59. No test was deleted, but one that came and went with its mechanism. The tests that it put back were run. The others were only read.
+
+### Weaker, and put back
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `Time.ANodesWritesStayInOrderWhileTheyWaitForARound` | 40 to 55 ms, not 50 to 65 | Its writes met no round any more. Its bounds and its load are back, for a node that the leader feeds. That takes six hops, so the node is 5 ms from the leader, not 10. With 10 it takes 66 to 67 ms, and among five replicas 75. The other form stays, as `AlsoWhileTheyGoThroughAFollowerAndNeedNoRound` |
+| `SharedSends.EachSendIsMadeOnceWhileThreadsOwnAndHelpByTurns` | Every other batch finds no helper, and goes to the ring | Half as many batches were open to other threads. It has twice the rounds |
+
+### As strict, or stricter
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `Story.AWriteTakesFourHops...`, `Tree.AWriteClimbsInTwoHopsFromAnyDepth` | A hop less | Stricter above. The second still has both bounds, and they are closer |
+| `Zones.SoDoThoseBelowIt` | Was a known fault | Stricter, with the same story. With five replicas the fault should remain, and no story has five far ones |
+| `test_clients_that_read_late_get_their_replies_from_the_spool` | Moved out of `open_bugs/` | The same clients, sizes and wait, and also over TLS |
+| `test_an_import_does_not_repeat_a_write_whose_large_reply_is_lost` | The second try's reply is lost, not the first's | The first is now undone, and has no large reply. The assertions are the same, and need a third try |
+| `test_prometheus_answers_every_query_and_raises_the_alerts` | A sound cluster may raise `HasNoBackup` | The alert is new, that cluster has no backup, and it must raise it |
+| The history test, the libraries' trials | Passwords, a strict port, a story and a worker for local reads | No check is looser. A seed's draws differ, and the history test no longer runs without a password |
+| `test_following.py`, `run_store_test.cc`, `thread_pool_test.cc`, `test_rotation.py` | One more case each | The old cases have the same assertions |
+| `request_rig_test.cc` | Lower bounds, and one more row | Stricter |
+| `snapshot_test.cc`, `branches_test.cc`, the rest of `shared_sends_test.cc`, `testing/front.cc`, `certificates.py`, paths of the manual | Signatures and names | No assertion changed |
