@@ -685,3 +685,4 @@ Each file tells how one bug showed, its cause, and its fix. The [design decision
 - [Clients that did not read held hundreds of megabytes outside `--memory`](sockets-hold-memory-outside-the-budget.md)
 - [A crowd that connected over TLS stopped the node](crowd-connects-over-tls.md)
 - [`status` said that all was well while the cluster had little room](status-misses-a-small-node.md)
+- [Pipelines that made headway on slow cores were refused](bulk-load-on-slow-cores.md)
