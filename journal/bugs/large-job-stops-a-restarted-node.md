@@ -33,6 +33,9 @@ BullMQ 5.81 with `removeOnComplete: {count: 100}`, on three nodes:
 | 40,000, after another pruning | `NOTRUN` after 1.2 to 1.3 s, 3 of 3 | 1.0 and 1.2 s |
 | 60,000 | `INDOUBT` | `INDOUBT`: the one run takes over 1.8 s |
 
+**A third cause** showed when the system test failed beside other users of the disk. The restarted node then made only 16,000 to 35,000 reads a second. The turn waited 3 s for it, as for any straggler, and it read the rest during the write, and lost its lease.
+So the fix had held only on a disk that reads the whole list in about 5 s. Now the time for a node that says that it is still reading counts a tenth. The price is that a node with a failing disk can hold up heavy writes for 30 s, and then none for a minute.
+
 **What stays.** A node is cold after a restart until it has read nearly all its data, so such a cluster runs large jobs twice, like any whose data exceeds its memory.
 There a pruning that takes over 1.2 s to run dry is still refused. A list ends at 8 MB. A script that has left its plan on a warm node is tried once without its filter, so a colder node reads the records that differ by itself. Asking there would send such a script to a quiet preflight, for which a large one is too long.
 

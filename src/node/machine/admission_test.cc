@@ -157,11 +157,16 @@ class JobBesideAnotherNode : public Admitted {
  protected:
   static constexpr size_t kKeys = 20'000;
 
-  JobBesideAnotherNode() {
-    const auto join = std::make_shared<const Bytes>(serialize(raft::Control(raft::Join{
-        "other", 2, serialize(feed::Member{.disk_bytes = 10 * kGiB, .behaviour_version = kBehaviourVersion})})));
+  void join_as(feed::Incarnation node) {
+    const feed::Member member{.disk_bytes = 10 * kGiB, .behaviour_version = kBehaviourVersion};
+    const auto join = std::make_shared<const Bytes>(
+        serialize(raft::Control(raft::Join{fmt::format("other{}", node), node, serialize(member)})));
     log.entries.push_back({.position = log.entries.size() + 1, .time = ++log.now, .storage = join});
     log.entries.back().control = *join;
+  }
+
+  JobBesideAnotherNode() {
+    join_as(2);
     const Bytes fill = fmt::format("for i = 1, {} do redis.call('SET', i, 1) end", kKeys);
     rig.outbox.add(testing::Parsed({{"EVAL", fill, "0"}}).request, 0);
     world.run_for(1s);
@@ -180,6 +185,7 @@ class JobBesideAnotherNode : public Admitted {
       said.push_back(warm->asks);
       if (other_is_warm) rig.machine->admission().on_word(2, Warm{});
     } else if (const auto* list = std::get_if<List>(&word)) {
+      call = list->call;
       for (View rest = list->footprint; !rest.empty(); ++listed)
         rest = cache::Footprint::read(rest, [](const auto&) {}, [](const auto&) {});
     }
@@ -195,6 +201,7 @@ class JobBesideAnotherNode : public Admitted {
     EXPECT_EQ(replies[job], "2");
   }
 
+  keyspace::Version call = 0;  // of the last list
   bool other_is_warm = false;
   std::vector<bool> said;  // whether it asked, each time that this node said that it is warm
   size_t listed = 0;
@@ -203,6 +210,21 @@ class JobBesideAnotherNode : public Admitted {
 TEST_F(JobBesideAnotherNode, ListsAllItsRecordsUnlessThatSaysThatItIsWarm) {
   run_job(20);
   EXPECT_GE(listed, kKeys);
+}
+
+TEST_F(JobBesideAnotherNode, WaitsLongButNotForEverForOneOfThreeThatIsStillReading) {
+  join_as(3);
+  Admission& admission = rig.machine->admission();
+  const Duration began = world.now();
+  const uint64_t job = send({{"EVAL", "for i = 1, 2e7 do end return redis.call('INCR', 1)", "0"}});
+  while (world.now() < began + 60s && !replies.contains(job)) {
+    world.run_for(200ms);
+    admission.on_word(2, Ready{call});
+    admission.on_word(3, Reading{call});
+  }
+  EXPECT_EQ(replies[job], "2");
+  EXPECT_GT(world.now() - began, 20s);
+  EXPECT_LT(world.now() - began, 40s);
 }
 
 TEST_F(JobBesideAnotherNode, IsNotRunTwiceIfBothAreWarm) {

@@ -8,6 +8,9 @@ constexpr Duration kRestMax = 250ms;
 constexpr Duration kPatience = 800ms;
 constexpr Duration kReadingPeriod = 500ms;  // a node says that often that it is still reading
 constexpr Duration kPatienceWithReader = 3 * kReadingPeriod;
+// The time for a straggler that is still reading, as after a restart, counts only in part. So the longest list can be
+// read from a disk that makes 16,000 reads a second. Reading the rest during the write would put it out of service.
+constexpr int kReadingDiscount = 10;
 // A write whose records took long to read has been refused meanwhile, and its client has to send it again.
 constexpr Duration kKept = 2s;
 constexpr Duration kKeptWhileOthersWait = 300ms;
@@ -171,10 +174,15 @@ bool Turns::await_others(Turn& turn) {
     turn.stragglers_since = now;
     turn.stragglers_until = now + budget_.left(now);
   }
+  if (turn.stragglers_since && !turn.reading.empty() && !std::exchange(turn.awaits_reader, true))
+    turn.stragglers_until += (kReadingDiscount - 1) * (turn.stragglers_until - *turn.stragglers_since);
   Instant last_chance = turn.reading.empty() ? *turn.listed_at + kPatience : turn.heard_at + kPatienceWithReader;
   if (turn.stragglers_since) last_chance = std::min(last_chance, turn.stragglers_until);
   if (awaited > 0 && !has_come(last_chance)) return false;
-  if (turn.stragglers_since) budget_.spend(*turn.stragglers_since, std::min(now, turn.stragglers_until));
+  if (turn.stragglers_since) {
+    const Instant end = std::min(now, turn.stragglers_until);
+    budget_.spend(end - ((end - *turn.stragglers_since) / (turn.awaits_reader ? kReadingDiscount : 1)), end);
+  }
   absent_.clear();
   for (const auto& [node, seat] : seats) {
     if (!turn.ready.contains(node)) absent_.insert(node);

@@ -78,6 +78,7 @@ class Turns {
     Nodes ready;
     std::optional<Instant> stragglers_since;  // only they have been awaited
     Instant stragglers_until;
+    bool awaits_reader = false;  // among those
     std::optional<Instant> given_at;
     std::optional<Instant> halted_at;
     Nodes halted;
