@@ -78,6 +78,7 @@ Once decode_once(Decoder& in) {
   if (once.sequence != 0) return once;
   once.until = static_cast<UnixMs>(std::min<uint64_t>(in.varint(), INT64_MAX - 1));
   once.sequence = in.varint();
+  if (once.until == 0) in.fail();
   return once;
 }
 

@@ -15,7 +15,7 @@ class Publisher {
   Publisher(cache::Cache& cache, Checkpoint& state, io::Chaos& chaos) : cache_(cache), state_(state), chaos_(chaos) {}
   Publisher(const Publisher&) = delete;
   Publisher& operator=(const Publisher&) = delete;
-  ~Publisher() { withdraw(); }
+  ~Publisher() { withdraw(); }  // NOLINT(bugprone-exception-escape): only for lack of memory
 
   // Both between operations, and before anybody is told what those have done. The first goes by the state's version
   // and time, and the second is for changes that those do not show.

@@ -43,7 +43,7 @@ class SharedCopy {
   }
   // It waits for the reads that are running, so the machine may then end.
   void withdraw() {
-    epochs_.retire(offer_.exchange(nullptr));
+    const std::unique_ptr<Offer> last(offer_.exchange(nullptr));
     epochs_.close();
   }
 

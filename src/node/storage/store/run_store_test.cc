@@ -346,8 +346,8 @@ TEST(RunStore, PutsOffACheckpointAsFarAsItsDiskHasRoom) {
     for (; !node.store().wants_checkpoint() && count < kValues; count += 100) node.put(1, count, 100, 1000, false);
     return count;
   };
-  EXPECT_NEAR(values_until_checkpoint(24 * kMiB), kValues / 16, 200);
-  EXPECT_NEAR(values_until_checkpoint(kGiB), kValues / 4, 200);
+  EXPECT_NEAR(values_until_checkpoint(24 * kMiB), kValues / 16.0, 200);
+  EXPECT_NEAR(values_until_checkpoint(kGiB), kValues / 4.0, 200);
 }
 
 TEST(RunStore, WritesOverItsOldFilesWhileBusy) {
