@@ -13,8 +13,11 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const bool is_request = first.decode(input) && first.kind == machine::Kind::kRequest;
   if (machine::PlainOperation plain; plain.decode(input)) {
     CHECK(is_request);
-    const machine::Request same{
-        .steps = {&plain.step, 1}, .database = plain.database, .privilege = plain.privilege, .terms = plain.terms};
+    const machine::Request same{.steps = {&plain.step, 1},
+                                .database = plain.database,
+                                .privilege = plain.privilege,
+                                .user = first.request.user,
+                                .terms = plain.terms};
     CHECK(machine::operation_of(same) == machine::operation_of(first.request));
   }
   if (!is_request) return 0;

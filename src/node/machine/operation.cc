@@ -84,7 +84,7 @@ Once decode_once(Decoder& in) {
 
 // It stands last, as a command of no words.
 View decode_user(Decoder& in) {
-  const bool is_user = in.varint() == 0;
+  const bool is_user = in.fixed<uint8_t>() == 0;
   const View user = in.string();
   if (!is_user || !in.empty()) in.fail();
   return user;
