@@ -4,7 +4,7 @@ The main job on 0.6.0 (cd7822db), before the work on the plain path and the tail
 **This is one node of twelve on one machine,** not a cluster: a virtual machine with 32 AMD EPYC cores that ran nothing else.
 The node is from `make build`. It has 2 cores, 256 MB over 3 GB and the disk to itself, and applies the writes of eleven more nodes but relays no log.
 Clients are on loopback and sleep between requests. Each sync of the log takes 2 ms longer.
-**Each figure is of one run,** and none is a claim for the manual. No reply was wrong; one player in 20 was read back after Lockstep's runs.
+**Each figure is of one run,** and the manual quotes only [the last section](#after-the-speed-work-of-070). No reply was wrong; one player in 20 was read back after Lockstep's runs.
 
 ```sh
 tools/headline.py --dir DIR --cores 0-31 twelve --rows p50 --seconds 600 --explain
@@ -37,7 +37,7 @@ The searches missed twice each at 54 pooled and at 89 multiplexed. Pooled, 52 he
 
 ## After the plain path and edits in place
 
-c929b6b9 beside 0.6.0, in a later sitting. A range is of three runs; [the plain path](plain-path.md#what-the-clock-shows) has the method and each run. The other sections are of 0.6.0.
+c929b6b9 beside 0.6.0, in a later sitting. A range is of three runs; [the plain path](plain-path.md#what-the-clock-shows) has the method and each run. The other sections, but for the last, are of 0.6.0.
 
 | program | clients | thousands a second | for | read; write p99, ms | seconds that missed | cores | µs an operation |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -191,3 +191,96 @@ We think that here the other processes' code empties the simulated cache between
 - **We suspected the ten generator threads** of making sends dear. With three, four and ten, a node from `make quick-build` took 37.8, 38.1 and 39.4 µs at 50,000, and missed each time. So they explain about 4% at most.
 - **The host still spoils runs.** Two more runs of that series lost 15 and 16% of the node's cores, served only 30,000 a second, and failed over half a million operations each. Distrust a line whose `steal` is over 1%, as that of four threads was (1.1%).
   It covers only the node's cores: Valkey's first run showed at most 0.3%.
+
+## After the speed work of 0.7.0
+
+**Ten minutes at 50,000 pooled now hold, with 2 seconds missed where the goal allows 6.** 57,000 held for a minute but not for ten. That is below the 60,000 to 78,000 of [the plan](towards-the-prototype.md), and 1.75 times short of the prototype's 100,000.
+**A busy host still breaks the limits at 50,000.**
+
+*Old* is cd7822db (0.6.0) and *new* is 62eba5e0, each from its own `make build` and with its own data. They ran in one sitting under the new program's generator, set up as at the top of this page.
+`lscpu` says only "AMD EPYC": 32 cores of one thread, and 32 MiB of L3. Each row restarted the members, drew a new seed and read back one player in 20.
+No reply was wrong, no operation failed, the generator kept up, and the node never used over 236 MB.
+
+```sh
+twelve="tools/headline.py --binary PROGRAM --generator NEW --dir DIR --cores 0-31 twelve --verify-sample 20"
+$twelve --rows p30 --warm-up 55 --seconds 5     # loads; thrown away
+$twelve --rows p50 --warm-up 40 --seconds 60    # and each other row of 60 s
+$twelve --rows p50 --warm-up 40 --seconds 600 --explain    # and p57
+$twelve --rows m150 --warm-up 40 --seconds 30 --node-cores 8    # and m175
+$twelve --rows p57 --warm-up 40 --seconds 8 --profile 45
+```
+
+Every run after the loads is below, in order. `p` is pooled and `m` multiplexed, in thousands a second. Latencies are read/write, in ms.
+
+| run | program | row | for | limits | seconds that missed | median | p99 | p99.9 | cores | µs an operation | disk read, ms | MB/s written | steal |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | old | p50 | 60 s | held | 6 | 0.351/4.61 | 3.13/11.5 | 10.8/20.7 | 1.80 | 35.9 | 0.17 | 22 | 0.0% |
+| 2 | new | p50 | 60 s | held | 1 | 0.249/4.16 | 1.66/6.33 | 3.17/10.9 | 1.70 | 34.0 | 0.17 | 19 | 0.0% |
+| 3 | old | p50 | 60 s | held | 5 | 0.303/4.48 | 2.78/10.1 | 6.72/15.6 | 1.76 | 35.1 | 0.16 | 28 | 0.0% |
+| 4 | new | p50 | 60 s | held | 0 | 0.271/4.22 | 1.76/6.91 | 3.01/11 | 1.74 | 34.8 | 0.17 | 23 | 0.0% |
+| 5¹ | old | p50 | 60 s | **missed** | 15 | 0.363/4.67 | 170/190 | 242/252 | 1.78 | 35.5 | 0.26 | 23 | 0.6% |
+| 6¹ | new | p50 | 60 s | **missed** | 22 | 0.383/4.86 | 13.6/28.2 | 54.8/68.6 | 1.76 | 35.2 | 0.27 | 34 | **2.2%** |
+| 7¹ | new | p60 | 60 s | **missed** | 36 | 0.839/6.97 | 274/303 | 414/430 | 1.86 | 31.0 | 0.33 | 35 | **2.1%** |
+| 8¹ | new | p54 | 60 s | held | 6 | 0.275/4.29 | 3.26/12.9 | 13.1/23.8 | 1.75 | 32.4 | 0.19 | 21 | 0.3% |
+| 9¹ | new | p57 | 60 s | held | 1 | 0.303/4.35 | 2.08/8.7 | 4.16/14.6 | 1.81 | 31.8 | 0.19 | 36 | 0.0% |
+| 10 | new | p50 | 600 s | held | 2 | 0.245/4.16 | 1.66/6.59 | 2.81/10.6 | 1.70 | 34.1 | 0.17 | 25 | 0.0% |
+| 11 | new | m100 | 60 s | held | 5 | 4.54/5.5 | 11.8/12.8 | 30.7/31.7 | 1.64 | 16.4 | 0.29 | 56 | 0.0% |
+| 12 | old | m100 | 60 s | **missed** | 32 | 5.31/6.21 | 51.7/53.2 | 76.8/78.8 | 1.75 | 17.5 | 0.29 | 59 | 0.0% |
+| 13 | new | m110 | 60 s | **missed** | 29 | 5.76/6.59 | 30.2/31.5 | 61.4/63 | 1.77 | 16.1 | 0.33 | 51 | 0.0% |
+| 14 | new | m150, 8 cores | 30 s | held | 5 | 4.86/5.5 | 17.9/18.9 | 35.8/36.4 | 3.86 | 25.7 | 0.30 | 105 | 0.0% |
+| 15 | new | m175, 8 cores | 30 s | **missed** | 10 | 5.63/6.27 | 35.8/36.9 | 92.2/94.2 | 4.24 | 24.2 | 0.38 | 97 | 0.0% |
+| 16 | new | p57, profiled | 8 s | **missed** | 4 | 0.439/4.8 | 66.6/78.8 | 103/112 | 1.85 | 32.5 | 0.23 | 38 | 0.0% |
+| 17¹ | new | p57 | 600 s | **missed** | 82 | 0.327/4.48 | 1589/2425 | 5308/5702 | 1.81 | 31.8 | 0.21 | 30 | 0.4% |
+| 18 | new | m105 | 60 s | **missed** | 23 | 5.05/6.01 | 32.3/33.8 | 63/64 | 1.72 | 16.3 | 0.31 | 56 | 0.0% |
+| 19¹ | new | p59 | 60 s | **missed** | 44 | 0.887/6.08 | 479/549 | 942/950 | 1.94 | 32.8 | 0.28 | 36 | 0.3% |
+
+¹ The host was busy. The machine's cores waited for it for 91 s in run 5, 103 in run 6, 216 in runs 7 to 9 together, 159 in run 17 and 21 in run 19. In no other did they wait over 6 s.
+So we distrust runs 6 and 7, whose steal is over 1%, and also 5 and 17. We kept them, and had no time to repeat them.
+
+- **At 50,000 pooled the gain is in the tail.** In the quiet pairs (runs 1 to 4), read p99 fell from 2.8 to 3.1 ms to 1.7 to 1.8, write p99 from 10 to 12 ms to 6.3 to 6.9, and missed seconds from 5 and 6 to 0 and 1. That is two pairs; in the third, both programs missed.
+- **We claim no gain in processor time there.** The new program took 34.0 to 35.2 µs and the old 35.1 to 35.9, so the ranges touch. Each pair favours the new, by 1 to 5%.
+- **The old program did better here than in earlier sittings,** where it held 50,000 once in three. So its 259 missed seconds of 600 against the new one's 2 overstate the gain. We ran it neither for ten minutes nor above 50,000, so its highest rate in this sitting is unknown.
+- **The pooled edge is about 57,000 for a minute.** 59,000 missed with 1.94 cores in use. The run at 60,000 was spoiled.
+- **Multiplexed, 100,000 held and 105,000 did not.** The old program missed at 100,000, as in all three earlier runs. The new one's 16.4 µs are below the old one's 17.4 to 18.2 of both sittings. It is one run.
+- **Eight cores hold only half as much again as two,** with under four of them in use. We did not run the old program on eight.
+
+### The two runs of ten minutes
+
+| seconds with | missed at 50,000 | missed at 57,000 |
+| --- | --- | --- |
+| any | 2 of 600 | 82 of 600 |
+| a checkpoint | 0 of 60 | 21 of 60 |
+| a spill, and no checkpoint | 1 of 437 | 56 of 496 |
+| a merge | 2 of 461 | 72 of 487 |
+| 50 MB or more written | 0 of 8 | 7 of 25 |
+| under 1.8 cores used; 1.8 to 1.9; more | 2 of 537; 0 of 62; 0 of 1 | 14 of 252; 36 of 273; 32 of 75 |
+| disk reads 1.5 times as slow as usual | there were none | 36 of 36 |
+| over 2% of the node's cores taken by the host | there were none | 29 of 29 |
+| no checkpoint, spill, merge, slow disk or steal | 0 of 39 | 1 of 18 |
+
+At 50,000 the two missed seconds had p99s of 8/25 and 6/15 ms. At 57,000 the misses by minute were 3, 10, 18, 2, 2, 33, 1, 1, 9 and 3.
+The worst were a backlog of 6 s in the sixth minute, while the host took 5.5 to 6% of the cores and a disk read took 0.6 ms.
+But at least 17 seconds missed with neither steal nor a slow disk, some perhaps in the wake of those, and no minute was clean. So we do not expect a quiet host to bring 57,000 within 6 missed seconds.
+
+### The profile at 57,000
+
+This is 3 s of run 16, which missed under the profiler. Our serving code was 12.7 µs in 0.6.0's profile, but that was of another sitting and of 50,000, and a higher rate makes each operation cheaper by itself.
+
+| part | µs an operation |
+| --- | --- |
+| sending and receiving | 14.2 |
+| our own code on the serving threads | 9.7 |
+| of which the cache; copying and allocating; apply; commands; requests; the loop and the log | 2.7; 1.7; 1.6; 1.5; 1.1; 1.1 |
+| cold reads | 3.5 |
+| the scheduler, and the rest of the kernel | 2.7 |
+| checkpoints, merges and audits | 2.4 |
+
+| thread | cores | in the kernel | its largest parts, in % of its time |
+| --- | --- | --- | --- |
+| clients | 0.89 | 77% | sending 54.2, receiving 7.1, the disk 6.7, `SharedSnapshot::open` 4.1, `epoll_wait` 3.3, `io_uring_enter` 2.4, `Locator::locate` 2.0 |
+| the loop | 0.82 | 50% | sending 27.9, the disk 9.9, receiving 4.1, `LiveSnapshot::open` 3.6, `Locator::locate` 2.9, `PlainExecutor::apply` 2.6, `epoll_wait` 2.2 |
+| merges | 0.09 | 48% | the disk 28.5, `memmove` 14.5, `clone3` 13.2, `MergedCursor::next` 10.5, XXH3 8.1, `store::may_hold` 6.3 |
+| spills and checkpoints | 0.05 | 14% | LZ4 54.5, `ChangeBatch::prefetch` 10.2, `memmove` 6.2 |
+
+Sending alone is nearly two fifths of the node's time, and no function of ours is over 2.5% of it. On loopback a send also does the client's receiving and wakes it, so we would next measure with clients on another machine, or the row `s57`, before trimming more of our own code.
+The `clone3` suggests that merges start threads often, but it is only 0.01 of a core.
