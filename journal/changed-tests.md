@@ -257,3 +257,5 @@ It covers every removed or altered line of the tests, the simulator and the mode
 | `test_following.py`, `run_store_test.cc`, `thread_pool_test.cc`, `test_rotation.py` | One more case each | The old cases have the same assertions |
 | `request_rig_test.cc` | Lower bounds, and one more row | Stricter |
 | `snapshot_test.cc`, `branches_test.cc`, the rest of `shared_sends_test.cc`, `testing/front.cc`, `certificates.py`, paths of the manual | Signatures and names | No assertion changed |
+
+`operation_fuzz` compares the two decoders by encoding what each found. The plain one passes over a request's user, so the comparison now takes that from the other. The lead made this change, and nobody else has read it.

@@ -23,7 +23,7 @@ class Race {
     publish(latest_);
     publish(old_);
   }
-  ~Race() {
+  ~Race() {  // NOLINT(bugprone-exception-escape): only for lack of memory
     for (auto* published : {&latest_, &old_}) rig_.cache.epochs().retire(published->exchange(nullptr));
     rig_.cache.epochs().close();
   }
