@@ -30,7 +30,8 @@ elseif(LOCKSTEP_SANITIZE_THREADS)
   add_compile_options(-fsanitize=thread)
   add_link_options(-fsanitize=thread)
   # Its functions are entered on one stack and left on another, which would unbalance the sanitizer's copies of them.
-  set_source_files_properties(src/node/machine/fiber.cc PROPERTIES COMPILE_OPTIONS "-fno-sanitize=thread;-DLOCKSTEP_TELL_TSAN")
+  set_source_files_properties(src/node/machine/fiber.cc PROPERTIES SKIP_PRECOMPILE_HEADERS ON
+                              COMPILE_OPTIONS "-fno-sanitize=thread;-DLOCKSTEP_TELL_TSAN")
 else()
   add_link_options(-static-libstdc++ -static-libgcc)
   set(ALLOCATOR -ljemalloc_pic)
@@ -78,17 +79,22 @@ target_link_libraries(core PUBLIC ${LIBRARIES})
 add_executable(lockstep ${CLI})
 target_link_libraries(lockstep core)
 
-# Halves the time to compile, but defeats ccache, so it is for the builds that start from nothing.
-if(LOCKSTEP_PROFILE)
-  target_precompile_headers(core PRIVATE <absl/container/flat_hash_map.h> <absl/container/inlined_vector.h>
-                            <absl/functional/any_invocable.h> <absl/status/statusor.h> <fmt/format.h> <algorithm> <chrono>
-                            <deque> <functional> <map> <memory> <optional> <set> <span> <variant> <vector>)
-  target_precompile_headers(lockstep REUSE_FROM core)
-endif()
+# Precompiled headers halve the time to compile. Without a timestamp in them, ccache can keep what uses them.
+set(COMMON_HEADERS <absl/container/flat_hash_map.h> <absl/container/flat_hash_set.h> <absl/container/inlined_vector.h>
+                   <absl/functional/any_invocable.h> <absl/status/statusor.h> <boost/intrusive/list.hpp> <fmt/format.h>
+                   <algorithm> <chrono> <deque> <functional> <map> <memory> <optional> <ranges> <set> <span> <variant> <vector>)
+target_compile_options(core PUBLIC "SHELL:-Xclang -fno-pch-timestamp")
+target_precompile_headers(core PRIVATE ${COMMON_HEADERS})
+target_precompile_headers(lockstep REUSE_FROM core)
 
 add_library(support STATIC EXCLUDE_FROM_ALL ${SUPPORT})
 target_include_directories(support PUBLIC dev)
 target_link_libraries(support PUBLIC core)
+target_precompile_headers(support PRIVATE ${COMMON_HEADERS} <gmock/gmock.h> <gtest/gtest.h>)
+
+# These read samples or the manual. The others do without the path, so that ccache serves every checkout.
+set_source_files_properties(src/node/storage/store/format_test.cc src/node/commands/reference_test.cc src/log/replica/storage_test.cc
+                            PROPERTIES COMPILE_DEFINITIONS LOCKSTEP_SOURCE_DIR="${PROJECT_SOURCE_DIR}")
 
 # One test program a folder (`ninja raft_test`), and one program a benchmark or fuzzer (`ninja tree_bench`).
 enable_testing()
@@ -101,7 +107,7 @@ foreach(source ${SOURCES})
     if(NOT TARGET ${name})
       add_executable(${name} EXCLUDE_FROM_ALL)
       target_link_libraries(${name} support gmock_main gmock gtest rapidcheck)
-      target_compile_definitions(${name} PRIVATE LOCKSTEP_SOURCE_DIR="${PROJECT_SOURCE_DIR}")
+      target_precompile_headers(${name} REUSE_FROM support)
       foreach(shard RANGE 15)
         add_test(NAME ${name}.${shard} COMMAND ${name} --gtest_brief=1)
         set_tests_properties(${name}.${shard} PROPERTIES TIMEOUT 1800
@@ -113,6 +119,7 @@ foreach(source ${SOURCES})
   elseif(source MATCHES "/([a-z_]+_bench)\\.cc$")
     add_executable(${CMAKE_MATCH_1} EXCLUDE_FROM_ALL ${source})
     target_link_libraries(${CMAKE_MATCH_1} support)
+    target_precompile_headers(${CMAKE_MATCH_1} REUSE_FROM core)
     add_dependencies(benchmarks ${CMAKE_MATCH_1})
   elseif(source MATCHES "/([a-z_]+_fuzz)\\.cc$")
     add_executable(${CMAKE_MATCH_1} EXCLUDE_FROM_ALL ${source})
