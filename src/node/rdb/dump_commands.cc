@@ -15,7 +15,7 @@ constexpr size_t kSummedBytesPerUnit = 128;
 
 View contents_of(Call& call, View payload) {
   call.txn().charge(payload.size() / kSummedBytesPerUnit);
-  const std::optional<View> contents = rdb::payload_contents(payload);
+  const std::optional<View> contents = rdb::payload_contents(payload, rdb::known_in(call.context().catalog.behaviour));
   if (!contents) refuse("ERR DUMP payload version or checksum are wrong");
   return *contents;
 }

@@ -39,8 +39,8 @@ INSTANTIATE_TEST_SUITE_P(HotAndCold, Dump, ::testing::Bool());
 
 Bytes from_hex(View hex) { return absl::HexStringToBytes(absl::StrReplaceAll(to_absl(hex), {{" ", ""}})); }
 
-Bytes with_footer(Bytes payload) {
-  Encoder(payload).fixed<uint16_t>(kNewestRedisVersion);
+Bytes with_footer(Bytes payload, int version = kRedis88Version) {
+  Encoder(payload).fixed<uint16_t>(version);
   Checksum checksum;
   checksum.process_bytes(payload.data(), payload.size());
   Encoder(payload).fixed<uint64_t>(checksum.checksum());
@@ -48,6 +48,29 @@ Bytes with_footer(Bytes payload) {
 }
 
 Bytes sealed(View hex) { return with_footer(from_hex(hex)); }
+
+TEST_P(Dump, NewerVersionsAndTypesAreKnownFromBehaviour6) {
+  const Bytes array = sealed("1c 01 00  00 00 0161");
+  const Bytes templated = sealed("1f 01 02 0161 0162  0178 0179");
+  redis.catalog.behaviour = 5;
+  for (const int version : {kRedis812Version, kValkey92Version}) {
+    EXPECT_EQ(redis({"RESTORE", "k", "0", with_footer(from_hex("00 0176"), version)}),
+              "-ERR DUMP payload version or checksum are wrong");
+  }
+  for (const Bytes& payload : {array, templated})
+    EXPECT_EQ(redis({"RESTORE", "k", "0", payload}), "-ERR Bad data format");
+
+  redis.catalog.behaviour = 6;
+  for (const int version : {kRedis812Version, kValkey92Version}) {
+    EXPECT_EQ(redis({"RESTORE", "k", "0", with_footer(from_hex("00 0176"), version), "REPLACE"}), "OK");
+    EXPECT_EQ(redis({"RESTORE", "k", "0", with_footer(from_hex("00 0177"), version + 1), "REPLACE"}),
+              "-ERR DUMP payload version or checksum are wrong");
+  }
+  EXPECT_EQ(redis({"RESTORE", "k", "0", array, "REPLACE"}), "-ERR an array is not supported");
+  EXPECT_EQ(redis("GET k"), R"("v")");
+  EXPECT_EQ(redis({"RESTORE", "h", "0", templated}), "OK");
+  EXPECT_EQ(redis("HGET h b"), R"("y")");
+}
 
 TEST_P(Dump, AStreamThatMiscountsItsEntriesComesWithTheRightLength) {
   const Bytes payload = sealed(

@@ -29,13 +29,25 @@ enum class Code : uint8_t {
   kStream2 = 19,  // with the counts from which a group's lag is told
   kSetListpack = 20,
   kStream3 = 21,  // and each consumer's last success
-  // Hashes whose fields have deadlines. Valkey and Redis went separate ways here.
+  // Valkey and Redis went separate ways here. A timed collection has deadlines on its elements.
   kValkeyTimedHash = 22,
+  kValkeyPathHash = 23,
   kRedisTimedHash = 24,
   kRedisTimedHashListpack = 25,
   kStream4 = 26,  // with the ids by which XADD IDMP knows a repeat
   kStream5 = 27,  // and pending entries that XNACK took from their consumers
+  kArray = 28,
+  // Hashes that share a template, which is a list of fields. A payload has its own, and a file refers to one by number.
+  kTemplatedHashListpack = 29,
+  kReferringHashListpack = 30,
+  kTemplatedHash = 31,
+  kReferringHash = 32,
+  kRoaringBitmap = 33,
+  kTimedSetListpack = 34,
+  kTimedSet = 35,
 
+  kNeverEvicted = 241,
+  kHashTemplate = 242,
   kSlotImport = 243,  // in Valkey's files only
   kSlotInfo = 244,
   kLibrary = 245,
@@ -52,11 +64,18 @@ enum class Code : uint8_t {
 
 constexpr int kRedis70Version = 10;
 constexpr int kRedis72Version = 11;
-constexpr int kNewestRedisVersion = 14;
-constexpr int kValkeyVersion = 80;
+constexpr int kRedis88Version = 14;
+constexpr int kRedis812Version = 17;
+constexpr int kValkeyVersion = 80;  // the first of its own
+constexpr int kValkey92Version = 81;
 constexpr int64_t kValkeyNoDeadline = -1;  // of a field
-inline bool known_version(int version) {
-  return (version >= 1 && version <= kNewestRedisVersion) || version == kValkeyVersion;
+
+// What RESTORE takes is part of its outcome, so later versions and types are known only from behaviour 6 on.
+enum class Known : bool { kUpToRedis88, kAll };
+inline Known known_in(uint32_t behaviour) { return behaviour >= 6 ? Known::kAll : Known::kUpToRedis88; }
+inline bool is_known(int version, Known known) {
+  if (version >= kValkeyVersion) return version <= (known == Known::kAll ? kValkey92Version : kValkeyVersion);
+  return version >= 1 && version <= (known == Known::kAll ? kRedis812Version : kRedis88Version);
 }
 
 // The first byte of a length: its top two bits, or all of it.

@@ -57,6 +57,8 @@ Trailers Input::trailers() const {
   return context_ == nullptr || context_->catalog.behaviour >= 3 ? Trailers::kEither : Trailers::kOld;
 }
 
+Known Input::known() const { return context_ == nullptr ? Known::kAll : known_in(context_->catalog.behaviour); }
+
 void Input::charge(uint64_t units) {
   if (charges()) context_->txn.charge(units);
 }

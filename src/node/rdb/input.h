@@ -36,6 +36,7 @@ class Input {
   void will_hold(uint64_t bytes);        // before taking so much memory for a while
 
   Trailers trailers() const;
+  Known known() const;
   uint64_t offset() const { return size_ - left_; }
   uint64_t left() const { return left_; }
   uint64_t checksum();  // of all before `offset`, when the input comes in parts

@@ -5,6 +5,8 @@
 #include <cmath>
 
 #include "common/base/numbers.h"
+#include "node/rdb/foreign.h"
+#include "node/rdb/hash_templates.h"
 #include "node/rdb/packed.h"
 
 namespace lockstep::rdb {
@@ -22,6 +24,7 @@ class ValueReader {
 
   std::optional<Bytes> read(Code code, ValueSink& sink) {
     sink_ = &sink;
+    if (in_.known() != Known::kAll && (code == Code::kValkeyPathHash || code > Code::kStream5)) unknown_type(code);
     switch (code) {
       case Code::kString:
         begin(Type::kString), read_plain(1);
@@ -74,49 +77,25 @@ class ValueReader {
       case Code::kStream5:
         begin(Type::kStream), read_stream(in_, code, sink);
         break;
-      case Code::kModule:
-        return "a value of " + skip_module_data();
+      case Code::kTemplatedHashListpack:
+      case Code::kReferringHashListpack:
+      case Code::kTemplatedHash:
+      case Code::kReferringHash:
+        begin(Type::kHash), templates_.read_hash(in_, code, sink);
+        break;
       case Code::kValkeyTimedHash:
       case Code::kRedisTimedHash:
       case Code::kRedisTimedHashListpack:
         sink.begin_timed_hash(), read_timed_hash(code);
         break;
       default:
-        throw Malformed{
-            fmt::format("it has a type of value, number {}, that is not known here", static_cast<int>(code))};
+        return skip_foreign_value(in_, code);
     }
     sink.end();
     return std::nullopt;
   }
 
-  // Returns the name of the module's type.
-  Bytes skip_module_data() {
-    enum Item : uint8_t { kLast, kSigned, kUnsigned, kFloat, kDouble, kString };
-    constexpr View kLetters = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_";
-    const uint64_t id = in_.length();
-    Bytes name = "the module type ";
-    for (int shift = 58; shift >= 10; shift -= 6) name += kLetters[id >> shift & 63];
-    for (uint64_t item = in_.length(); item != kLast; item = in_.length()) {
-      switch (item) {
-        case kSigned:
-        case kUnsigned:
-          in_.length();
-          break;
-        case kFloat:
-          in_.raw(4);
-          break;
-        case kDouble:
-          in_.raw(8);
-          break;
-        case kString:
-          in_.string(first_);
-          break;
-        default:
-          throw Malformed{"a module's data is damaged"};
-      }
-    }
-    return name;
-  }
+  void read_template() { templates_.read(in_); }
 
  private:
   void begin(Type type) { sink_->begin(type_ = type); }
@@ -210,16 +189,19 @@ class ValueReader {
   Type type_ = Type::kString;
   Bytes first_;
   Bytes second_;
+  HashTemplates templates_;
 };
 
 int read_version(Input& in) {
   constexpr size_t kSignatureBytes = 9;
   const View signature = in.raw(std::min(in.left(), kSignatureBytes));
+  if (signature.starts_with("VCS"))
+    throw Malformed{"Valkey has compressed it whole. Save it with `rdbcompression yes`, or import from the server"};
   if (!signature.starts_with("REDIS") && !signature.starts_with("VALKEY")) throw Malformed{"it is not an RDB file"};
   const View digits = signature.substr(std::min(signature.find_first_of("123456789"), signature.size()));
   const auto version = static_cast<int>(parse_integer(digits).value_or(0));
   if (signature.size() < kSignatureBytes) throw Malformed{"it ends early"};
-  if (!known_version(version))
+  if (!is_known(version, Known::kAll))
     throw Malformed{fmt::format("its format, version {}, is not one that is known here", version)};
   return version;
 }
@@ -231,6 +213,8 @@ void skip_lengths(Input& in, int count) {
 // Whether it is one that tells nothing of the data.
 bool skip_hint(Input& in, Code code, Bytes& scratch) {
   switch (code) {
+    case Code::kNeverEvicted:
+      return true;
     case Code::kIdleTime:
       skip_lengths(in, 1);
       return true;
@@ -281,8 +265,10 @@ void read_file(Input& in, FileSink& sink) {
     } else if (code == Code::kSlotInfo) {
       skip_lengths(in, 3);
     } else if (code == Code::kModuleData) {
-      sink.unsupported("data of " + values.skip_module_data(), false);
-    } else if (code == Code::kSlotImport && version != kValkeyVersion) {
+      sink.unsupported("data of " + skip_module_data(in), false);
+    } else if (code == Code::kHashTemplate && version < kValkeyVersion) {
+      values.read_template();
+    } else if (code == Code::kSlotImport && version < kValkeyVersion) {
       throw Malformed{"it has a module's data attached to a key"};
     } else if (!skip_hint(in, code, text)) {
       key.name = in.string(text);
@@ -298,14 +284,15 @@ void read_file(Input& in, FileSink& sink) {
   expect_end(in);
 }
 
-std::optional<View> payload_contents(View payload) {
+std::optional<View> payload_contents(View payload, Known known) {
   constexpr size_t kFooterBytes = sizeof(uint16_t) + sizeof(uint64_t);
   if (payload.size() < kFooterBytes) return std::nullopt;
   const View contents = payload.substr(0, payload.size() - kFooterBytes);
   Decoder footer(payload.substr(contents.size()));
   Checksum checksum;
   checksum.process_bytes(payload.data(), contents.size() + sizeof(uint16_t));
-  if (!known_version(footer.fixed<uint16_t>()) || footer.fixed<uint64_t>() != checksum.checksum()) return std::nullopt;
+  if (!is_known(footer.fixed<uint16_t>(), known) || footer.fixed<uint64_t>() != checksum.checksum())
+    return std::nullopt;
   return contents;
 }
 

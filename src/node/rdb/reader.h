@@ -1,4 +1,4 @@
-// Reads what any Redis up to 8.8, and Valkey up to 9, writes. Safe on any input: each call may throw Malformed,
+// Reads what any Redis up to 8.12, and Valkey up to 9.2, writes. Safe on any input: each call may throw Malformed,
 // possibly after some calls of the sink. It does not look for an element that is in a collection twice.
 #pragma once
 
@@ -10,7 +10,7 @@ namespace lockstep::rdb {
 void read_file(Input& in, FileSink& sink);
 
 // A payload is what DUMP and FUNCTION DUMP give: contents, a version and a checksum.
-std::optional<View> payload_contents(View payload);  // none if either of those is wrong
+std::optional<View> payload_contents(View payload, Known known = Known::kAll);  // none if either of those is wrong
 
 // Reads a type and a value. If it is of a kind that has no place here, skips it and says what it is.
 std::optional<Bytes> read_value(Input& in, ValueSink& sink);

@@ -90,6 +90,42 @@ TEST(Reader, AFileNamesWhatHasNoPlaceHereAndGoesOn) {
   for (size_t size = 6; size < bytes.size(); ++size) EXPECT_EQ(file(bytes.substr(0, size)), "it ends early");
 }
 
+// Listpacks of the fields `a` and `b`, and of the template's number 7 with the values `x` and 5.
+constexpr View kFields = "0d 0d000000 0200  816102 816202 ff";
+constexpr View kValues = "0e 0e000000 0300  0701 817802 0501 ff";
+
+TEST(Reader, APayloadsHashBringsItsTemplate) {
+  for (const View fields : {View("01 02 0161 0162"), View("00 0d 0d000000 0200  816102 816202 ff")}) {
+    EXPECT_EQ(value(fmt::format("1d {} {}", fields, kValues)), "a=x b=5 ");
+    EXPECT_EQ(value(fmt::format("1f {} 0178 c005", fields)), "a=x b=5 ");
+  }
+  EXPECT_THROW(value(fmt::format("1d 01 01 0161 {}", kValues)), Malformed);
+  EXPECT_THROW(value(fmt::format("1d 01 03 0161 0162 0163 {}", kValues)), Malformed);
+  EXPECT_THROW(value(fmt::format("1d 02 {} {}", kFields, kValues)), Malformed);
+  EXPECT_THROW(value(fmt::format("1e {}", kValues)), Malformed);  // only a file has templates to refer to
+}
+
+TEST(Reader, AFileOfRedis812) {
+  const Bytes body = fmt::format(
+      "f2 07 02 0161 0162  f1 1e 0168 {0}  20 0169 07 0179 017a"
+      "1c 016a 03 01 09  00 01 0100000000000000  01 03 0161  05 00 0162"
+      "21 016b 10 02 abcd  22 016c 0000000000000000 {1}  23 016d 0100000000000000 02 00 0161 01 0162"
+      "00 016e 0176  ff 0000000000000000",
+      kValues, kFields);
+  EXPECT_EQ(
+      file("REDIS0017" + from_hex(body)),
+      "[0 h 0] a=x b=5 [0 i 0] a=y b=z [0 j 0] <an array> [0 k 0] <a roaring bitmap> [0 l 0] <a set whose members "
+      "expire> [0 m 0] <a set whose members expire> [0 n 0] v ");
+  EXPECT_EQ(file("REDIS0017" + from_hex("20 0169 07 0179")), "a hash does not fit its template");
+}
+
+TEST(Reader, AFileOfValkey92) {
+  EXPECT_EQ(file("VALKEY081" + from_hex("17 0170 01 022f61 01 0166 0176  00 016e 0176  ff 0000000000000000")),
+            "[0 p 0] <a path hash> [0 n 0] v ");
+  EXPECT_EQ(file("VALKEY082"), "its format, version 82, is not one that is known here");
+  EXPECT_TRUE(file("VCS" + from_hex("01 01 00 01 0422 4d18")).starts_with("Valkey has compressed it whole"));
+}
+
 TEST(Reader, AFileMustBeWholeAndKnown) {
   EXPECT_EQ(file("REDIS0011" + from_hex("ff 0000000000000000")), "");
   EXPECT_EQ(file("REDIS0011" + from_hex("ff 0100000000000000")), "its checksum does not match");
