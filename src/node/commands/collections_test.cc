@@ -26,6 +26,23 @@ class Collections : public ::testing::TestWithParam<bool> {
   testing::Session redis{{.all_cold = GetParam()}};  // NOLINT(readability-identifier-naming): it reads as a prompt
 };
 
+TEST_P(Collections, AggregateCountAddsUpTheWeightsOfTheSetsThatHaveAMember) {
+  redis.catalog.behaviour = 5;
+  EXPECT_EQ(redis("ZUNION 1 a AGGREGATE COUNT"), "-ERR syntax error");
+  redis.catalog.behaviour = 6;
+  redis("ZADD a 70 ann inf bob");
+  redis("ZADD b 0 ann");
+  redis("SADD s ann cy");
+  EXPECT_EQ(redis("ZUNIONSTORE all 3 a b s AGGREGATE COUNT"), "3");
+  EXPECT_EQ(redis("ZMSCORE all ann bob cy"), R"(["3", "1", "1"])");
+  EXPECT_EQ(redis("ZINTERSTORE both 2 a b WEIGHTS 2 0.5 AGGREGATE COUNT"), "1");
+  EXPECT_EQ(redis("ZSCORE both ann"), R"("2.5")");
+  for (int member = 0; member < 2000; ++member)
+    redis(fmt::format("ZADD large{} 9 {}", member % 2, member / 2 + member % 2));
+  EXPECT_EQ(redis("ZUNIONSTORE all 2 large0 large1 AGGREGATE COUNT"), "1001");
+  EXPECT_EQ(redis("ZMSCORE all 0 500 1000"), R"(["1", "2", "1"])");
+}
+
 TEST_P(Collections, SmallOnesKeepTheOrderThatRedisShows) {
   redis("HSET h z 1 a 2 m 3 a longer");
   EXPECT_EQ(redis("HGETALL h"), R"(["z", "1", "a", "longer", "m", "3"])");

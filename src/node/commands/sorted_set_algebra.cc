@@ -15,7 +15,7 @@ using types::SortedSet;
 
 enum class Operation : uint8_t { kUnion, kIntersection, kDifference };
 enum class Output : uint8_t { kReply, kStore, kCount };
-enum class Aggregate : uint8_t { kSum, kMin, kMax };
+enum class Aggregate : uint8_t { kSum, kMin, kMax, kCount };
 
 double zero_if_nan(double score) { return std::isnan(score) ? 0 : score; }
 
@@ -122,15 +122,20 @@ class Combination {
     }
   }
 
-  static Aggregate to_aggregate(View word) {
+  Aggregate to_aggregate(View word) const {
     if (is_word(word, "sum")) return Aggregate::kSum;
     if (is_word(word, "min")) return Aggregate::kMin;
     if (is_word(word, "max")) return Aggregate::kMax;
+    if (is_word(word, "count") && behaviour_ >= 6) return Aggregate::kCount;
     refuse(kSyntaxError);
   }
 
+  double weigh(double score, const Input& input) const {
+    return aggregate_ == Aggregate::kCount ? input.weight : score * input.weight;
+  }
+
   double aggregate(double total, double score) const {
-    if (aggregate_ == Aggregate::kSum) return zero_if_nan(total + score);
+    if (aggregate_ == Aggregate::kSum || aggregate_ == Aggregate::kCount) return zero_if_nan(total + score);
     return aggregate_ == Aggregate::kMin ? std::min(total, score) : std::max(total, score);
   }
 
@@ -168,7 +173,7 @@ class Combination {
     const auto meet = [&](View key, double score) {
       int order = 1;
       while (before.size() > 0 && (order = before.member(0).compare(key)) < 0) pass_one();
-      const double weighted = score * input.weight;
+      const double weighted = weigh(score, input);
       if (order == 0 && operation_ != Operation::kDifference) {
         after.add(key, aggregate(before.score(0), takes_new ? zero_if_nan(weighted) : weighted));
       } else if (order != 0 && takes_new) {
@@ -187,7 +192,7 @@ class Combination {
     absl::flat_hash_set<uint32_t, ByMember, ByMember> places(0, ByMember{&members}, ByMember{&members});
     for (const Input& input : inputs_) {
       input.each({}, [&](View member, double score) {
-        const double weighted = zero_if_nan(score * input.weight);
+        const double weighted = zero_if_nan(weigh(score, input));
         txn_.charge_search(member);
         if (const auto place = &input == &inputs_.front() ? places.end() : places.find(member); place != places.end()) {
           members.score(*place) = aggregate(members.score(*place), weighted);
@@ -204,11 +209,11 @@ class Combination {
 
   void intersect(Range range, SortedSet::Visit visit) const {
     inputs_.front().each(range, [&](View member, double first_score) {
-      double total = zero_if_nan(first_score * inputs_.front().weight);
+      double total = zero_if_nan(weigh(first_score, inputs_.front()));
       for (const Input& other : std::span(inputs_).subspan(1)) {
         const std::optional<double> score = other.score(member);
         if (!score) return;
-        total = aggregate(total, *score * other.weight);
+        total = aggregate(total, weigh(*score, other));
       }
       visit(member, total);
     });
@@ -262,8 +267,10 @@ void visit_store_keys(Args args, Visitor<void(size_t index)> visit) {
 }
 constexpr KeySpec kStoreKeys{1, 1, 1, visit_store_keys};
 
-constexpr View kSyntax = "numkeys key [key ...] [WEIGHTS weight [weight ...]] [AGGREGATE SUM|MIN|MAX] [WITHSCORES]";
-constexpr View kStoreSyntax = "destination numkeys key [key ...] [WEIGHTS weight [weight ...]] [AGGREGATE SUM|MIN|MAX]";
+constexpr View kSyntax =
+    "numkeys key [key ...] [WEIGHTS weight [weight ...]] [AGGREGATE SUM|MIN|MAX|COUNT] [WITHSCORES]";
+constexpr View kStoreSyntax =
+    "destination numkeys key [key ...] [WEIGHTS weight [weight ...]] [AGGREGATE SUM|MIN|MAX|COUNT]";
 
 constexpr Command kCommands[] = {
     {"zdiff", zdiff, -3, kRead, kCountedKeys<1>, "numkeys key [key ...] [WITHSCORES]",
