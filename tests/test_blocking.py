@@ -21,6 +21,18 @@ def test_waiters_are_served_oldest_first(cluster):
     assert [int(waiter.read()[1]) for waiter in waiters] == list(range(30))
 
 
+def test_hundreds_of_workers_wait_on_the_same_hundreds_of_queues(make_cluster):
+    cluster = make_cluster(logs=1, nodes=1)
+    queues = [f"queue:{number}" for number in range(400)]
+    workers = [cluster.client() for _ in queues]
+    for worker in workers:
+        worker.send("BRPOP", *queues, 0)
+    client = cluster.client()
+    wait_until(lambda: client.info("clients")["blocked_clients"] == "400", "all to block")
+    client("RPUSH", queues[-1], *range(400))
+    assert sorted(int(worker.read()[1]) for worker in workers) == list(range(400))
+
+
 def test_dead_and_paused_waiters_swallow_nothing(cluster):
     on_dead_node, on_paused_node, gone, alive = (block(cluster, node) for node in [0, 1, 2, 2])
     cluster.nodes[0].kill()

@@ -19,8 +19,8 @@ constexpr Duration kOvertimeMax = 5s;  // for one that gets an element only if a
 constexpr size_t kNoteBytes = 64 * kKiB;
 
 // A place counts the job's own copy of the key and its ID, and a queue the entry of its key.
-size_t place_bytes(View key) { return 176 + 2 * key.size(); }
-size_t queue_bytes(View key, View group) { return 240 + key.size() + group.size(); }
+size_t place_bytes(View key) { return 136 + key.size(); }
+size_t queue_bytes(View key, View group) { return 280 + 2 * key.size() + group.size(); }
 
 uint64_t hash_of(const machine::Once& once) { return hash64(once.client, once.sequence); }
 
@@ -58,7 +58,7 @@ Waiters::Local::~Local() {
   if (once_) waiters_.by_once_.erase({*once_, attempt_.waiter});
   const auto found = waiters_.waiters_.find({kHere, attempt_.waiter});
   if (found == waiters_.waiters_.end()) return;
-  if (!found->second.queues.front().second->listeners) waiters_.announcer_.depart(attempt_.waiter);
+  if (!found->second.queues.front()->listeners) waiters_.announcer_.depart(attempt_.waiter);
   waiters_.remove(found->first);
 }
 
@@ -71,8 +71,8 @@ bool Waiters::Local::stays_in_line(Duration overtime) {
   const auto found = waiters_.waiters_.find({kHere, attempt_.waiter});
   if (found == waiters_.waiters_.end()) return false;
   if (overtime >= kOverdueAfter && !std::exchange(is_overdue_, true)) ++waiters_.overdue_;
-  return std::ranges::any_of(found->second.queues, [&](const auto& entry) {
-    const Queue& queue = *entry.second;
+  return std::ranges::any_of(found->second.queues, [&](const Queue* entry) {
+    const Queue& queue = *entry;
     return !queue.listeners && queue.ready_since &&
            (overtime < kOvertimeMax || turn_ || !waiters_.count_elements(queue));
   });
@@ -119,8 +119,8 @@ bool Waiters::handing_over_any(uint64_t bits) const {
 size_t Waiters::awaited_keys(bool by_groups_only) const {
   std::set<std::pair<int, View>> keys;
   for (auto next = waiters_.begin(); next != waiters_.end() && next->first.first == kHere; ++next) {
-    for (const auto& [place, queue] : next->second.queues) {
-      if (!by_groups_only || queue->grouped()) keys.emplace(place.database, place.key);
+    for (Queue* queue : next->second.queues) {
+      if (!by_groups_only || queue->grouped()) keys.emplace(queue->database, queue->key);
     }
   }
   return keys.size();
@@ -145,7 +145,7 @@ void Waiters::on_attempt(feed::Incarnation origin, const Attempt& attempt, const
     announcer_.depart(attempt.waiter);
   }
   if (const auto found = waiters_.find(name); found != waiters_.end()) {
-    for (const auto& [place, queue] : found->second.queues) queue->ready_since.reset();
+    for (Queue* queue : found->second.queues) queue->ready_since.reset();
   }
 }
 
@@ -173,13 +173,13 @@ void Waiters::on_wanted(feed::Incarnation origin) {
   size_t bytes = 0;
   for (auto next = waiters_.begin(); next != waiters_.end() && next->first.first == kHere; ++next) {
     const auto& [name, waiter] = *next;
-    const auto& [first_place, first_queue] = waiter.queues.front();
+    const Queue* first_queue = waiter.queues.front();
     size_t own_bytes = first_queue->group.size();
-    for (const auto& [place, queue] : waiter.queues) own_bytes += place_bytes(place.key);
+    for (Queue* queue : waiter.queues) own_bytes += place_bytes(queue->key);
     if (first_queue->listeners || own_bytes > std::min(bytes_max_ / 6, kMiB)) continue;
     known.waiters.push_back(
-        {locals_.at(name.second)->attempt_, waiter.age, static_cast<uint32_t>(first_place.database)});
-    for (const auto& [place, queue] : waiter.queues) known.waiters.back().keys.push_back(place.key);
+        {locals_.at(name.second)->attempt_, waiter.age, static_cast<uint32_t>(first_queue->database)});
+    for (Queue* queue : waiter.queues) known.waiters.back().keys.emplace_back(queue->key);
     bytes += own_bytes;
     if (bytes < kNoteBytes) continue;
     announcer_.post(std::exchange(known, {}));
@@ -219,6 +219,7 @@ bool Waiters::add(Name name, keyspace::Version age, const Queue& like, int datab
     remote_bytes_ += bytes;
   }
   Waiter& waiter = waiters_[name] = {.age = age, .remote_bytes = here ? 0 : bytes};
+  waiter.queues.reserve(keys.size());
   for (const Bytes& key : keys) {
     auto& [kept_key, queues] = *keys_.at(database).try_emplace(key).first;
     auto queue = std::ranges::find_if(queues, [&](const Queue& other) {
@@ -232,7 +233,7 @@ bool Waiters::add(Name name, keyspace::Version age, const Queue& like, int datab
       bytes_ += queue_bytes(key, like.group);
     }
     if (!queue->by_age.emplace(waiter.age, name).second) continue;
-    waiter.queues.emplace_back(Place{database, key}, &*queue);
+    waiter.queues.push_back(&*queue);
     bytes_ += place_bytes(key);
   }
   return true;
@@ -242,25 +243,26 @@ void Waiters::remove(Name name) {
   const auto entry = waiters_.extract(name);
   if (entry.empty()) return;
   remote_bytes_ -= entry.mapped().remote_bytes;
-  for (const auto& [place, queue] : entry.mapped().queues) {
-    bytes_ -= place_bytes(place.key);
+  for (Queue* queue : entry.mapped().queues) {
+    bytes_ -= place_bytes(queue->key);
     const bool was_oldest = queue->by_age.begin()->second == name;
     queue->by_age.erase({entry.mapped().age, name});
     if (!queue->by_age.empty()) {
       if (was_oldest && queue->ready_since) {
         const size_t served = queue->served + 1;
         queue->ready_since.reset();  // the next one gets a grace of its own
-        mark_ready(*queue, place.key);
+        mark_ready(*queue, queue->key);
         queue->served = served;
       }
       continue;
     }
-    bytes_ -= queue_bytes(place.key, queue->group);
-    count_queue(place.key, -1);
+    bytes_ -= queue_bytes(queue->key, queue->group);
+    count_queue(queue->key, -1);
     if (queue->listed) std::erase(ready_, queue);
-    const auto key = keys_[place.database].find(place.key);
-    key->second.remove_if([gone = queue](const Queue& other) { return &other == gone; });
-    if (key->second.empty()) keys_[place.database].erase(key);
+    auto& keys = keys_[queue->database];
+    const auto key = keys.find(queue->key);
+    key->second.remove_if([&](const Queue& other) { return &other == queue; });
+    if (key->second.empty()) keys.erase(key);
   }
 }
 
@@ -269,7 +271,7 @@ void Waiters::drop_absent(Name overtaker, const std::vector<feed::Incarnation>& 
   const auto found = waiters_.find(overtaker);
   if (absent.empty() || found == waiters_.end()) return;
   std::vector<Name> dropped;
-  for (const auto& [place, queue] : found->second.queues) {
+  for (Queue* queue : found->second.queues) {
     for (const auto& [age, name] : queue->by_age) {
       if (std::ranges::count(absent, name.first) > 0) dropped.push_back(name);
     }

@@ -118,13 +118,9 @@ class Waiters {
 
     bool grouped() const { return kind == keyspace::kStream && !listeners; }
   };
-  struct Place {
-    int database = 0;
-    Bytes key;
-  };
   struct Waiter {
-    keyspace::Version age = 0;  // of its first try
-    std::vector<std::pair<Place, Queue*>> queues;
+    keyspace::Version age = 0;   // of its first try
+    std::vector<Queue*> queues;  // in which it has a place
     size_t remote_bytes = 0;
   };
   using Queues = std::list<Queue>;
