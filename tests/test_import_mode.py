@@ -101,6 +101,25 @@ def test_an_import_fails_once_another_client_has_emptied_the_cluster(make_cluste
         assert importer.stop() == 1 and "another client's flush" in importer.output()
 
 
+@pytest.mark.parametrize("upheaval", [("FLUSHDB",), ("SWAPDB", 5, 6), ("SWAPDB", 7, 5)])
+def test_an_import_fails_once_another_client_has_flushed_or_moved_some_of_its_keys(
+    make_cluster, redis_server, tmp_path, upheaval
+):
+    cluster = make_cluster(logs=1, nodes=1)
+    source = redis_server.client()
+    source.pipeline([("SET", "gold", 1), ("SET", "moved", 1)])
+    with start_following(redis_server, cluster, tmp_path) as importer:
+        await_output(importer, "following")
+        source.pipeline([("MOVE", "moved", 4), ("SWAPDB", 4, 5)])
+        client = cluster.client()
+        client("SELECT", 5)
+        wait_until(lambda: client("GET", "moved") == b"1")
+        cluster.client().pipeline([("SELECT", 4), ("SET", "own", 1), ("SWAPDB", 4, 3), ("SELECT", 3), ("FLUSHDB",)])
+        assert is_on(cluster)
+        client(*upheaval)
+        assert importer.stop() == 1 and "another client's flush" in importer.output()
+
+
 def test_an_import_does_not_build_on_overdue_keys_that_another_has_left(make_cluster, redis_server, tmp_path):
     cluster = make_cluster(logs=1, nodes=1)
     cluster.client().pipeline([("CONFIG", "SET", "import-mode", "yes"), ("SET", "gold", 100, "PX", 1)])

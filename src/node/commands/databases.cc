@@ -19,21 +19,24 @@ void check_flush_mode(Args args) {
   }
 }
 
-bool has_records(const keyspace::Context& context) {
-  return std::ranges::any_of(std::views::iota(0, context.catalog.database_count()), [&](int index) {
-    return context.txn.size(context.catalog.databases[index].keys).records > 0;
-  });
+// If another client flushes or swaps imported keys, import mode ends. So its source fails, and does not take the copy
+// for whole. Returns whether the database has such keys.
+bool note_upheaval(keyspace::Context& context, int database) {
+  keyspace::Catalog& catalog = context.catalog;
+  if (!catalog.imported.contains(database)) return false;
+  if (catalog.settings.import_mode && !context.is_import_source) {
+    keyspace::Settings settings = catalog.settings;
+    settings.import_mode = false;
+    keyspace::assign(context.txn, catalog.settings, settings);
+  }
+  return true;
 }
 
-// If another client empties the cluster, import mode ends. So its source fails, and does not take the copy for whole.
 void flush(Call& call, int first, int end) {
   keyspace::Context& context = call.context();
-  const bool has_copy = context.catalog.settings.import_mode && !context.is_import_source && has_records(context);
-  for (int index = first; index < end; ++index) Database(context, index).flush();
-  if (has_copy && !has_records(context)) {
-    keyspace::Settings settings = context.catalog.settings;
-    settings.import_mode = false;
-    keyspace::assign(call.txn(), context.catalog.settings, settings);
+  for (int index = first; index < end; ++index) {
+    if (note_upheaval(context, index)) context.catalog.imported.set(context.txn, index, false);
+    Database(context, index).flush();
   }
   call.reply.ok();
 }
@@ -53,8 +56,15 @@ void flushall(Call& call) {
 void swapdb(Call& call) {
   to_integer_in(call.args[1], INT32_MIN, INT32_MAX, "ERR invalid first DB index");
   to_integer_in(call.args[2], INT32_MIN, INT32_MAX, "ERR invalid second DB index");
-  Database(call.context(), to_database(call, call.args[1]))
-      .swap(Database(call.context(), to_database(call, call.args[2])));
+  keyspace::Context& context = call.context();
+  const int one = to_database(call, call.args[1]);
+  const int other = to_database(call, call.args[2]);
+  Database(context, one).swap(Database(context, other));
+  if (one != other) {
+    const bool was_imported = note_upheaval(context, one);
+    context.catalog.imported.set(context.txn, one, note_upheaval(context, other));
+    context.catalog.imported.set(context.txn, other, was_imported);
+  }
   call.reply.ok();
 }
 

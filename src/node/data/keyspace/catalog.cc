@@ -40,12 +40,19 @@ Catalog Catalog::copy_for_reads() {
   return copy;
 }
 
+void DatabaseSet::set(cache::Txn& txn, int database, bool is_in) {
+  uint64_t& word = words[database / 64];
+  if (contains(database) != is_in) assign(txn, word, word ^ uint64_t{1} << database % 64);
+}
+
 Bytes Catalog::encode() const {
   Bytes bytes = static_cast<char>(format_of(behaviour)) + serialize(*this);
   if (behaviour >= 2) bytes += serialize(since2);
   if (behaviour >= 3) bytes += serialize(settings.default_consistency) + serialize(since3);
   if (behaviour >= 6) bytes += serialize(settings.import_mode) + serialize(since6);
-  if (brief_once.numbers != 0) bytes += serialize(brief_once);
+  const bool has_imported = imported != DatabaseSet();
+  if (brief_once.numbers != 0 || has_imported) bytes += serialize(brief_once);
+  if (has_imported) bytes += bytes_of(imported);
   if (behaviour < 3 && !since3.skips.made.empty()) bytes += serialize(since3.skips);
   return bytes;
 }
@@ -72,6 +79,7 @@ Result<Catalog> Catalog::decode(View bytes) {
     Serial<bool>::get(in, catalog.settings.import_mode);
     Serial<Since6>::get(in, catalog.since6);
     if (!in.empty()) Serial<BriefOnce>::get(in, catalog.brief_once);
+    if (!in.empty()) catalog.imported = in.fixed<DatabaseSet>();
   }
   catalog.settings.databases = std::clamp(catalog.database_count(), kDatabasesMin, kDatabasesMax);
   if (!in.finished() || catalog.database_count() != catalog.settings.databases ||

@@ -94,6 +94,14 @@ struct ToldTime {
   FIELDS(version, microseconds)
 };
 
+struct DatabaseSet {
+  std::array<uint64_t, kDatabasesMax / 64> words{};
+
+  bool operator==(const DatabaseSet&) const = default;
+  bool contains(int database) const { return (words[database / 64] >> database % 64 & 1) != 0; }
+  void set(cache::Txn& txn, int database, bool is_in);
+};
+
 // Whoever changes it inside a transaction does so with `assign`.
 struct Catalog {
   Catalog();
@@ -133,7 +141,9 @@ struct Catalog {
     UnixMs imported_at = 0;  // when import mode began, or an import source last wrote. It tells of one that has died
     FIELDS(imported_at)
   } since6;
-  BriefOnce brief_once;  // encoded only once it is in use
+  // These are encoded only once they are in use.
+  BriefOnce brief_once;
+  DatabaseSet imported;  // those in which an import source has written since they were last flushed
 
   Capacity capacity;  // not encoded: the applier derives it
 

@@ -101,6 +101,7 @@ struct Context {
   void note_import() { assign(txn, catalog.since6.imported_at, now); }
   void note_use(int database, std::optional<View> key) const {
     if (before_use != nullptr) (*before_use)(database, key);
+    if (is_import_source && writable && key) catalog.imported.set(txn, database, true);
   }
   void note_removal(cache::SpaceSize total_before) {
     if (catalog.behaviour < 3) return;
