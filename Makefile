@@ -15,7 +15,7 @@ each = printf '%s\n' $(1) | xargs -r
 configure = cmake --preset $(1) --log-level=WARNING >/dev/null
 compile = $(call configure,$(1)) && cmake --build build/$(1) -j $(JOBS) --target $(2)
 
-.PHONY: run build profile quick-build install uninstall deb test check lint format unit-test simulate sanitized-test thread-test fuzz system-test open-bugs valkey-test chart-test releases clean packages test-packages
+.PHONY: run build profile quick-build install uninstall deb test untimed-tests check lint format unit-test simulate sanitized-test thread-test fuzz system-test open-bugs valkey-test chart-test releases clean packages test-packages
 .NOTPARALLEL:
 
 run: quick-build
@@ -44,8 +44,15 @@ uninstall:
 deb: build
 	packaging/make-deb build/lockstep build
 
-test: unit-test simulate system-test valkey-test chart-test sanitized-test thread-test fuzz lint
+test: untimed-tests system-test valkey-test chart-test thread-test
 	@echo "All tests passed."
+
+# These measure no time. The old releases and the linters take the cores that they leave idle.
+untimed-tests: test-packages
+	@mkdir -p build
+	nice -n 19 $(MAKE) PACKAGES=installed releases lint >build/lint.log 2>&1 & \
+	  $(MAKE) PACKAGES=installed build unit-test simulate sanitized-test fuzz; failed=$$?; \
+	  wait $$! || failed=1; cat build/lint.log; exit $$failed
 
 # Between edits. It shares one build with `unit-test` and `simulate`, and plants no bugs.
 CHECK_SEEDS ?= 20
@@ -124,7 +131,7 @@ lint: test-packages
 	@$(call each,$(PYTHON_FILES)) $(PYTHON) -m black --quiet --check --diff
 	@$(call each,$(PYTHON_FILES)) $(PYTHON) -m flake8
 	@$(call each,$(TYPED_FILES)) $(PYTHON) -m mypy --no-error-summary
-	@$(call configure,dev)
+	@$(call configure,lint)
 	@$(call each,$(filter %.cc,$(CXX_FILES))) -n 1 -P $(JOBS) scripts/tidy
 
 format: test-packages

@@ -16,8 +16,9 @@ On pipelined hot GET, which waits for memory, the profile made no difference tha
 | fmt compiled once | 11.2 |
 | and the common headers precompiled | 7.2 |
 
-Both compiles and the training together now take 13 minutes of CPU. Development builds do without the precompiled
-header, which defeats ccache.
+Both compiles and the training together now take 13 minutes of CPU. Development builds at first did without the precompiled
+header, which defeated ccache. With `-fno-pch-timestamp` and ccache's `pch_defines,time_macros` it no longer does within one checkout, and six sample files took 16 s for 34.
+It does nothing for clang-tidy, whose matchers walk all system headers: 10 s for the smallest file, with or without. So the linter has a configuration without it, which also finds missing includes.
 
 **Two failures showed only on other machines.** With LLVM 14 installed and `llvm-19` not, CMake chose the old archiver, which
 cannot read ThinLTO bitcode from clang 19; a bare Debian and our own machine both worked. And a checkout under `/src`
