@@ -117,6 +117,14 @@ void Merger::resume() {
   if (steps_ == 0 && !merges_.empty() && !next_step_->pending()) next_step_->next_turn();
 }
 
+void Merger::merge_all(Callback<void(RunSpan)> on_begun) {
+  CHECK(stack_.spilled().empty());
+  if (stack_.runs()->empty()) return on_begun({});
+  reserved_id_ = stack_.runs()->front()->id();
+  on_reserved_begun_ = std::move(on_begun);
+  plan();
+}
+
 uint64_t Merger::table_bytes() const {
   if (env_.chaos.sometimes("the store makes tiny tables")) return kKiB;
   return table_bytes_for(options_, live_bytes_);
@@ -195,6 +203,7 @@ void Merger::on_surveyed(const Survey& survey) {
   }
   for (const RunWeight& weight : survey.spilled_weights) erasure_bytes_ += weight.erasure_bytes;
   garbage_bytes_ = garbage_in(weights);
+  if (reserved_id_) merge_reserved(survey);
 
   const uint64_t limit = garbage_limit();
   const uint64_t recent_garbage = garbage_bytes_ - std::min(garbage_bytes_, garbage_in(survey.older_weights));
@@ -206,6 +215,21 @@ void Merger::on_surveyed(const Survey& survey) {
     consider(survey.checkpointed.first(recent), weights.first(recent), limit);
   }
   consider(survey.spilled, survey.spilled_weights, limit);
+}
+
+// If a merge has changed them since the survey, another survey follows.
+void Merger::merge_reserved(const Survey& survey) {
+  const size_t first = stack_.index_of(*reserved_id_);
+  const auto is_among_them = [&](const auto& merge) { return stack_.index_of(merge->output_id) >= first; };
+  if (merges_.size() >= kMergesMax || std::ranges::any_of(merges_, is_among_them)) return;
+  const RunSpan inputs = RunSpan(*stack_.runs()).subspan(first);
+  const size_t count = inputs.size();
+  if (count > survey.checkpointed.size() ||
+      !std::ranges::equal(inputs, survey.checkpointed.last(count), {}, &Run::id, &Run::id))
+    return;
+  on_reserved_begun_(inputs);
+  add_merge(stack_.begin_merge(*std::exchange(reserved_id_, std::nullopt)),
+            std::span(survey.checkpointed_weights).last(count));
 }
 
 // `side` may be a little out of date, so only those of its runs count that are still there and free.
@@ -429,6 +453,7 @@ Duration Merger::time_for(uint64_t bytes) const {
 
 bool Merger::is_merging(const Run& run) const {
   const size_t index = stack_.index_of(run.id());
+  if (reserved_id_ && index >= stack_.index_of(*reserved_id_)) return true;
   return std::ranges::any_of(merges_, [&](const auto& merge) {
     const size_t output = stack_.index_of(merge->output_id);
     return index >= output && index <= output + merge->input_count;

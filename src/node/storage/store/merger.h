@@ -39,6 +39,8 @@ class Merger {
   void on_second();
   void on_snapshot(std::weak_ptr<const Snapshot> snapshot);
   void resume();  // disk space has come back
+  // Merges the runs that there are now, none of them spilled, as soon as those that are being merged are free.
+  void merge_all(Callback<void(RunSpan inputs)> on_begun);
 
   uint64_t live_bytes() const { return live_bytes_; }  // of the last checkpoint, as last estimated
   uint64_t table_bytes() const;
@@ -68,6 +70,7 @@ class Merger {
   void plan();
   void on_surveyed(const Survey& survey);
   void consider(RunSpan side, std::span<const RunWeight> weights, uint64_t garbage_bytes_max);
+  void merge_reserved(const Survey& survey);
   size_t recent_count() const;
   void add_merge(uint64_t output_id, std::span<const RunWeight> inputs);
   size_t width() const { return always_wide_ ? kWidthMax : width_for(live_bytes_, options_.memory_bytes); }
@@ -118,6 +121,8 @@ class Merger {
   // Each with the number of the first table that was made after it.
   std::vector<std::pair<std::weak_ptr<const Snapshot>, uint64_t>> snapshots_;
   std::vector<std::unique_ptr<Merge>> merges_;  // oldest first
+  std::optional<uint64_t> reserved_id_;         // this run and all older ones wait for `merge_all`
+  Callback<void(RunSpan)> on_reserved_begun_;
   Duration patience_;
   std::unique_ptr<io::Alarm> patience_alarm_;
   std::unique_ptr<io::Alarm> next_step_;

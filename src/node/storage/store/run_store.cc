@@ -8,6 +8,7 @@
 #include "node/storage/store/merger.h"
 #include "node/storage/store/offloaded_reads.h"
 #include "node/storage/store/opening.h"
+#include "node/storage/store/purge.h"
 #include "node/storage/store/snapshot.h"
 #include "node/storage/store/store.h"
 #include "node/storage/store/syncer.h"
@@ -92,6 +93,9 @@ class RunStore final : public Store, PointReads::Owner, Merger::Owner {
   }
 
   void forget_before(Mark mark) override { stack_.forget_before(mark); }
+
+  void purge(Position tag) override { purge_.begin(tag); }
+  PurgeProgress purge_progress() const override { return purge_.progress(); }
 
   bool wants_checkpoint() const override {
     return stack_.has_spilled_drops() || stack_.spilled_bytes() > merger_.spilled_bytes_max();
@@ -275,6 +279,7 @@ class RunStore final : public Store, PointReads::Owner, Merger::Owner {
   SharedBytes checkpoint_;
   Runs saved_;  // those in the manifest on disk, whose tables must stay
   Merger merger_;
+  Purge purge_{env_, factory_, merger_};
 
   Reader* reader_ = nullptr;
   std::optional<Write> write_;

@@ -29,7 +29,7 @@ std::optional<Spares::Spare> Spares::take(uint64_t bytes_max) {
   const std::lock_guard lock(mutex_);
   const auto best = std::ranges::max_element(
       kept_, {}, [&](const Spare& spare) { return spare.bytes <= bytes_max ? spare.bytes : 0; });
-  if (best == kept_.end() || best->bytes > bytes_max) return std::nullopt;
+  if (withheld_ || best == kept_.end() || best->bytes > bytes_max) return std::nullopt;
   Spare taken = std::move(*best);
   kept_.erase(best);
   kept_bytes_ -= taken.bytes;
@@ -37,7 +37,7 @@ std::optional<Spares::Spare> Spares::take(uint64_t bytes_max) {
 }
 
 void Spares::trim(uint64_t limit_bytes, bool urgent) {
-  limit_bytes_ = limit_bytes;
+  limit_bytes_ = withheld_ ? 0 : limit_bytes;
   urgent_ = urgent;
   if (urgent || !pause_->pending()) remove_some();
 }

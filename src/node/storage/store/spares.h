@@ -24,9 +24,10 @@ class Spares {
   // `on_removed` is called when disk space has come back.
   Spares(io::Env& env, Bytes directory, uint64_t bytes_per_removal, Task on_removed);
 
-  void keep(Spare spare);                         // no manifest on disk may name it
-  std::optional<Spare> take(uint64_t bytes_max);  // the longest that is no longer
-  void trim(uint64_t limit_bytes, bool urgent);   // starts to remove the oldest, if there is more than that
+  void keep(Spare spare);                                 // no manifest on disk may name it
+  std::optional<Spare> take(uint64_t bytes_max);          // the longest that is no longer
+  void trim(uint64_t limit_bytes, bool urgent);           // starts to remove the oldest, if there is more than that
+  void withhold(bool withheld) { withheld_ = withheld; }  // then none is taken, and all are removed
 
   uint64_t bytes() const { return kept_bytes_ + removing_bytes_; }
   uint64_t removed_bytes() const { return removed_bytes_; }
@@ -44,6 +45,7 @@ class Spares {
 
   std::mutex mutex_;
   std::deque<Spare> kept_;  // oldest first
+  std::atomic<bool> withheld_ = false;
   std::atomic<uint64_t> kept_bytes_ = 0;
   std::atomic<uint64_t> removing_bytes_ = 0;
   std::unique_ptr<io::Alarm> pause_;

@@ -149,6 +149,12 @@ struct Usage {
   bool overfull = false;                  // the live records alone leave merges too little room, or a batch is held
 };
 
+struct PurgeProgress {
+  Position tag = 0;  // of the last purge, if there was one since the store was opened
+  uint64_t files_left = 0;
+  bool is_done = false;
+};
+
 // Called from the loop, and never blocks it. A read or listing sees every write that was done before it was issued,
 // and may see later ones. Destroying the store ends all callbacks; that is allowed inside any but `on_read`.
 class Store {
@@ -191,6 +197,10 @@ class Store {
   virtual View directory() const { return {}; }  // where others may keep temporary files too. Empty if it has none
   // A peer's checkpoint from before this need not be a state that this store has been in, so it gets a whole copy.
   virtual void forget_before(Mark /*mark*/) {}
+  // Only inside a checkpoint's `done`. Once the purge is done, no file holds a record that this checkpoint or an
+  // earlier one has replaced, erased or dropped. Tags rise.
+  virtual void purge(Position /*tag*/) {}
+  virtual PurgeProgress purge_progress() const { return {}; }
   // Just before its end, with no read under way: its snapshots stay readable. It needs Options::loans.
   virtual void lend_tables() {}
 };
