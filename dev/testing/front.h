@@ -12,6 +12,7 @@
 #include <set>
 
 #include "node/machine/behaviour.h"
+#include "node/machine/instruments/instruments.h"
 #include "node/machine/snapshot.h"
 #include "node/resp/reply_parser.h"
 #include "node/server/server.h"
@@ -62,6 +63,7 @@ class Front {
     const keyspace::Settings& settings() const override { return front_.data.catalog.settings; }
     machine::DatabaseSize database_size(int /*database*/) const override { return {}; }
     std::vector<machine::Figure> figures() const override { return {}; }
+    machine::Instruments& instruments() override { return instruments_; }
 
     void kill() { server_.reset(); }  // without a word to the others
     void drain(Task done) { server_->drain(std::move(done)); }
@@ -108,6 +110,7 @@ class Front {
     friend class Front;
     class Hold;
 
+    machine::Instruments instruments_;
     Front& front_;
     size_t index_;
     uint64_t applied_ = 0;  // of its requests

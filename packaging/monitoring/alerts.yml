@@ -36,6 +36,13 @@ groups:
         annotations:
           summary: "The log has had {{ $value | humanize }} elections in 15 minutes."
           description: "Look for a slow disk, a starved CPU or packet loss on the replicas."
+      - alert: LockstepFollowerLags
+        expr: max by (address) (lockstep_log_follower_lag_entries) > 5000
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The replica {{ $labels.address }} lacks {{ $value | humanize }} entries."
+          description: "Look at its disk and its network, and stop no other replica meanwhile."
       - alert: LockstepLogIsFull
         expr: lockstep_log_full == 1
         for: 30s
@@ -105,13 +112,14 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} refuses over 1% of its commands."
           description: "It is overloaded, catching up or cut off. Its clients' errors say which."
+      # A write counts as slow if it takes 20 ms more than twice its node's lockstep_node_distance_seconds.
       - alert: LockstepWritesAreSlow
         expr: rate(lockstep_node_slow_writes_total[5m]) > 0.01 * rate(lockstep_node_writes_total[5m])
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "Over 1% of the writes through {{ $labels.instance }} take more than 20 ms."
-          description: "If it is one node, look at its CPU and disk reads. If it is all, look at the replicas' disks."
+          summary: "Over 1% of the writes through {{ $labels.instance }} take 20 ms more than its distance from the log explains."
+          description: "The dashboard's 'p99 of a write, by stage' shows where the time goes."
       - alert: LockstepWritesAreInDoubt
         expr: increase(lockstep_node_in_doubt_writes_total[5m]) > 0
         labels: {severity: warning}
@@ -125,6 +133,12 @@ groups:
         annotations:
           summary: "Logins to {{ $labels.instance }} keep failing."
           description: "Look for a client with a withdrawn password, or a stranger."
+      - alert: LockstepCertificateExpires
+        expr: lockstep_node_certificate_days_left < 14
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} has {{ $value | humanize }} days left."
+          description: "Replace its --tls-cert-file and --tls-key-file. The node takes them without a restart."
       # A replica forgets the figure when it restarts, so this looks back.
       - alert: LockstepBackupIsOld
         expr: time() - max(max_over_time(lockstep_log_backed_up_to_seconds[14d]) > 0) > 26 * 3600

@@ -1,6 +1,8 @@
 #include <openssl/err.h>
 #include <openssl/pem.h>
 
+#include <ctime>
+
 #include "common/io/file_watch.h"
 #include "common/tls/secure_listener.h"
 #include "common/tls/tls.h"
@@ -14,12 +16,18 @@ Owned<BIO, BIO_free> reader_of(View text) {
 
 int no_passphrase(char* /*into*/, int /*size*/, int /*writing*/, void* /*data*/) { return -1; }
 
+UnixMs expiry_of(const X509& certificate) {
+  std::tm time{};
+  return ASN1_TIME_to_tm(X509_get0_notAfter(&certificate), &time) == 1 ? UnixMs{timegm(&time)} * 1000 : 0;
+}
+
 class ClientNetwork final : public io::Network {
  public:
-  ClientNetwork(io::Env& env, View certificate_file, View key_file)
+  ClientNetwork(io::Env& env, View certificate_file, View key_file, Callback<void(UnixMs)> on_loaded)
       : inner_(env.network),
         certificate_file_(certificate_file),
         key_file_(key_file),
+        on_loaded_(std::move(on_loaded)),
         shared_{env.loop, nullptr, "does the client use TLS, and trust the certificate?",
                 "-ERR this port takes only TLS connections\r\n"},
         files_(env, {certificate_file_, key_file_},
@@ -41,8 +49,11 @@ class ClientNetwork final : public io::Network {
     SSL_CTX_set_cipher_list(context.get(), "ECDHE+AESGCM:ECDHE+CHACHA20");
 
     const auto chain = reader_of(certificates);
+    UnixMs expires_at = INT64_MAX;
     const auto next = [&] {
-      return Owned<X509, X509_free>(PEM_read_bio_X509(chain.get(), nullptr, no_passphrase, nullptr));
+      Owned<X509, X509_free> certificate(PEM_read_bio_X509(chain.get(), nullptr, no_passphrase, nullptr));
+      if (certificate) expires_at = std::min(expires_at, expiry_of(*certificate));
+      return certificate;
     };
     if (SSL_CTX_use_certificate(context.get(), next().get()) != 1) {
       return failure("{} holds no usable certificate in PEM form ({})", certificate_file_, last_error());
@@ -60,20 +71,23 @@ class ClientNetwork final : public io::Network {
       return failure("{} is not the key of {} ({})", key_file_, certificate_file_, last_error());
     }
     shared_.context = std::move(context);  // open connections keep the old one alive
+    if (on_loaded_) on_loaded_(expires_at);
     return absl::OkStatus();
   }
 
   io::Network& inner_;
   const Bytes certificate_file_;
   const Bytes key_file_;
+  Callback<void(UnixMs)> on_loaded_;
   SecureSocket::Shared shared_;
   io::FileWatch files_;
 };
 
 }  // namespace
 
-Result<std::unique_ptr<io::Network>> make_client_network(io::Env& env, View certificate_file, View key_file) {
-  auto network = std::make_unique<ClientNetwork>(env, certificate_file, key_file);
+Result<std::unique_ptr<io::Network>> make_client_network(io::Env& env, View certificate_file, View key_file,
+                                                         Callback<void(UnixMs)> on_loaded) {
+  auto network = std::make_unique<ClientNetwork>(env, certificate_file, key_file, std::move(on_loaded));
   RETURN_IF_ERROR(network->start());
   return network;
 }

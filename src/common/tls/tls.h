@@ -12,8 +12,10 @@ namespace lockstep::tls {
 Result<std::unique_ptr<io::Network>> make_member_network(io::Env& env, View secret_file);
 
 // For clients: listeners for Traffic::kClients show a certificate, with TLS 1.2 or later. The rest passes through.
-// Their handshakes are computed on a worker.
-Result<std::unique_ptr<io::Network>> make_client_network(io::Env& env, View certificate_file, View key_file);
+// Their handshakes are computed on a worker. `on_loaded` is told when each new chain's first certificate to expire
+// does.
+Result<std::unique_ptr<io::Network>> make_client_network(io::Env& env, View certificate_file, View key_file,
+                                                         Callback<void(UnixMs)> on_loaded = nullptr);
 
 // For a client: connections use TLS 1.2 or later, and the server must show a certificate for the address's host that
 // an authority in this PEM file has signed. Addresses must be well formed. Given a certificate, it shows that in turn.

@@ -1,5 +1,9 @@
 #include "common/wire/framed_link.h"
 
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+
 #include "common/base/check.h"
 #include "common/base/codec.h"
 #include "common/base/hash.h"
@@ -25,6 +29,14 @@ Status denial(fmt::format_string<Args...> format, Args&&... args) {
   return absl::PermissionDeniedError(fmt::format(format, std::forward<Args>(args)...));
 }
 
+// In what follows the callee's name. It is only ever shown, so a peer is not refused for it.
+View release_in(Decoder rest, uint8_t dialect) {
+  if (dialect == kOldestDialect) return "0.6.0";  // which does not say
+  rest.fixed<uint64_t>();
+  const View release = rest.string();
+  return rest.ok() && std::ranges::all_of(release, absl::ascii_isgraph) ? release : View();
+}
+
 }  // namespace
 
 FramedLink::FramedLink(io::Loop& loop, std::unique_ptr<io::Socket> socket, const ClusterId& cluster)
@@ -45,7 +57,7 @@ void FramedLink::announce(View callee_name) {
   announced_ = cluster_;
   Bytes added;
   // Without the last 8 bytes, release 0.5.0 would blame the port, and never read why it is refused.
-  Encoder(added).fixed(kDialect).string(callee_name).fixed(uint64_t{0});
+  Encoder(added).fixed(kDialect).string(callee_name).fixed(uint64_t{0}).string(LOCKSTEP_VERSION);
   write_frame(Kind::kGreeting, {kMagic, bytes_of(kWireVersion), bytes_of(service_), bytes_of(announced_), added});
 }
 
@@ -183,6 +195,7 @@ void FramedLink::handle_greeting(View payload) {
       return close(denial("{} runs a release before 0.6.0: {}", peer_address(), kUpgradeAdvice));
     }
     callee_name_heard_ = fields.string();
+    peer_release_ = release_in(fields, peer_dialect_);
   }
   if (!fields.ok()) return reject_header({});
   heard_greeting_ = true;

@@ -30,6 +30,7 @@ class FramedLink final : public Link, io::Socket::Handler {
   ClusterId peer_cluster() const override { return peer_cluster_; }
   View callee_name() const override { return callee_name_heard_; }
   uint8_t peer_dialect() const override { return peer_dialect_; }
+  View peer_release() const override { return peer_release_; }
 
  private:
   enum class Kind : uint8_t { kMessage, kGreeting, kRefusal };
@@ -60,6 +61,7 @@ class FramedLink final : public Link, io::Socket::Handler {
   ClusterId peer_cluster_ = 0;
   uint8_t peer_dialect_ = 0;
   Bytes callee_name_heard_;
+  Bytes peer_release_;
   Bytes held_;  // a frame's beginning, or whole frames that arrived during a pause
   std::optional<Status> socket_closed_;
   bool* destroyed_ = nullptr;  // set while a handler may be running

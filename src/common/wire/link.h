@@ -49,6 +49,7 @@ class Link {
   // said.
   virtual View callee_name() const { return {}; }
   virtual uint8_t peer_dialect() const { return 0; }
+  virtual View peer_release() const { return {}; }  // such as "0.6.0"
 };
 
 // A process's end of all its links, which it outlives. Cluster id 0 is accepted by, and accepts, any cluster.

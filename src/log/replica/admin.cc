@@ -17,6 +17,7 @@ constexpr Duration kListenPatience = 5s;
 constexpr Duration kProgressPatience = 15s;
 constexpr View kNoReply = "no reply in time";
 constexpr Duration kRetryAfter = 25ms;
+constexpr size_t kGreetedAtOnce = 256;
 
 std::vector<raft::Address> sorted(std::vector<raft::Address> addresses) {
   std::ranges::sort(addresses);
@@ -206,6 +207,8 @@ void Admin::Call::on_message(View head, raft::Slice /*bulk*/) {
 }
 
 void Admin::Call::finish(Result<AdminReply> reply) {
+  const View release = channel.link().peer_release();
+  release.empty() ? void(admin.releases_.erase(callee)) : void(admin.releases_[callee] = release);
   auto then = std::move(done);
   admin.calls_.remove_if([this](const Call& other) { return &other == this; });
   then(std::move(reply));
@@ -286,6 +289,23 @@ void Admin::ask_room(std::vector<raft::Address> nodes, Callback<void(std::option
     room != nullptr ? done(*room) : ask_room(std::move(nodes), std::move(done));
   };
   calls_.emplace_back(*this, node, wire::Service::kRoom, std::move(then)).limit->after(kInquiryPatience + slowest_);
+}
+
+// Every release serves Service::kRoom, and greets its caller even if it has nothing to say.
+void Admin::greet(std::vector<raft::Address> nodes, Task done) {
+  if (nodes.empty()) return done();
+  struct Wave {
+    size_t awaited;
+    std::vector<raft::Address> rest;
+    Task done;
+  };
+  const size_t count = std::min(nodes.size(), kGreetedAtOnce);
+  const auto wave = std::make_shared<Wave>(count, std::vector(nodes.begin() + count, nodes.end()), std::move(done));
+  const auto then = [this, wave](const Result<AdminReply>& /*reply*/) {
+    if (--wave->awaited == 0) greet(std::move(wave->rest), std::move(wave->done));
+  };
+  for (const raft::Address& node : std::span(nodes).first(count))
+    calls_.emplace_back(*this, node, wire::Service::kRoom, then).limit->after(kInquiryPatience + slowest_);
 }
 
 void Admin::init(Callback<void(Result<ClusterId>)> done) {

@@ -12,6 +12,9 @@ namespace lockstep::log {
 // What each replica said, under the address by which it was asked.
 using Survey = std::vector<std::pair<raft::Address, Result<Standing>>>;
 
+// Of the members that have answered their last calls, by the address at which each was called.
+using Releases = std::map<raft::Address, Bytes>;
+
 // The leader of the latest term, unless a majority has moved past it; in the cluster that most answers are from.
 const Standing* leader_in(const Survey& survey);
 // By a majority that is still in its term. Otherwise it may have been deposed without knowing.
@@ -42,6 +45,9 @@ class Admin {
   void survey_until(Instant deadline, Judge judge);
   // Asks these data nodes in turn, until one says.
   void ask_room(std::vector<raft::Address> nodes, Callback<void(std::optional<Room>)> done);
+  // Calls these data nodes side by side, only to learn their `releases`. It may run beside `ask_room`.
+  void greet(std::vector<raft::Address> nodes, Task done);
+  const Releases& releases() const { return releases_; }
   // Forms a cluster from empty replicas, and waits for its first leader.
   void init(Callback<void(Result<ClusterId>)> done);
   // As `init`, but the log begins after `base`, in a cluster that has data nodes already.
@@ -78,6 +84,7 @@ class Admin {
   std::list<Call> calls_;
   Inquire inquiry_{.with_nodes = true};
   Survey survey_;
+  Releases releases_;
   size_t awaited_ = 0;
   bool wary_ = false;
   bool far_ = false;    // a replica that may be running did not answer in the usual time, so all are asked again

@@ -80,6 +80,30 @@ std::vector<raft::Address> Overview::nodes_to_ask() const {
   return addresses;
 }
 
+std::vector<const NodeStanding*> Overview::worst_nodes(size_t nodes_max) const {
+  std::vector<const NodeStanding*> worst;
+  worst.reserve(nodes_.size());
+  for (const NodeStanding& node : nodes_) worst.push_back(&node);
+  if (worst.size() <= nodes_max) return worst;
+  std::ranges::sort(worst, std::greater{},
+                    [&](const NodeStanding* node) { return std::pair(state_of(*node) != "serving", lag_of(*node)); });
+  worst.resize(nodes_max);
+  return worst;
+}
+
+std::vector<raft::Address> Overview::nodes_to_greet(size_t nodes_max) const {
+  std::vector<raft::Address> addresses;
+  for (const NodeStanding* node : worst_nodes(nodes_max)) {
+    if (node->is_heard()) addresses.push_back(node->member.peer_address);
+  }
+  return addresses;
+}
+
+std::optional<Bytes> Overview::release_of(const raft::Address& member) const {
+  const auto found = releases_.find(member);
+  return found == releases_.end() ? std::nullopt : std::optional(found->second);
+}
+
 void Overview::take_rates_from(const Overview& earlier, Duration elapsed) {
   if (leader_ == nullptr || earlier.leader_ == nullptr || leader_->term != earlier.leader_->term) return;
   const auto rate = [&](uint64_t Counters::* counter) {
@@ -330,6 +354,7 @@ Bytes Overview::json() const {
     Json& log = logs.emplace_back(Json{{"address", address}, {"state", state_of(standing)}});
     if (!standing.ok()) continue;
     log.update({{"zone", standing->zone}, {"last", standing->last.position}, {"log_bytes", standing->log_bytes}});
+    if (const auto release = release_of(address)) log["release"] = *release;
   }
   Json nodes = Json::array();
   for (const NodeStanding& node : nodes_) {
@@ -343,6 +368,8 @@ Bytes Overview::json() const {
                      {"depth", vitals.depth},
                      {"memory_bytes", vitals.report.memory_used},
                      {"disk_bytes", vitals.report.disk_used}});
+    if (const auto release = release_of(node.member.peer_address); release && node.is_heard())
+      nodes.back()["release"] = *release;
   }
   const auto leader =
       std::ranges::find_if(survey_, [&](const auto& asked) { return state_of(asked.second) == "leader"; });
@@ -381,34 +408,29 @@ Bytes Overview::text(size_t nodes_max) const {
     }
     text += '\n';
   }
-  std::vector<std::vector<Bytes>> rows{{"REPLICA", "STATE", "BEHIND", "DISK", "ZONE"}};
+  std::vector<std::vector<Bytes>> rows{{"REPLICA", "STATE", "BEHIND", "DISK", "RELEASE", "ZONE"}};
   for (const auto& [address, standing] : survey_) {
     rows.push_back({address, Bytes(state_of(standing))});
     if (!standing.ok()) continue;
-    rows.back().insert(rows.back().end(), {std::to_string(commit_ - std::min(commit_, standing->last.position)),
-                                           rough_size(standing->log_bytes), standing->zone});
+    rows.back().insert(rows.back().end(),
+                       {std::to_string(commit_ - std::min(commit_, standing->last.position)),
+                        rough_size(standing->log_bytes), release_of(address).value_or("?"), standing->zone});
   }
   text += table(rows);
 
-  std::vector<const NodeStanding*> shown;
+  const std::vector<const NodeStanding*> shown = worst_nodes(nodes_max);
   std::map<View, size_t> counts;
-  for (const NodeStanding& node : nodes_) {
-    shown.push_back(&node);
-    ++counts[state_of(node)];
-  }
-  if (shown.size() > nodes_max) {
-    std::ranges::sort(shown, std::greater{},
-                      [&](const NodeStanding* node) { return std::pair(state_of(*node) != "serving", lag_of(*node)); });
-    shown.resize(nodes_max);
-  }
-  rows = {{"NODE", "CLIENTS", "STATE", "BEHIND", "MEMORY", "DISK", "DEPTH", "ZONE"}};
+  for (const NodeStanding& node : nodes_) ++counts[state_of(node)];
+  rows = {{"NODE", "CLIENTS", "STATE", "BEHIND", "MEMORY", "DISK", "DEPTH", "RELEASE", "ZONE"}};
   for (const NodeStanding* node : shown) {
     rows.push_back({node->member.peer_address, node->member.client_address, Bytes(state_of(*node))});
     if (!node->vitals) continue;
     const feed::Report& report = node->vitals->report;
-    rows.back().insert(rows.back().end(),
-                       {std::to_string(lag_of(*node)), rough_size(report.memory_used), rough_size(report.disk_used),
-                        std::to_string(node->vitals->depth), node->member.zone});
+    rows.back().insert(
+        rows.back().end(),
+        {std::to_string(lag_of(*node)), rough_size(report.memory_used), rough_size(report.disk_used),
+         std::to_string(node->vitals->depth),
+         (node->is_heard() ? release_of(node->member.peer_address) : std::nullopt).value_or("?"), node->member.zone});
   }
   if (!shown.empty()) text += '\n' + table(rows);
   if (shown.size() < nodes_.size()) {

@@ -19,6 +19,9 @@ class Overview {
   // A few serving nodes, the newest release's first. All store the same, so any can say how much.
   std::vector<raft::Address> nodes_to_ask() const;
   void set_room(std::optional<Room> room) { room_ = room; }
+  // The nodes that `text` lists, and that are in touch with the log.
+  std::vector<raft::Address> nodes_to_greet(size_t nodes_max) const;
+  void set_releases(Releases releases) { releases_ = std::move(releases); }
   void take_rates_from(const Overview& earlier, Duration elapsed);
 
   Bytes json() const;
@@ -36,6 +39,8 @@ class Overview {
   View state_of(const Result<Standing>& replica) const;
   static View state_of(const NodeStanding& node);
   Position lag_of(const NodeStanding& node) const;
+  std::vector<const NodeStanding*> worst_nodes(size_t nodes_max) const;
+  std::optional<Bytes> release_of(const raft::Address& member) const;
   void explain_no_leader(std::vector<Bytes>& problems) const;
   void explain_replicas(std::vector<Bytes>& problems) const;
   void explain_nodes(std::vector<Bytes>& problems) const;
@@ -48,6 +53,7 @@ class Overview {
   std::vector<NodeStanding> nodes_;
   std::optional<Rates> rates_;
   std::optional<Room> room_;
+  Releases releases_;
 };
 
 }  // namespace lockstep::log

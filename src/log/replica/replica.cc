@@ -78,6 +78,7 @@ class LogReplica final : public Replica {
   }
 
   const raft::Core* consensus() const override { return driver_ ? &driver_->core() : nullptr; }
+  Histogram sync_times() const override { return storage_ ? storage_->sync_times() : Histogram(); }
 
  private:
   struct Caller;

@@ -1,6 +1,7 @@
 // One log replica, from an empty directory or a used one until it stops.
 #pragma once
 
+#include "common/base/histogram.h"
 #include "common/io/env.h"
 #include "common/wire/link.h"
 #include "log/raft/core.h"
@@ -17,6 +18,7 @@ class Replica {
   virtual void stop() = 0;
   virtual Standing standing(bool with_nodes) = 0;
   virtual const raft::Core* consensus() const = 0;  // null while it is empty
+  virtual Histogram sync_times() const = 0;
 };
 
 // Reads the whole directory before it returns. The caller makes `endpoint` listen.

@@ -323,6 +323,7 @@ void Storage::launch(const std::shared_ptr<Flight>& flight) {
         writing_since_ = std::ranges::any_of(lanes_, &Lane::busy) ? now : Instant::max();
         flight->state = written->ok() ? Flight::State::kSynced : Flight::State::kNoRoom;
         if (!written->ok()) return wait_for_room(*written);
+        sync_times_.add(now - began);
         overlap_.on_synced(now - began, flight->frame.unsynced_bytes != 0);
         finish_flights();
       });

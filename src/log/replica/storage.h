@@ -5,6 +5,7 @@
 
 #include <atomic>
 
+#include "common/base/histogram.h"
 #include "common/io/env.h"
 #include "log/raft/state.h"
 #include "log/replica/overlap_judge.h"
@@ -41,6 +42,7 @@ class Storage {
 
   // Since when the disk has owed a write, a read or work on segments, and finished none of that kind.
   Instant awaited_since() const { return std::min({writing_since_, reading_since_, upkeep_due_}); }
+  const Histogram& sync_times() const { return sync_times_; }  // of frames, with their writes
 
   uint64_t bytes_from(Position position) const;        // in the segments that it and later entries need
   uint64_t entry_bytes_from(Position position) const;  // the same without what precedes it in its segment
@@ -135,6 +137,7 @@ class Storage {
   std::deque<raft::Write> queue_;
   std::deque<std::shared_ptr<Flight>> flights_;  // all in the last segment
   OverlapJudge overlap_;
+  Histogram sync_times_;
   bool writing_ = false;  // a hard state or a base, which goes alone
   Instant writing_since_ = Instant::max();
   size_t reads_ = 0;

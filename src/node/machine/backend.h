@@ -10,6 +10,7 @@ class ColdReads;
 class Dump;
 class WatchTable;
 struct EncodedRequest;
+struct Instruments;
 struct Snapshot;
 using SnapshotPtr = std::shared_ptr<Snapshot>;
 
@@ -213,6 +214,7 @@ class Backend {
   virtual Duration expiry_lag() const { return {}; }  // how long keys may have been waiting for their sweep
   virtual DatabaseSize database_size(int database) const = 0;
   virtual std::vector<Figure> figures() const = 0;
+  virtual Instruments& instruments() = 0;
 };
 
 }  // namespace lockstep::machine

@@ -13,8 +13,8 @@ static_assert(kBatchBytes + kWholeBytesMax <= feed::kProposalBytesMax);
 
 }  // namespace
 
-Outbox::Outbox(io::Loop& loop, feed::LogClient& log, feed::Incarnation incarnation)
-    : loop_(loop), log_(log), incarnation_(incarnation), sealer_(loop.alarm([this] { seal(); })) {}
+Outbox::Outbox(io::Loop& loop, feed::LogClient& log, feed::Incarnation incarnation, WriteStages* stages)
+    : loop_(loop), log_(log), incarnation_(incarnation), stages_(stages), sealer_(loop.alarm([this] { seal(); })) {}
 
 void Outbox::add(const Request& request, Submission submission) {
   const size_t before = payload_.size();
@@ -75,7 +75,10 @@ void Outbox::seal() {
 std::span<Submission> Outbox::of(const feed::Proposal& proposal) {
   if (proposal.origin != incarnation_ || sent_.empty()) return {};
   const uint64_t index = proposal.sequence - sent_.front().sequence;
-  return index < sent_.size() ? sent_[index].submissions : std::span<Submission>();
+  if (index >= sent_.size()) return {};
+  Batch& batch = sent_[index];
+  if (stages_ != nullptr) batch.back_at = stages_->entry_at();
+  return batch.submissions;
 }
 
 void Outbox::visit_unanswered(Visitor<void(Submission&)> visit) {
@@ -99,8 +102,13 @@ void Outbox::forget(const Batch& batch, Visitor<void(uint64_t ticket)> lost) {
 void Outbox::settle(uint64_t next_sequence, Visitor<void(uint64_t ticket)> lost) {
   if (sent_.empty() || sent_.front().sequence >= next_sequence) return;
   const size_t operations_before = operations_;
-  for (; !sent_.empty() && sent_.front().sequence < next_sequence; sent_.pop_front()) forget(sent_.front(), lost);
-  window_.on_applied(loop_.now(), operations_before - operations_);
+  const Instant now = loop_.now();
+  for (; !sent_.empty() && sent_.front().sequence < next_sequence; sent_.pop_front()) {
+    const Batch& batch = sent_.front();
+    if (stages_ != nullptr) stages_->on_applied(batch.submissions, batch.back_at, now);
+    forget(batch, lost);
+  }
+  window_.on_applied(now, operations_before - operations_);
   log_.settle(next_sequence - 1);
 }
 

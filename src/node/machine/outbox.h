@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "log/feed/log_client.h"
+#include "node/machine/instruments/write_stages.h"
 #include "node/machine/operation.h"
 #include "node/machine/submission.h"
 #include "node/machine/write_window.h"
@@ -13,7 +14,7 @@ namespace lockstep::machine {
 class Outbox {
  public:
   // What is added in one turn of the loop becomes one proposal.
-  Outbox(io::Loop& loop, feed::LogClient& log, feed::Incarnation incarnation);
+  Outbox(io::Loop& loop, feed::LogClient& log, feed::Incarnation incarnation, WriteStages* stages = nullptr);
 
   void add(const Request& request, uint64_t ticket) { add(request, Submission::of(request, ticket)); }
   void add(const Request& request, Submission submission);
@@ -29,6 +30,7 @@ class Outbox {
 
   size_t bytes() const { return bytes_; }
   size_t operations() const { return operations_; }
+  uint64_t oldest_sequence() const { return sent_.empty() ? 0 : sent_.front().sequence; }
   WriteWindow& window() { return window_; }
 
  private:
@@ -36,6 +38,7 @@ class Outbox {
     uint64_t sequence = 0;
     size_t bytes = 0;
     std::vector<Submission> submissions;
+    Instant back_at;  // from the log
   };
 
   void added(const Submission& submission, size_t payload_before);
@@ -46,6 +49,7 @@ class Outbox {
   io::Loop& loop_;
   feed::LogClient& log_;
   feed::Incarnation incarnation_;
+  WriteStages* stages_;
   Bytes payload_;
   Batch open_;
   std::deque<Batch> sent_;

@@ -147,6 +147,9 @@ class Observer {
   virtual void on_stall(uint64_t /*origin*/, const Request& /*request*/, const Outcome& /*outcome*/,
                         Duration /*length*/) {}
 
+  // One of a sample of all nodes' operations (SampleGaps), as it arrives from the log.
+  virtual void on_sample(View /*operation*/) {}
+
   virtual bool needs_turn() const { return false; }  // of the loop, before the next operation
 
   // Of replies that their clients have not taken. Those to writes cannot be made again, so apply must not outrun them.

@@ -333,6 +333,7 @@ std::vector<machine::Figure> Node::figures() const {
                      {"lockstep", "heavy_writes", copy_->machine().admission().counters().heavy_writes, true},
                      {"lockstep", "surveyed_writes", copy_->machine().admission().preflights(), true},
                      {"lockstep", "apply_busy_us", static_cast<uint64_t>(applier.counters().busy.count()), true},
+                     {"lockstep", "apply_lag_ms", static_cast<uint64_t>(copy_->lag() / 1ms)},
                      {"lockstep", "apply_backlog_bytes", applier.backlog_bytes()},
                      {"lockstep", "stored_bytes", cache.stored_bytes()},
                      {"lockstep", "stored_limit_bytes", applier.capacity_bytes()},

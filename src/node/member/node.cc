@@ -196,7 +196,7 @@ void Node::on_joined(ClusterId cluster, feed::Incarnation incarnation) {
   endpoint_.set_cluster(cluster);
   incarnation_ = incarnation;
   recovery_.on_joined(incarnation);
-  outbox_.emplace(env_.loop, *log_, incarnation);
+  outbox_.emplace(env_.loop, *log_, incarnation, &instruments_.stages);
   if (const Status announced = skipper_.announce(*outbox_, cluster, incarnation); !announced.ok())
     return on_fatal_(announced);
   if (const Status prepared = prepare_choice(); !prepared.ok()) return on_fatal_(prepared);
@@ -252,6 +252,7 @@ void Node::rejoin() {
 void Node::on_entry(feed::Entry entry) {
   lease_.on_entry(entry.time);
   const Instant now = env_.loop.now();
+  instruments_.stages.on_entry(now);
   const Duration age = std::chrono::milliseconds(lease_.log_time(now) - entry.time);
   if (age > 1s && !entry.proposals.empty()) late_write_at_ = now - age;
   share_copy();
@@ -296,6 +297,7 @@ void Node::go_past_skip() {
 }
 
 void Node::on_barrier(const feed::Barrier& barrier) {
+  instruments_.on_barrier(barrier.asked, env_.loop.now());
   feed::Barrier counted = barrier;
   counted.number += barriers_before_;
   last_barrier_ = std::max(last_barrier_, counted.number);
@@ -426,6 +428,7 @@ void Node::tick() {
   if (outbox_if_current() != nullptr) mind_older_members(copy_->machine().state(), *log_);
   say_too_slow();
   ask_for_slowdown();
+  look_for_pause();
   ticker_->after(kTick);
 }
 

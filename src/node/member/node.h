@@ -5,6 +5,7 @@
 #pragma once
 
 #include "node/machine/cold_reads.h"
+#include "node/machine/instruments/instruments.h"
 #include "node/member/brake.h"
 #include "node/member/copy.h"
 #include "node/member/disk_room.h"
@@ -90,6 +91,7 @@ class Node final : public machine::Backend,
   Duration expiry_lag() const override;
   machine::DatabaseSize database_size(int database) const override;
   std::vector<machine::Figure> figures() const override;
+  machine::Instruments& instruments() override { return instruments_; }
 
   machine::Machine* machine() { return copy_ ? &copy_->machine() : nullptr; }
   const Lease& lease() const { return lease_; }
@@ -201,6 +203,10 @@ class Node final : public machine::Backend,
   void refuse_as_too_small(View flag, uint64_t bytes);
   void update_unchecked_file();
 
+  // In pauses.cc.
+  void look_for_pause();
+  std::optional<machine::PauseLog::Cause> why_writes_are_held(Instant now);
+
   void settle();
   void review_probation();
   void say_too_slow();
@@ -223,6 +229,7 @@ class Node final : public machine::Backend,
   machine::Submitter* submitter_ = nullptr;
   machine::Observer* observer_ = nullptr;
 
+  machine::Instruments instruments_;
   size_t files_max_ = 0;
   std::shared_ptr<feed::Origin> origin_;
   std::shared_ptr<feed::Promise> promise_;

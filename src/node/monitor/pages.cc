@@ -6,6 +6,10 @@
 #include <ctime>
 #include <functional>
 
+#include "common/io/read_timer.h"
+#include "log/raft/leader.h"
+#include "node/machine/instruments/instruments.h"
+
 namespace lockstep::monitor {
 namespace {
 
@@ -14,6 +18,11 @@ constexpr std::array kStates{feed::NodeState::kCatchingUp, feed::NodeState::kSer
                              feed::NodeState::kDiverged};
 
 double seconds(uint64_t micros) { return static_cast<double>(micros) / 1e6; }
+
+Bytes address_label(const Bytes& address) {
+  return fmt::format("{{address=\"{}\"}}",
+                     absl::StrReplaceAll(address, {{"\\", "\\\\"}, {"\"", "\\\""}, {"\n", "\\n"}}));
+}
 
 class Metrics {
  public:
@@ -26,12 +35,13 @@ class Metrics {
   void counter(View name, auto value, View labels = {}) {
     add(fmt::format("{}_total", name), "counter", labels, value);
   }
-  void histogram(View name, const server::Tally& tally) {
+  template <typename Buckets>  // a Histogram, or a server::Tally
+  void histogram(View name, const Buckets& tally) {
     text_ += fmt::format("# TYPE {}_{} histogram\n", prefix_, name);
     uint64_t count = 0;
     for (size_t bucket = 0; bucket < tally.buckets.size(); ++bucket) {
       const bool last = bucket + 1 == tally.buckets.size();
-      const Bytes bound = last ? "+Inf" : fmt::format("{}", seconds(server::Tally::bound_us(bucket)));
+      const Bytes bound = last ? "+Inf" : fmt::format("{}", seconds(Buckets::bound_us(bucket)));
       text_ += fmt::format("{}_{}_bucket{{le=\"{}\"}} {}\n", prefix_, name, bound, count += tally.buckets[bucket]);
     }
     text_ += fmt::format("{0}_{1}_sum {2}\n{0}_{1}_count {3}\n", prefix_, name, seconds(tally.total_us), count);
@@ -91,14 +101,30 @@ void add_contents(Metrics& metrics, const machine::Backend& node, std::span<cons
   metrics.gauge("fullness_ratio", static_cast<double>(stored->value) / static_cast<double>(limit->value));
 }
 
-Page node_metrics(machine::Backend& node, const server::Server& server) {
+void add_timings(Metrics& metrics, const machine::Instruments& instruments) {
+  metrics.histogram("write_at_node_seconds", instruments.stages.at_node);
+  metrics.histogram("write_round_seconds", instruments.stages.round);
+  metrics.histogram("write_apply_seconds", instruments.stages.apply);
+  metrics.histogram("disk_read_seconds", io::read_times());
+  metrics.gauge("distance_seconds", seconds(instruments.distance.round_trip().count()));
+}
+
+double days_until(std::optional<UnixMs> time) {
+  if (!time) return std::numeric_limits<double>::infinity();
+  return (std::chrono::milliseconds(*time) - std::chrono::seconds(std::time(nullptr))) /
+         std::chrono::duration<double, std::chrono::days::period>(1);
+}
+
+Page node_metrics(machine::Backend& node, const server::Server& server, std::optional<UnixMs> certificate_expiry) {
   Metrics metrics("lockstep_node");
   const feed::NodeState now = server.state();
   for (const feed::NodeState state : kStates) {
     metrics.gauge("state", state == now, fmt::format("{{state=\"{}\"}}", feed::name_of(state)));
   }
   metrics.gauge("applied_position", node.applied());
+  metrics.gauge("certificate_days_left", days_until(certificate_expiry));
   add_commands(metrics, server);
+  add_timings(metrics, node.instruments());
   const std::vector<machine::Figure> nodes_figures = node.figures();
   add_contents(metrics, node, nodes_figures);
   for (const std::vector<machine::Figure>& figures : {nodes_figures, server.figures()}) {
@@ -119,15 +145,27 @@ View trouble_of(const log::Standing& standing) {
 // Only the leader hears from every node.
 void add_absences(Metrics& metrics, const log::Standing& standing) {
   const auto add = [&](const Bytes& address, bool absent) {
-    const Bytes escaped = absl::StrReplaceAll(address, {{"\\", "\\\\"}, {"\"", "\\\""}, {"\n", "\\n"}});
-    metrics.gauge("node_absent", absent, fmt::format("{{address=\"{}\"}}", escaped));
+    metrics.gauge("node_absent", absent, address_label(address));
   };
   for (const log::NodeStanding& node : standing.nodes)
     add(node.member.peer_address, standing.leads() && node.holder && !node.is_heard());
   for (const Bytes& address : standing.dropped.value_or(std::vector<Bytes>())) add(address, true);
 }
 
-Page replica_metrics(const log::Standing& standing) {
+// Likewise, so the others say 0.
+void add_lags(Metrics& metrics, const log::Standing& standing, const raft::Leader* leader) {
+  for (const raft::Address& address : standing.replicas) {
+    Position stored = standing.commit;
+    if (leader != nullptr) {
+      const auto peer = std::ranges::find(leader->peers(), address, &raft::Leader::Peer::address);
+      if (peer != leader->peers().end()) stored = std::min(stored, peer->stored);
+    }
+    metrics.gauge("follower_lag_entries", standing.commit - stored, address_label(address));
+  }
+}
+
+Page replica_metrics(log::Replica& replica) {
+  const log::Standing standing = replica.standing(true);
   Metrics metrics("lockstep_log");
   metrics.gauge("ready", trouble_of(standing).empty());
   metrics.gauge("leads", standing.leads());
@@ -140,6 +178,8 @@ Page replica_metrics(const log::Standing& standing) {
   metrics.gauge("wall_clock_seconds", static_cast<double>(standing.wall_time) / 1000);
   metrics.gauge("backed_up_to_seconds", static_cast<double>(standing.backed_up_to) / 1000);
   add_absences(metrics, standing);
+  add_lags(metrics, standing, replica.consensus() != nullptr ? replica.consensus()->leader() : nullptr);
+  metrics.histogram("sync_seconds", replica.sync_times());
 
   const log::Counters& counters = standing.counters;
   metrics.counter("terms_led", counters.terms_led);
@@ -155,9 +195,10 @@ Page replica_metrics(const log::Standing& standing) {
 
 }  // namespace
 
-HttpServer::Pages node_pages(machine::Backend& node, const server::Server& server, const bool& stopping) {
+HttpServer::Pages node_pages(machine::Backend& node, const server::Server& server, const bool& stopping,
+                             const std::optional<UnixMs>& certificate_expiry) {
   HttpServer::Pages pages;
-  pages["/metrics"] = [&] { return node_metrics(node, server); };
+  pages["/metrics"] = [&] { return node_metrics(node, server, certificate_expiry); };
   pages["/ready"] = [&]() -> Page {
     if (stopping) return {kUnavailable, "stopping\n"};
     const feed::NodeState state = server.state();
@@ -169,7 +210,7 @@ HttpServer::Pages node_pages(machine::Backend& node, const server::Server& serve
 
 HttpServer::Pages replica_pages(log::Replica& replica) {
   HttpServer::Pages pages;
-  pages["/metrics"] = [&] { return replica_metrics(replica.standing(true)); };
+  pages["/metrics"] = [&] { return replica_metrics(replica); };
   pages["/ready"] = [&]() -> Page {
     const View trouble = trouble_of(replica.standing(false));
     if (trouble.empty()) return {.text = "ready\n"};

@@ -8,7 +8,8 @@
 namespace lockstep::monitor {
 
 // A node is ready while it answers reads and is not `stopping`.
-HttpServer::Pages node_pages(machine::Backend& node, const server::Server& server, const bool& stopping);
+HttpServer::Pages node_pages(machine::Backend& node, const server::Server& server, const bool& stopping,
+                             const std::optional<UnixMs>& certificate_expiry);
 // A replica is ready while it knows a leader and may vote, so that another can be spared.
 HttpServer::Pages replica_pages(log::Replica& replica);
 

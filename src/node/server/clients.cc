@@ -1,6 +1,7 @@
 #include "node/server/clients.h"
 
 #include "common/base/hash.h"
+#include "node/machine/instruments/instruments.h"
 
 namespace lockstep::server {
 namespace {
@@ -11,6 +12,7 @@ using machine::Refusal;
 // there. JavaScript's numbers hold these exactly.
 constexpr uint64_t kFirstIdMax = uint64_t{1} << 52;
 constexpr Duration kIdleSweepPeriod = 1s;
+static_assert(kWriteWaitMax == machine::WriteStages::kRequestLifetime);
 // These run from when a node begins to stop. Connections that never fall idle are refused from the first time on, and
 // closed at the second.
 constexpr Duration kDrainServing = 1s;
@@ -390,10 +392,16 @@ void Clients::on_note(uint64_t origin, View note, const machine::Outcome& outcom
 void Clients::on_stall(uint64_t origin, const machine::Request& request, const machine::Outcome& outcome,
                        Duration length) {
   waiters.on_stall(length);
+  backend.instruments().pauses.on_stall(request, length);
   if (!diagnostics.is_slow(length) || request.steps.empty()) return;
   const std::vector<feed::Member> members = backend.members();
   const auto member = std::ranges::find(members, origin, &feed::Member::incarnation);
   diagnostics.note_stall(member != members.end() ? member->client_address : "", request, outcome, length);
+}
+
+// A node that is catching up meets writes faster than they were made.
+void Clients::on_sample(View operation) {
+  if (!read_refusal()) hot_keys.count_writes(operation);
 }
 
 void Clients::sweep_often() {

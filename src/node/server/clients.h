@@ -11,6 +11,7 @@
 #include "node/server/commands/hot_keys.h"
 #include "node/server/connection/connection.h"
 #include "node/server/connection/in_flight.h"
+#include "node/server/denials.h"
 #include "node/server/farewells.h"
 #include "node/server/lateness.h"
 #include "node/server/named_clients.h"
@@ -61,7 +62,8 @@ class Clients final : public Home, private machine::Submitter, private machine::
   NamedClients named_clients;
   Diagnostics diagnostics;
   Pause pause;
-  HotKeys hot_keys;
+  HotKeys hot_keys{loop};
+  Denials denials{loop};
   WatchKeeper watch_keeper{*this};
   ClientThreads threads;
   std::map<Bytes, Bytes, std::less<>> inert_settings;  // what CONFIG SET was given for settings without effect
@@ -135,6 +137,7 @@ class Clients final : public Home, private machine::Submitter, private machine::
   }
   void on_stall(uint64_t origin, const machine::Request& request, const machine::Outcome& outcome,
                 Duration length) override;
+  void on_sample(View operation) override;
   void on_discard(const machine::Guard& guard, uint64_t watch) override { watch_keeper.on_discard(guard, watch); }
 
   std::pair<Connection*, uint64_t> holder_of(uint64_t ticket);       // null if it has gone, and the request's number
@@ -144,7 +147,7 @@ class Clients final : public Home, private machine::Submitter, private machine::
   void review_logins();
   void run_woken() override;
   void await(Connection& connection, Wait reason) override;
-  void count_key(uint64_t key) override { hot_keys.count(key); }
+  void count_key(const HotKeys::Key& key) override { hot_keys.count_read(key); }
   void follow_request_limits();
   void sweep_often() override;
   void sweep();

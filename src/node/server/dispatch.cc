@@ -24,6 +24,7 @@ bool is_exec(resp::Args args) {
 }
 
 Flow reject(Call& call, View error) {
+  call.clients.denials.on_error(call.connection, call.command, error);
   if (!call.session.in_multi() || !is_exec(call.args)) return reject(call.connection, error);
   if (const auto watch = call.session.transaction->logged_watch) call.clients.watch_keeper.on_reply_to_exec(*watch);
   call.session.transaction.reset();
@@ -110,8 +111,8 @@ bool is_strict_look(const Call& call, const Handler& handler) {
 
 // These take milliseconds, so a crowd of them has to end at its deadline, as reads do.
 bool is_long_report(View name) {
-  return name == "client|list" || name == "config|get" || name == "object|freq" || name.starts_with("command") ||
-         name.starts_with("slowlog") || name.starts_with("latency");
+  return name == "client|list" || name == "config|get" || name.starts_with("command") || name.starts_with("slowlog") ||
+         name.starts_with("latency");
 }
 
 // Only the loop knows for certain that a command or a database is not there.
@@ -232,6 +233,7 @@ Flow dispatch(Connection& connection, const commands::Command* command, resp::Ar
   try {
     return route(call, command);
   } catch (const CommandError& error) {
+    call.clients.denials.on_error(connection, call.command, error.text);
     connection.home().count_error(error.text, call.session.tally);
     connection.reply().error(error.text);
     return Flow::kDone;

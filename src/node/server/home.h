@@ -55,7 +55,7 @@ class Home {
   }
   void count_error(View text, Tally* failed);  // null if the command never started
   void sample_keys(const commands::Command& command, resp::Args args, int database) {
-    sampler_.note(command, args, database, [this](uint64_t key) { count_key(key); });
+    sampler_.note(command, args, database, [this](const HotKeys::Key& key) { count_key(key); });
   }
 
   // Scratch space, which only the connection that is running uses.
@@ -100,7 +100,7 @@ class Home {
   // fell so far behind that writes were held back while cores were idle.
   static constexpr Duration kTurnMax = 500us;
 
-  virtual void count_key(uint64_t key) = 0;
+  virtual void count_key(const HotKeys::Key& key) = 0;
   virtual void await(Connection& connection, Wait reason) = 0;  // something that only the loop can tell
   virtual void sweep_often() = 0;
   virtual void on_work() {}

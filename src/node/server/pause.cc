@@ -1,5 +1,6 @@
 #include "node/server/pause.h"
 
+#include "common/base/logging.h"
 #include "node/commands/arguments.h"
 #include "node/server/clients.h"
 
@@ -14,7 +15,12 @@ void pause(Call& call) {
   }
   const int64_t length_ms = commands::to_integer(call.args[2], "ERR timeout is not an integer or out of range");
   if (length_ms < 0) refuse("ERR timeout is negative");
-  call.clients.pause.begin(std::min<int64_t>(length_ms, kForever / 1ms) * 1ms, writes_only);
+  const Duration length = std::min<int64_t>(length_ms, kForever / 1ms) * 1ms;
+  if (length >= 1s) {
+    log_warning("writes are paused for {} ms: 'client|pause' by user {} at {}", length / 1ms, quoted(call.session.user),
+                call.connection.socket().peer_address());
+  }
+  call.clients.pause.begin(length, writes_only);
   call.reply().ok();
 }
 

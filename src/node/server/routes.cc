@@ -30,7 +30,7 @@ Reach reach_of(const commands::Command& command, const Handler& handler) {
   if (!handler.exists() ||
       is_among({"ping", "echo", "select", "strict", "once", "multi", "exec", "discard", "watch", "unwatch"}))
     return Reach::kData;
-  const bool sees_all = is_among({"config", "slowlog", "latency", "client|list", "client|kill", "object|freq"});
+  const bool sees_all = is_among({"config", "slowlog", "latency", "client|list", "client|kill"});
   return sees_all ? Reach::kAllThreads : Reach::kLoop;
 }
 

@@ -101,7 +101,8 @@ class Node final : public Verb {
     // Every port first: a process that cannot have them must not replace the member that does.
     RETURN_IF_ERROR(process_.endpoint().listen(peer_listen_));
     RETURN_IF_ERROR(server.start());
-    const auto http = process_.serve_http(monitor::node_pages(node, server, process_.stopping()));
+    const auto http =
+        process_.serve_http(monitor::node_pages(node, server, process_.stopping(), process_.certificate_expiry()));
     RETURN_IF_ERROR(http.status());
     RETURN_IF_ERROR(node.start());
     const int status = process_.run([&] { server.drain([&] { node.stop([&] { env.loop.stop(0); }); }); });

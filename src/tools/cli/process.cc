@@ -57,7 +57,8 @@ Status Process::open() {
   io::Env& plain = system_->env();
   if (!secret_file_.empty()) RETURN_IF_ERROR(assign(member_tls_, tls::make_member_network(plain, secret_file_)));
   if (!key_file_.empty()) {
-    RETURN_IF_ERROR(assign(client_tls_, tls::make_client_network(plain, certificate_file_, key_file_)));
+    const auto on_loaded = [this](UnixMs expiry) { certificate_expiry_ = expiry; };
+    RETURN_IF_ERROR(assign(client_tls_, tls::make_client_network(plain, certificate_file_, key_file_, on_loaded)));
   }
   env_.emplace(plain.loop, client_tls_ ? *client_tls_ : plain.network, plain.disk, plain.chaos);
   endpoint_ = wire::make_endpoint(plain.loop, member_tls_ ? *member_tls_ : plain.network);

@@ -32,6 +32,7 @@ class Process {
   const std::vector<Bytes>& replicas() const { return replicas_; }
   const Bytes& password_file() const { return password_file_; }
   bool serves_tls() const { return !certificate_file_.empty(); }
+  const std::optional<UnixMs>& certificate_expiry() const { return certificate_expiry_; }
 
   // Each refuses an address that may not be listened on with these flags, and otherwise gives the address by which
   // others know it. Neither listens. Without --advertise, 0.0.0.0 stands for the host of an earlier address.
@@ -66,6 +67,7 @@ class Process {
   Bytes password_file_;
   Bytes certificate_file_;
   Bytes key_file_;
+  std::optional<UnixMs> certificate_expiry_;
   Advertised advertise_;
   Bytes known_host_;
   Bytes http_listen_;

@@ -30,16 +30,25 @@ class ShowStatus final : public Verb {
     admin.beware_of_strangers();
     std::unique_ptr<log::Overview> latest;
     Instant latest_at;
-    std::unique_ptr<io::Alarm> look = loop.alarm([&] {
+    std::unique_ptr<io::Alarm> look;
+    int awaited = 0;
+    const auto on_answer = [&] {
+      if (--awaited > 0) return;
+      latest->set_releases(admin.releases());
+      if (!print(*latest) || !watch_) return loop.stop(latest->has_leader() ? 0 : 1);
+      look->after(kWatchInterval);
+    };
+    look = loop.alarm([&] {
       admin.survey([&, asked_at = loop.now()](log::Survey survey) {
         auto overview = std::make_unique<log::Overview>(std::move(survey));
         if (latest) overview->take_rates_from(*latest, asked_at - latest_at);
         latest = std::move(overview);
         latest_at = asked_at;
+        awaited = 2;
+        admin.greet(latest->nodes_to_greet(nodes_shown()), on_answer);
         admin.ask_room(latest->nodes_to_ask(), [&](std::optional<log::Room> room) {
-          latest->set_room(room);
-          if (!print(*latest) || !watch_) return loop.stop(latest->has_leader() ? 0 : 1);
-          look->after(kWatchInterval);
+          latest->set_room(std::move(room));
+          on_answer();
         });
       });
     });
@@ -48,10 +57,11 @@ class ShowStatus final : public Verb {
   }
 
  private:
+  size_t nodes_shown() const { return all_ || json_ ? SIZE_MAX : kNodesShown; }
+
   bool print(const log::Overview& overview) const {
     const View clear = isatty(STDOUT_FILENO) != 0 ? "\x1b[H\x1b[2J" : "\n";
-    const Bytes text = json_ ? overview.json()
-                             : fmt::format("{}{}", watch_ ? clear : "", overview.text(all_ ? SIZE_MAX : kNodesShown));
+    const Bytes text = json_ ? overview.json() : fmt::format("{}{}", watch_ ? clear : "", overview.text(nodes_shown()));
     return std::fwrite(text.data(), 1, text.size(), stdout) == text.size() && std::fflush(stdout) == 0;
   }
 

@@ -9,6 +9,7 @@
 
 #include "common/io/aligned_buffer.h"
 #include "common/io/linux/async_reader.h"
+#include "common/io/read_timer.h"
 
 namespace lockstep::io {
 namespace {
@@ -51,6 +52,7 @@ class RingReader final : public AsyncReader, EventLoop::Sender {
   }
 
   void read(File& file, uint64_t offset, size_t bytes, Done done) override {
+    timer_.sample(done);
     if (free_.empty()) free_.push_back(&reads_.emplace_back());
     *free_.back() = {&static_cast<SystemFile&>(file), offset, bytes, std::move(done)};
     waiting_.push_back(free_.back());
@@ -169,6 +171,7 @@ class RingReader final : public AsyncReader, EventLoop::Sender {
 
   EventLoop& loop_;
   DeviceQueue& device_;
+  ReadTimer timer_{loop_};
   io_uring ring_;
   std::optional<EventLoop::Watch> watch_;
   std::unique_ptr<Alarm> batch_due_;

@@ -4,6 +4,7 @@
 #include "common/io/aligned_buffer.h"
 #include "common/io/linux/async_reader.h"
 #include "common/io/linux/thread_pool.h"
+#include "common/io/read_timer.h"
 
 namespace lockstep::io {
 namespace {
@@ -12,9 +13,10 @@ constexpr size_t kThreadsMax = 32;
 
 class ThreadReader final : public AsyncReader {
  public:
-  explicit ThreadReader(EventLoop& loop) : pool_(loop, "disk-read", Urgency::kPrompt, kThreadsMax) {}
+  explicit ThreadReader(EventLoop& loop) : timer_(loop), pool_(loop, "disk-read", Urgency::kPrompt, kThreadsMax) {}
 
   void read(File& file, uint64_t offset, size_t bytes, Done done) override {
+    timer_.sample(done);
     auto read = std::make_unique<Read>(static_cast<SystemFile&>(file), AlignedBuffer(bytes));
     Task job = [&read = *read, offset, bytes] {
       read.returned = read_fully(read.file.number(), offset, read.buffer.first(bytes));
@@ -31,6 +33,7 @@ class ThreadReader final : public AsyncReader {
     ssize_t returned = 0;
   };
 
+  ReadTimer timer_;
   ThreadPool pool_;
 };
 

@@ -53,6 +53,9 @@ Executor::Parts Applier::parts_of_executors() {
 void Applier::receive(feed::Entry entry, Outbox* outbox) {
   const keyspace::Version last = queue_.last_version();
   queue_.add(std::move(entry), outbox);
+  for (; next_sampled_ <= queue_.last_version(); next_sampled_ += sample_gaps_.next()) {
+    if (Observer* observer = listener_.observer()) observer->on_sample(queue_.at(next_sampled_).bytes);
+  }
   if (waiting_since_) preparer_.follow_trails_after(last);
   pump_soon();
 }

@@ -5,6 +5,7 @@
 #pragma once
 
 #include "node/machine/apply/plain_executor.h"
+#include "node/machine/instruments/sample_gaps.h"
 
 namespace lockstep::machine {
 
@@ -84,6 +85,8 @@ class Applier {
   Executor executor_;
   PlainExecutor plain_executor_;
 
+  SampleGaps sample_gaps_;
+  keyspace::Version next_sampled_ = state_.version + 1;
   bool in_entry_ = false;
   bool outgrown_ = false;
   Instant rested_at_;

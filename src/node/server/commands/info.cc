@@ -241,6 +241,7 @@ std::vector<machine::Figure> figures_of(Clients& clients, Instant asked_at) {
           {"stats", "rejected_connections", counters.rejected_connections, true},
           {"stats", "evicted_clients", counters.evicted, true},
           {"stats", "acl_access_denied_auth", counters.failed_logins, true},
+          {"stats", "denied_commands", clients.denials.commands(), true},
           {"stats", "total_error_replies", counters.errors, true},
           {"stats", "refused_commands", counters.refused, true},
           {"stats", "writes", counters.writes, true},

@@ -10,6 +10,8 @@ void log_in(Call& call, View user, View password) {
   const Users::User* found = call.clients.users.check(user, password);
   if (found == nullptr) {
     ++call.clients.counters.failed_logins;
+    const bool is_known = call.clients.users.find(user) != nullptr;
+    call.clients.denials.on_failed_login(call.connection, is_known ? std::optional(user) : std::nullopt);
     refuse("WRONGPASS invalid username-password pair or user is disabled.");
   }
   call.session.logged_in = true;

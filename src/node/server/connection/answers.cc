@@ -1,4 +1,5 @@
 // What a connection does with the requests that come back from the log, and with those that do not.
+#include "node/machine/instruments/instruments.h"
 #include "node/machine/once.h"
 #include "node/server/clients.h"
 #include "node/server/connection/pipeline.h"
@@ -8,7 +9,8 @@ namespace {
 
 using machine::Refusal;
 
-constexpr Duration kSlowWrite = 20ms;  // as the metrics count it
+// The metrics count a write as slow if it takes this much longer than two trips to a majority of the log's replicas.
+constexpr Duration kSlowWrite = 20ms;
 constexpr View kNotAdmitted =
     "this command is waiting for its turn, for its data to be read, or for room for its reply; send it again";
 constexpr View kWriteInDoubt =
@@ -101,7 +103,8 @@ void Pipeline::note_applied(const InFlight& request, const machine::Outcome& out
   if (request.writes) {
     ++counters.writes;
     counters.write_wait_us += waited.count();
-    counters.slow_writes += waited > kSlowWrite ? 1 : 0;
+    if (waited > kSlowWrite && waited > kSlowWrite + 2 * clients_.backend.instruments().distance.round_trip())
+      ++counters.slow_writes;
   }
   reply_room_.on_reply(outcome.reply_weight, clients_.coarse_now());
 }
@@ -184,7 +187,10 @@ void Pipeline::settle(Started& request, View reply, const machine::Outcome* outc
 
 void Pipeline::send_first(View reply, const machine::Outcome* outcome) {
   const std::unique_ptr<Started> request = unanswered_.take_first();
-  if (reply.starts_with('-')) home_->count_error(reply.substr(1), request->tally);
+  if (reply.starts_with('-')) {
+    home_->count_error(reply.substr(1), request->tally);
+    clients_.denials.on_error(connection_, nullptr, reply.substr(1));
+  }
   if (request->is_in_doubt) ++home_->counters.reads_in_doubt;
   const bool is_silent = request->asked || (request->is_logged && static_cast<InFlight&>(*request).tells_time);
   if (!is_silent && request->is_headway) made_headway_ = true;

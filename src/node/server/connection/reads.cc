@@ -90,7 +90,11 @@ void Pipeline::end_read(const machine::Request& request, const machine::Outcome&
 }
 
 void Pipeline::end_reply(Bytes& bytes, size_t start) {
-  if (bytes[start] == '-') home_->count_error(View(bytes).substr(start + 1), session_.tally);
+  if (bytes[start] == '-') {
+    const View error = View(bytes).substr(start + 1);
+    home_->count_error(error, session_.tally);
+    clients_.denials.on_error(connection_, session_.last_command, error);
+  }
   const size_t size = bytes.size() - start;
   // What lies in the socket's buffer cannot be spooled, and the client may have much more to send before it reads.
   if (size > Budget::kSmallBytes && (size > kQueuedReplyBytes || !clients_.memory.budget().calm()) && !first_.asking &&

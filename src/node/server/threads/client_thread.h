@@ -26,7 +26,7 @@ class ClientThread final : public Home {
   struct Counts {
     Counters counters;
     std::vector<std::pair<Tally*, Tally>> tallies;  // with the node's tally that each belongs to
-    std::vector<uint64_t> sampled_keys;
+    HotKeys::Reads sampled_keys;
   };
   using FromLoop = std::variant<Arrival, Notice, Barrier>;
   using ToLoop = std::variant<Notice, Barrier, std::unique_ptr<Counts>>;
@@ -63,7 +63,7 @@ class ClientThread final : public Home {
   uint32_t behaviour() const override;
   int64_t databases() const override;
   int64_t history() const override;
-  void count_key(uint64_t key) override { counts_->sampled_keys.push_back(key); }
+  void count_key(const HotKeys::Key& key) override { counts_->sampled_keys.add(key); }
   void await(Connection& /*connection*/, Wait /*reason*/) override {}  // it is about to go to the loop
   void sweep_often() override;
   void on_work() override { sweep_often(); }

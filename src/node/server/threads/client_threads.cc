@@ -152,7 +152,7 @@ void ClientThreads::on_message(Runner& runner, ClientThread::ToLoop& message) {
 void ClientThreads::add_counts(const ClientThread::Counts& counts) {
   clients_.counters += counts.counters;
   for (const auto& [total, tally] : counts.tallies) *total += tally;
-  for (const uint64_t key : counts.sampled_keys) clients_.hot_keys.count(key);
+  clients_.hot_keys.count_reads(counts.sampled_keys);
   clients_.memory.note_growth();
   review_soon();
 }
