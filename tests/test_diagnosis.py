@@ -196,6 +196,7 @@ def test_frequencies_read_no_disk_and_other_reads_are_timed(make_watched):
         return [after[name] - before[name] for name in ("cache_misses_total", "disk_read_seconds_count")]
 
     assert misses_of("OBJECT", "FREQ") == [0, 0]
+    assert client.pipeline(("OBJECT", "FREQ", f"missing:{key}") for key in range(1000)).count(None) > 900
     assert min(misses_of("STRLEN")) > 1000
 
 

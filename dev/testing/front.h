@@ -62,6 +62,9 @@ class Front {
     uint64_t proposals_of(feed::Incarnation member) const override { return front_.nodes_.at(member - 1).applied_; }
     const keyspace::Settings& settings() const override { return front_.data.catalog.settings; }
     machine::DatabaseSize database_size(int /*database*/) const override { return {}; }
+    bool is_known_absent(int database, View key) const override {
+      return front_.data.cache().is_known_absent(store::Key::of(front_.data.catalog.keys_of(database), key));
+    }
     std::vector<machine::Figure> figures() const override { return {}; }
     machine::Instruments& instruments() override { return instruments_; }
 

@@ -213,6 +213,7 @@ class Backend {
   virtual const WatchTable* watch_table() const { return nullptr; }  // null while it has no copy
   virtual Duration expiry_lag() const { return {}; }  // how long keys may have been waiting for their sweep
   virtual DatabaseSize database_size(int database) const = 0;
+  virtual bool is_known_absent(int database, View key) const = 0;  // from memory alone: true of nearly all missing keys
   virtual std::vector<Figure> figures() const = 0;
   virtual Instruments& instruments() = 0;
 };

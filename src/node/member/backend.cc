@@ -278,6 +278,12 @@ machine::DatabaseSize Node::database_size(int database) const {
   return {copy_->machine().cache().sizes()[spaces.keys].records, spaces.deadlines};
 }
 
+bool Node::is_known_absent(int database, View key) const {
+  if (!copy_) return false;
+  const machine::Machine& machine = copy_->machine();
+  return machine.cache().is_known_absent(store::Key::of(machine.state().catalog.keys_of(database), key));
+}
+
 std::vector<machine::Figure> Node::figures() const {
   std::vector<machine::Figure> figures{
       {"memory", "used_memory", memory_.used_bytes()},

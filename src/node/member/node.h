@@ -90,6 +90,7 @@ class Node final : public machine::Backend,
   const machine::WatchTable* watch_table() const override;
   Duration expiry_lag() const override;
   machine::DatabaseSize database_size(int database) const override;
+  bool is_known_absent(int database, View key) const override;
   std::vector<machine::Figure> figures() const override;
   machine::Instruments& instruments() override { return instruments_; }
 

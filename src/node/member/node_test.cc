@@ -279,6 +279,22 @@ TEST_F(ThreeNodes, AnAdminLearnsHowMuchIsStoredFromTheFirstThatAnswers) {
   EXPECT_EQ(room->limit_bytes, cluster.node(1).figure("stored_limit_bytes"));
 }
 
+TEST_F(ThreeNodes, AnAdminLearnsTheReleasesOfAnyNumberOfNodesAndForgetsThatOfASilentOne) {
+  const auto greet = [&](std::vector<raft::Address> nodes) {
+    bool is_done = false;
+    cluster.admin().greet(std::move(nodes), [&] { is_done = true; });
+    EXPECT_TRUE(world.run_until([&] { return is_done; }, 3s));
+    return cluster.admin().releases();
+  };
+  std::vector<raft::Address> many(300, "node0:7000");
+  many.emplace_back("node1:7000");
+  EXPECT_EQ(greet(many)["node1:7000"], LOCKSTEP_VERSION);
+  cluster.node(1).pause();
+  const log::Releases releases = greet({"node1:7000", "node2:7000"});
+  EXPECT_FALSE(releases.contains("node1:7000"));
+  EXPECT_TRUE(releases.contains("node2:7000"));
+}
+
 TEST_F(ThreeNodes, OneThatMissedAWriteIsFoundAndRepaired) {
   make_miss_a_write(0);
   expect_repair_of(0);

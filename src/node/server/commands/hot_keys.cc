@@ -29,24 +29,13 @@ void visit_keys(const commands::Command& command, resp::Args args, int database,
 }
 
 // `redis-cli --hotkeys` asks about every key, so a key is taken to exist unless memory shows that it does not.
-bool is_known_to_be_absent(Call& call, View key) {
-  const std::array<View, 2> args{"exists", key};
-  const machine::Step step{commands::lookup(args), args};
-  Bytes count;
-  resp::Reply reply(count, resp::Protocol::kResp2);
-  machine::Backend::Waiter waiter;
-  machine::Outcome outcome;
-  const machine::Backend::Read read =
-      call.clients.backend.read_aside(call.request({&step, 1}), call.clients.loop.now(), reply, /*thread=*/0,
-                                      /*cold_reads=*/nullptr, waiter, outcome);
-  return read == machine::Backend::Read::kDone && count.starts_with(":0");
-}
-
 Flow object_frequency(Call& call) {
   if (const auto cause = call.connection.read_refusal()) return call.connection.refuse(*cause);
+  const int database = call.session.database;
   const View key = call.args[2];
-  is_known_to_be_absent(call, key) ? call.reply().null()
-                                   : call.reply().integer(call.clients.hot_keys.frequency(call.session.database, key));
+  resp::Reply reply = call.reply();
+  call.clients.backend.is_known_absent(database, key) ? reply.null()
+                                                      : reply.integer(call.clients.hot_keys.frequency(database, key));
   return Flow::kDone;
 }
 
