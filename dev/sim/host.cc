@@ -186,6 +186,7 @@ class Host::Socket final : public io::Socket {
     if (!paused_ && !in_->received.empty()) {
       const Bytes bytes = take(handler_->appetite());
       if (!in_->received.empty() || in_->finished || in_->broken) read_soon();
+      if (bytes.size() % 2 == 0) handler_->on_data_coming(bytes);
       handler_->on_data(bytes);
     } else if (in_->broken) {
       close();

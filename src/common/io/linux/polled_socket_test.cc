@@ -132,6 +132,88 @@ TEST(PolledSocket, SendsToACrowdOfClientsHoldUpNeitherTheNextTurnNorAMember) {
   EXPECT_TRUE(testing::run_until(*system, [&] { return has_looked && served() == kClients; }, 60s));
 }
 
+// Several clients, whose input all arrives for the same turn.
+class OneTurn : public ::testing::Test {
+ protected:
+  static constexpr size_t kClients = 4;
+
+  struct Served final : Socket::Handler {
+    Served(OneTurn& test, std::unique_ptr<Socket> made) : test(test), socket(std::move(made)) { socket->start(*this); }
+
+    void on_data_coming(View bytes) override { test.announced_ += bytes; }
+    void on_data(View bytes) override {
+      received += bytes;
+      if (test.on_first_) std::exchange(test.on_first_, nullptr)();
+    }
+    void on_closed(const Status& /*cause*/) override { received += " closed"; }
+
+    OneTurn& test;
+    std::unique_ptr<Socket> socket;
+    Bytes received;
+  };
+
+  void SetUp() override {
+    const auto listener = env_.network.listen("127.0.0.1:0", Traffic::kClients,
+                                              [&](auto socket) { served_.emplace_back(*this, std::move(socket)); });
+    while (clients_.size() < kClients) clients_.emplace_back(env_.network.connect((*listener)->address()));
+    ASSERT_TRUE(run_until([&] { return served_.size() == kClients; }));
+    for (Served& one : served_) one.socket->pause_reading(true);
+    for (testing::SocketRecorder& client : clients_) client.socket->output() += "a";
+    ASSERT_TRUE(run_until_all([](const Served& one) { return one.socket->unread() == 1; }));
+  }
+  // `act` is called for each of the others, while the first is given its input.
+  void take_turn(const std::function<void(Socket&)>& act) {
+    on_first_ = [&] {
+      EXPECT_EQ(announced_, Bytes(kClients, 'a'));
+      for (Served& one : served_) {
+        if (one.received.empty()) act(*one.socket);
+      }
+    };
+    for (Served& one : served_) one.socket->pause_reading(false);
+    ASSERT_TRUE(run_until([&] { return !on_first_; }));
+  }
+  bool run_until(const std::function<bool()>& holds) { return testing::run_until(*system_, holds, 60s); }
+  bool run_until_all(const std::function<bool(const Served&)>& holds) {
+    return run_until([&] { return std::ranges::all_of(served_, holds); });
+  }
+  size_t count_with_input() const { return kClients - std::ranges::count(served_, "", &Served::received); }
+
+  const std::unique_ptr<System> system_ = make_system();
+  Env& env_ = system_->env();
+  std::list<testing::SocketRecorder> clients_;
+  std::list<Served> served_;
+  std::function<void()> on_first_;
+  Bytes announced_;
+};
+
+TEST_F(OneTurn, InputThatIsKeptForAPausedSocketComesFirstWhenItGoesOn) {
+  take_turn([](Socket& other) {
+    other.pause_reading(true);
+    EXPECT_EQ(other.unread(), 1);
+  });
+  for (testing::SocketRecorder& client : clients_) client.socket->output() += "b";
+  clients_.clear();
+  ASSERT_TRUE(run_until_all([](const Served& one) { return one.socket->peer_has_finished(); }));
+  EXPECT_EQ(count_with_input(), 1);
+  for (Served& one : served_) one.socket->pause_reading(false);
+  EXPECT_TRUE(run_until_all([](const Served& one) { return one.received == "ab closed"; }));
+}
+
+TEST_F(OneTurn, InputThatIsKeptMovesWithItsSocket) {
+  std::vector<Socket*> moved;
+  take_turn([&](Socket& other) { moved.emplace_back(&other)->leave_loop(); });
+  EXPECT_EQ(count_with_input(), 1);
+  for (Socket* socket : moved) socket->join_loop(env_.loop);
+  EXPECT_TRUE(run_until_all([](const Served& one) { return one.received == "a"; }));
+}
+
+TEST_F(OneTurn, InputThatIsKeptEndsWithItsSocket) {
+  take_turn([&](Socket& other) {
+    std::ranges::find(served_, &other, [](const Served& one) { return one.socket.get(); })->socket.reset();
+  });
+  EXPECT_EQ(count_with_input(), 1);
+}
+
 TEST(PolledSocket, WhatTheKernelRefusesIsNotCountedAsSent) {
   const std::unique_ptr<System> system = make_system();
   Network& network = system->env().network;
