@@ -1,8 +1,8 @@
 // Lends the core of a busy loop to a background job, at the moments when that loop has run out of work.
 //
-// The kernel cannot do this. It shares a core fairly just when clients queue, and a thread that once takes its class for
-// idle time cannot leave that without privileges. A loop's idle moments are also too short to be of use. During a loan
-// requests gather, and are then served in a batch, which costs less: so a loan is partly paid for.
+// The kernel cannot do this. It shares a core fairly just when clients queue, and a thread that once takes its class
+// for idle time cannot leave that without privileges. A loop's idle moments are also too short to be of use. During a
+// loan requests gather, and are then served in a batch, which costs less: so a loan is partly paid for.
 #pragma once
 
 #include <sys/types.h>

@@ -9,7 +9,7 @@ namespace {
 
 constexpr size_t kClientReadBytes = 64 * kKiB;  // one connection's share of a turn, unless it asks for more
 constexpr size_t kMemberReadBytes = 256 * kKiB;
-constexpr size_t kKeptBytesMax = kKiB;    // longer input is a batch of its own
+constexpr size_t kKeptBytesMax = kKiB;     // longer input is a batch of its own
 constexpr int kReceivesPerCoreCheck = 32;  // a client's thread seldom moves
 
 }  // namespace

@@ -1,5 +1,5 @@
 // The keys that a thread's connections are about to read. A lookup waits for memory two or three times, one after the
-// other, and the waits of several lookups can overlap. Preview does the same within one pipeline. It changes no outcome.
+// other, and the waits of several lookups can overlap. Preview does the same within one pipeline.
 #pragma once
 
 #include <vector>
