@@ -13,6 +13,9 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const bool is_request = first.decode(input) && first.kind == machine::Kind::kRequest;
   if (machine::PlainOperation plain; plain.decode(input)) {
     CHECK(is_request);
+    machine::PlainOperation again;
+    again.decode_again(input, *plain.step.command);
+    CHECK(std::ranges::equal(again.step.args, plain.step.args));
     const machine::Request same{.steps = {&plain.step, 1},
                                 .database = plain.database,
                                 .privilege = plain.privilege,

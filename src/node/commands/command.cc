@@ -19,6 +19,7 @@ class NameIndex {
  public:
   struct Entry {
     View name;
+    uint64_t ends = 0;  // of that
     const Command* command = nullptr;
     std::vector<const Command*> subcommands;
 
@@ -45,14 +46,27 @@ class NameIndex {
  private:
   static constexpr int kSlotBits = 11;
 
+  // Its first and last four bytes in lower case, which is all of most names.
+  static uint64_t ends_of(View name) {
+    constexpr uint64_t kEach = 0x0101010101010101;
+    const auto byte = [&](size_t index) -> uint64_t { return static_cast<uint8_t>(name[index]); };
+    const uint64_t ends = name.size() >= 4 ? load<uint32_t>(name.data()) | uint64_t{load<uint32_t>(name.end() - 4)} << 32
+                                           : byte(0) | byte(name.size() / 2) << 8 | byte(name.size() - 1) << 16;
+    const uint64_t low_bits = ends & (0x7f * kEach);
+    const uint64_t from_a = low_bits + ((0x80 - 'A') * kEach);  // these two have their answers in the bytes' top bits
+    const uint64_t past_z = low_bits + ((0x7f - 'Z') * kEach);
+    return ends | (from_a & ~past_z & ~ends & (0x80 * kEach)) >> 2;
+  }
+
   // The slot that holds the name, or the empty one where it belongs.
   size_t slot_of(View name) const {
-    const auto folded = [&](size_t index) -> uint64_t { return static_cast<uint8_t>(name[index]) | 0x20U; };
-    const size_t last = name.size() - 1;
-    const uint64_t sample = last << 32 | folded(0) << 24 | folded(std::min<size_t>(1, last)) << 16 |
-                            folded(last / 2 + last % 2) << 8 | folded(last);
-    size_t slot = sample * 0x9e3779b97f4a7c15 >> (64 - kSlotBits);
-    while (slots_[slot] != 0 && !is_word(name, entries_[slots_[slot] - 1].name)) slot = (slot + 1) % slots_.size();
+    const uint64_t ends = ends_of(name);
+    const auto has_it = [&](const Entry& entry) {
+      return entry.ends == ends && entry.name.size() == name.size() &&
+             (name.size() <= sizeof ends || is_word(name, entry.name));
+    };
+    size_t slot = (ends + name.size()) * 0x9e3779b97f4a7c15 >> (64 - kSlotBits);
+    while (slots_[slot] != 0 && !has_it(entries_[slots_[slot] - 1])) slot = (slot + 1) % slots_.size();
     return slot;
   }
 
@@ -60,7 +74,7 @@ class NameIndex {
     const View name = command.name.substr(0, command.name.find('|'));
     uint16_t& number = slots_[slot_of(name)];
     if (number == 0) {
-      entries_.push_back({.name = name});
+      entries_.push_back({.name = name, .ends = ends_of(name)});
       number = entries_.size();
     }
     Entry& entry = entries_[number - 1];

@@ -30,6 +30,32 @@ constexpr uint64_t kPlanGoesOn = uint64_t{1} << 34;  // in its count of records
 constexpr size_t kArgsKept = 4096;
 constexpr size_t kLargeBytes = 4 * kKiB;
 
+// Reads again what a Decoder has found to be whole.
+class Rereader {
+ public:
+  explicit Rereader(const char* next) : next_(next) {}
+
+  template <typename T>
+  T fixed() {
+    return load<T>(std::exchange(next_, next_ + sizeof(T)));
+  }
+  uint64_t varint() {
+    uint64_t value = fixed<uint8_t>();
+    if (value < 0x80) return value;
+    value &= 0x7f;
+    for (int shift = 7; (next_[-1] & 0x80) != 0; shift += 7) value |= uint64_t{fixed<uint8_t>() & 0x7fU} << shift;
+    return value;
+  }
+  View string() {
+    const size_t size = varint();
+    return {std::exchange(next_, next_ + size), size};
+  }
+  static void fail() {}
+
+ private:
+  const char* next_;
+};
+
 void empty_for_reuse(auto& list) {
   list.erase(list.begin(), list.end());  // `clear` would free the memory of an inlined vector
   if (list.capacity() > kArgsKept) list.shrink_to_fit();
@@ -53,11 +79,11 @@ void encode_plan(const Terms::Plan& plan, Encoder& out) {
 }
 
 // Returns whether a plan follows.
-[[gnu::always_inline]] inline bool decode_terms(Decoder& in, bool has_links_seen, Terms& terms) {
+[[gnu::always_inline]] inline bool decode_terms(auto& in, bool has_links_seen, Terms& terms) {
   terms.connection = static_cast<uint32_t>(in.varint());
-  terms.scale = in.fixed<uint8_t>();
-  terms.until = in.fixed<uint16_t>();
-  if (has_links_seen) terms.links_seen = in.fixed<uint16_t>();
+  terms.scale = in.template fixed<uint8_t>();
+  terms.until = in.template fixed<uint16_t>();
+  if (has_links_seen) terms.links_seen = in.template fixed<uint16_t>();
   terms.reply_room = (terms.scale & kHasRoom) != 0 ? in.varint() : 0;
   const bool has_plan = (terms.scale & kHasPlan) != 0;
   terms.scale &= ~(kHasPlan | kHasRoom);
@@ -83,7 +109,7 @@ Once decode_once(Decoder& in) {
 }
 
 // It stands last, as a command of no words.
-View decode_user(Decoder& in) {
+[[gnu::always_inline]] inline View decode_user(Decoder& in) {
   const bool is_user = in.fixed<uint8_t>() == 0;
   const View user = in.string();
   if (!is_user || !in.empty()) in.fail();
@@ -300,7 +326,7 @@ bool Operation::decode(View bytes) {
   return request.transaction || steps_.size() <= 1;
 }
 
-bool PlainOperation::decode(View bytes, const commands::Command* command) {
+bool PlainOperation::decode(View bytes) {
   Decoder in(bytes);
   const auto flags = in.fixed<uint8_t>();
   const auto who = in.fixed<uint8_t>();
@@ -314,8 +340,20 @@ bool PlainOperation::decode(View bytes, const commands::Command* command) {
   if (!in.empty()) decode_user(in);
   if (!in.ok()) return false;
   step.args = std::span(args_).first(count);
-  step.command = command != nullptr ? command : commands::lookup(step.args);
+  step.command = commands::lookup(step.args);
   return step.command != nullptr && step.command->run != nullptr;
+}
+
+void PlainOperation::decode_again(View bytes, const commands::Command& command) {
+  Rereader in(bytes.data() + 1);
+  const auto who = in.fixed<uint8_t>();
+  database = who & 0x0f;
+  privilege = static_cast<commands::Privilege>(who >> 4);
+  decode_terms(in, false, terms);
+  const std::span args = std::span(args_).first(in.varint());
+  for (View& arg : args) arg = in.string();
+  step.command = &command;
+  step.args = args;
 }
 
 bool Operation::keep_removals_of_libraries() {

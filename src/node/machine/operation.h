@@ -77,8 +77,9 @@ class PlainOperation {
   static constexpr size_t kArgsMax = 64;
 
   // Safe on any input. Returns false unless it is a request of one command, with terms that are ordinary and nothing
-  // else. `command` spares looking that up again.
-  bool decode(View bytes, const commands::Command* command = nullptr);
+  // else.
+  bool decode(View bytes);
+  void decode_again(View bytes, const commands::Command& command);  // which `decode` has accepted, with that command
 
   Step step;
   int database = 0;

@@ -235,12 +235,16 @@ void SortedSet::update(View member, Rescore rescore) {
 }
 
 void SortedSet::update(size_t count, MemberAt member_at, RescoreAt rescore) {
+  const auto update_alone = [&](size_t place, View member) {
+    update(member, [&](std::optional<double> score) { return rescore(place, score); });
+  };
+  if (count == 1) return update_alone(0, member_at(0));
   Strings keys(txn());
   std::vector<uint32_t> places;
   for (uint32_t place = 0; place < count; ++place) {
     const View member = member_at(place);
-    if (count == 1 || !in_batches() || !is_short(member)) {
-      update(member, [&](std::optional<double> score) { return rescore(place, score); });
+    if (!in_batches() || !is_short(member)) {
+      update_alone(place, member);
       continue;
     }
     tree::Scratch key;

@@ -1,6 +1,7 @@
 // The operations that are in the log and have yet to be applied, in log order.
 #pragma once
 
+#include <boost/container/deque.hpp>
 #include <deque>
 
 #include "node/machine/checkpoint.h"
@@ -104,7 +105,9 @@ class OperationQueue {
 
   std::deque<QueuedEntry> entries_;
   size_t entry_bytes_ = 0;
-  std::deque<QueuedOperation> operations_;
+  // A std::deque would allocate for every third.
+  boost::container::deque<QueuedOperation, void, boost::container::deque_options_t<boost::container::block_size<64>>>
+      operations_;
   std::vector<std::unique_ptr<Operation>> unused_;  // the last to be used is taken first, as the processor still has it
   Operation unkept_;
   PlainOperation plain_;

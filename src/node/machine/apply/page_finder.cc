@@ -22,7 +22,7 @@ bool PageFinder::is_loading(const QueuedOperation& plain) const {
 bool PageFinder::is_paged(const QueuedOperation& plain) const { return keyspace::Header::read(record_of(plain)).paged; }
 
 bool PageFinder::begin(types::Lookahead& lookahead, const QueuedOperation& plain) {
-  decoded_.decode(plain.bytes, plain.plain.command);
+  decoded_.decode_again(plain.bytes, *plain.plain.command);
   const std::optional<types::ElementWrite> write = commands::element_written(*plain.plain.command, decoded_.step.args);
   return write && lookahead.begin(records_.table_of(database_of(plain).pages), record_of(plain), *write);
 }

@@ -88,7 +88,7 @@ PlainExecutor::Batch PlainExecutor::apply(int count_max, Preparer& preparer) {
 }
 
 inline PlainRunner::End PlainExecutor::run(QueuedOperation& first, UnixMs now, Observer* listening) {
-  operation_.decode(first.bytes, first.plain.command);
+  operation_.decode_again(first.bytes, *first.plain.command);
   const Terms& terms = operation_.terms;
   if (state_.allowances.voids(first.origin, terms.connection)) return End::kUnusual;
   keyspace::Context context{.txn = txn_,

@@ -105,7 +105,7 @@ void Preparer::prepare_plain(QueuedOperation& queued, bool has_key) {
 // Nothing keeps what is read so, and therefore all of it together has to be a small part of the cache.
 bool Preparer::read_key_ahead(const QueuedOperation& plain) {
   if ((plain.version - state_.version) * mean_key_bytes_ > cache_.budget_bytes() / kShareReadAhead) return false;
-  plain_.decode(plain.bytes, plain.plain.command);
+  plain_.decode_again(plain.bytes, *plain.plain.command);
   const uint64_t misses = cache_.counters().misses;
   cache_.read_ahead({state_.catalog.keys_of(plain.plain.database), plain.plain.key_hash, plain_.step.args[1]},
                     plain.version);
@@ -118,7 +118,7 @@ void Preparer::on_key_read(keyspace::Version version, const cache::Item& item) {
 }
 
 bool Preparer::load_key(QueuedOperation& plain) {
-  plain_.decode(plain.bytes, plain.plain.command);
+  plain_.decode_again(plain.bytes, *plain.plain.command);
   return plain_runner_.load_key(state_.catalog.keys_of(plain.plain.database), plain_.step.args[1],
                                 [&]() -> cache::Hold& { return queue_.hold_of(plain); });
 }
@@ -180,7 +180,7 @@ bool Preparer::run_dry(QueuedOperation& queued, const Operation& operation) {
 bool Preparer::run_plain_dry(QueuedOperation& queued) {
   ++counters_.dry_runs;
   const cache::Cache::Counters before = cache_.counters();
-  plain_.decode(queued.bytes, queued.plain.command);
+  plain_.decode_again(queued.bytes, *queued.plain.command);
   const UnixMs now = time_after_told(queued.time, state_.catalog);
   keyspace::Context context{.txn = runner_.txn(),
                             .catalog = state_.catalog,
