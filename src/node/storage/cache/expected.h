@@ -4,16 +4,17 @@
 
 namespace lockstep::cache {
 
-// A record that a logged operation will use: see Cache::warm.
+// A record that a logged operation will use: see Cache::look_up and Cache::warm.
 struct Expected {
-  enum class Use : uint8_t {
-    kLookup,  // only to learn whether it is in memory
-    kWrite,   // in a moment
-  };
+  enum class Role : uint8_t { kKey, kChangedPage, kReadPage };
+  // What is brought into the processor's cache. Each step reads what the one before has asked for.
+  enum class Step : uint8_t { kCell, kHeader, kRest };
 
   uint64_t hash = 0;
   store::Space space = 0;
-  bool is_cached = false;  // as `warm` found it, judging by the hash alone
+  Role role = Role::kKey;
+  bool is_cached = false;     // as `look_up` found it, judging by the hash alone
+  uint16_t unread_bytes = 0;  // at the start of its value
 };
 
 }  // namespace lockstep::cache
