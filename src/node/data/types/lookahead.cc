@@ -48,15 +48,6 @@ void Lookahead::enter_order() {
   if (write_.kind != ElementWrite::Kind::kErases) begin(to_, to_key_, score);
 }
 
-void Lookahead::list_last_pages(store::Space space, LastPages& pages) const {
-  pages.clear();
-  for (const tree::Descent* descent : {&by_name_, &from_, &to_}) {
-    descent->visit_last_pages(space, [&](const cache::Expected& page) {
-      if (std::ranges::count(pages, page.hash, &cache::Expected::hash) == 0) pages.push_back(page);
-    });
-  }
-}
-
 bool Lookahead::has_found_all() const {
   if (by_name_.state() == State::kCold || from_.state() == State::kCold || to_.state() == State::kCold) return false;
   return !from_.may_join() && !(write_.kind == ElementWrite::Kind::kErases && by_name_.may_join());

@@ -2,8 +2,6 @@
 // takes half the instructions of a dry run, and many lookaheads can wait for memory together: see tree/descent.h.
 #pragma once
 
-#include <absl/container/inlined_vector.h>
-
 #include "node/storage/tree/descent.h"
 
 namespace lockstep::types {
@@ -16,9 +14,6 @@ struct ElementWrite {
   double score = 0;  // or what is added to it
 };
 
-// Those on a write's way that the processor's cache is least likely to have.
-using LastPages = absl::InlinedVector<cache::Expected, 6>;
-
 // Nothing may change the cache from its beginning to its end.
 class Lookahead {
  public:
@@ -26,10 +21,9 @@ class Lookahead {
   bool begin(const cache::HashIndex& pages, View record, const ElementWrite& write);
   bool step();  // returns whether there are more
 
-  // These are for after the last step.
+  // These two are for after the last step.
   bool has_found_all() const;  // in memory, as the collection is now
   int pages() const { return by_name_.pages() + from_.pages() + to_.pages(); }
-  void list_last_pages(store::Space space, LastPages& pages) const;
 
  private:
   void enter_order();

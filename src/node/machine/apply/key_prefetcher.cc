@@ -17,28 +17,14 @@ constexpr size_t kCountedMax = 8192;
 constexpr size_t kPrefetchedBytesMax = 512;  // of an operation's own
 constexpr size_t kPrefetchedHeadBytes = 96;  // of those, which is mostly all that decoding reads
 constexpr keyspace::Version kDecodingLead = 4;
-constexpr keyspace::Version kStagedTogether = 4;
 
 bool all_cached(std::span<const Expected> keys) { return std::ranges::all_of(keys, &Expected::is_cached); }
 
 }  // namespace
 
-void KeyPrefetcher::advance(Stage& stage) {
-  const keyspace::Version first = std::max(stage.reached + 1, queue_.front().version);
-  stage.reached = std::min(first + kStagedTogether - 1, queue_.last_version());
-  if (stage.step == Expected::Step::kCell) forget_applied();
-  size_t keys = 0;
-  for (keyspace::Version version = first; version <= stage.reached; ++version) {
-    const QueuedOperation& queued = listed(version);
-    keys += queued.key_count;
-    if (queued.pages) cache_.warm(*queued.pages, stage.step);
-    if (stage.step == Expected::Step::kCell && version + kStagedTogether <= queue_.last_version())
-      cache_.prefetches().add(&queue_.at(version + kStagedTogether), sizeof queued);
-    if (stage.step != Expected::Step::kRest) continue;
-    cache_.prefetches().add(queued.bytes.data(), std::min(queued.bytes.size(), kPrefetchedBytesMax));
-    if (queued.own != nullptr) cache_.prefetches().add(queued.own, sizeof *queued.own);
-  }
-  cache_.warm(keys_from(queue_.at(first), keys), stage.step);
+void KeyPrefetcher::prefetch_batch() {
+  forget_applied();
+  prefetched_ = look_up_batch(prefetched_ + 1, Expected::Use::kWrite);
 }
 
 void KeyPrefetcher::forget_applied() {
@@ -50,23 +36,29 @@ void KeyPrefetcher::forget_applied() {
 }
 
 bool KeyPrefetcher::are_cached(const QueuedOperation& queued) {
-  if (queued.version > looked_up_) looked_up_ = look_up_batch(queued.version);
+  if (queued.version > looked_up_) looked_up_ = look_up_batch(queued.version, Expected::Use::kLookup);
   return queued.lists_all_keys && all_cached(keys_from(queued, queued.key_count));
 }
 
 bool KeyPrefetcher::are_cached_now(const QueuedOperation& queued) {
   if (!queued.lists_all_keys) return false;
   const std::span keys = keys_from(queued, queued.key_count);
-  cache_.look_up(keys);
+  cache_.warm(keys, Expected::Use::kLookup);
   return all_cached(keys);
 }
 
-keyspace::Version KeyPrefetcher::look_up_batch(keyspace::Version first) {
+keyspace::Version KeyPrefetcher::look_up_batch(keyspace::Version first, Expected::Use use) {
   const keyspace::Version end = std::min(first + kBatchSize, queue_.last_version() + 1);
   keyspace::Version next = first;
   size_t count = 0;
-  for (; next < end && count < kBatchSize; ++next) count += listed(next).key_count;
-  cache_.look_up(keys_from(queue_.at(first), count));
+  for (; next < end && count < kBatchSize; ++next) {
+    const QueuedOperation& queued = listed(next);
+    count += queued.key_count;
+    if (use != Expected::Use::kWrite) continue;
+    prefetch_bytes(queued.bytes.data(), std::min(queued.bytes.size(), kPrefetchedBytesMax));
+    if (queued.own != nullptr) prefetch_bytes(queued.own, sizeof *queued.own);
+  }
+  cache_.warm(keys_from(queue_.at(first), count), use);
   return next - 1;
 }
 
@@ -76,8 +68,8 @@ QueuedOperation& KeyPrefetcher::listed(keyspace::Version version) {
   while (listed_ < version) {
     if (++listed_ + (2 * kDecodingLead) <= queue_.last_version()) {
       prefetch_bytes(&queue_.at(listed_ + (2 * kDecodingLead)), sizeof(QueuedOperation));
-      if (const QueuedOperation& next = queue_.at(listed_ + kDecodingLead); next.plain.command == nullptr)
-        prefetch_bytes(next.bytes.data(), std::min(next.bytes.size(), kPrefetchedHeadBytes));
+      const View bytes = queue_.at(listed_ + kDecodingLead).bytes;
+      prefetch_bytes(bytes.data(), std::min(bytes.size(), kPrefetchedHeadBytes));
     }
     list(queue_.at(listed_));
   }

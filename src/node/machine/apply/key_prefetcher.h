@@ -1,5 +1,5 @@
-// Lists the keys of queued operations, looks them up a few dozen at a time, and brings what the next few operations will
-// use into the processor's cache while the first runs. Nothing but speed depends on it.
+// Lists the keys of queued operations, and looks them up a few dozen at a time, so that the processor's cache misses
+// overlap. Nothing but speed depends on it.
 #pragma once
 
 #include "node/machine/apply/operation_queue.h"
@@ -11,11 +11,9 @@ class KeyPrefetcher {
   KeyPrefetcher(cache::Cache& cache, const keyspace::Catalog& catalog, OperationQueue& queue)
       : cache_(cache), catalog_(catalog), queue_(queue) {}
 
-  void prefetch() {  // before the first operation runs
-    const keyspace::Version first = queue_.front().version;
-    for (Stage& stage : stages_) {
-      while (stage.reached < std::min(first + stage.lead, queue_.last_version())) advance(stage);
-    }
+  // Call this before the first operation runs. It keeps the whole records of the next ones in the processor's cache.
+  void prefetch() {
+    if (prefetched_ < std::min(queue_.front().version + kLead, queue_.last_version())) prefetch_batch();
   }
 
   // Both tell whether all records that the operation names are known to be in memory. The first is for going through
@@ -27,17 +25,11 @@ class KeyPrefetcher {
   size_t memory_bytes() const { return keys_.capacity() * sizeof(cache::Expected); }
 
  private:
-  // Each takes a few operations at a time, so that their walks of the page tables overlap. The leads make them do so
-  // by turns.
-  struct Stage {
-    cache::Expected::Step step;
-    keyspace::Version lead;
-    keyspace::Version reached = 0;
-  };
+  static constexpr keyspace::Version kLead = 3;  // so that the last lines that were asked for have time to come
 
-  void advance(Stage& stage);
+  void prefetch_batch();
   void forget_applied();
-  keyspace::Version look_up_batch(keyspace::Version first);  // returns its last operation
+  keyspace::Version look_up_batch(keyspace::Version first, cache::Expected::Use use);  // returns its last operation
   QueuedOperation& listed(keyspace::Version version);
   void list(QueuedOperation& queued);
   std::span<cache::Expected> keys_from(const QueuedOperation& queued, size_t count) {
@@ -53,8 +45,7 @@ class KeyPrefetcher {
   // The last operation that each step has reached.
   keyspace::Version listed_ = queue_.last_version();
   keyspace::Version looked_up_ = listed_;
-  std::array<Stage, 3> stages_{
-      {{cache::Expected::Step::kCell, 13}, {cache::Expected::Step::kHeader, 8}, {cache::Expected::Step::kRest, 3}}};
+  keyspace::Version prefetched_ = listed_;
 };
 
 }  // namespace lockstep::machine

@@ -4,7 +4,6 @@
 #include <boost/container/deque.hpp>
 #include <deque>
 
-#include "node/data/types/lookahead.h"
 #include "node/machine/checkpoint.h"
 #include "node/machine/first_run.h"
 #include "node/machine/outbox.h"
@@ -31,7 +30,6 @@ struct QueuedOperation {
   bool is_long = false;       // a plain run of it has run out of patience
 
   // What the prepare stage has learned of it.
-  std::unique_ptr<types::LastPages> pages;  // if it has had a lookahead
   uint64_t first_key = 0;  // in the list of KeyPrefetcher
   uint8_t key_count = 0;
   bool lists_all_keys = false;  // it is a request, and names no records but those

@@ -44,10 +44,7 @@ void PageFinder::find(Visitor<void(QueuedOperation&)> on_doubt) {
   suspects_.set_running({});
   for (size_t index = 0; index < added_.size(); ++index) {
     if ((begun >> index & 1) != 0 && lookaheads_[index].has_found_all()) {
-      QueuedOperation& plain = *added_[index];
-      plain.set_lookups(1 + lookaheads_[index].pages());
-      if (!plain.pages) plain.pages = std::make_unique<types::LastPages>();
-      lookaheads_[index].list_last_pages(database_of(plain).pages, *plain.pages);
+      added_[index]->set_lookups(1 + lookaheads_[index].pages());
     } else {
       on_doubt(*added_[index]);
     }

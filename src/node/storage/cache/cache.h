@@ -11,7 +11,6 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/node_hash_map.h>
 
-#include "common/base/prefetch_queue.h"
 #include "common/base/random.h"
 #include "node/storage/cache/changes.h"
 #include "node/storage/cache/expected.h"
@@ -119,13 +118,9 @@ class Cache final : private store::Store::Reader {
   // The record as this cache knows it, without counting as a use. Null if it is cold.
   const Item* peek(const store::Key& key) const;
   bool is_known_absent(const store::Key& key) const;  // without the disk. Not inside a live transaction
-  // Notes which of these records are in memory. Those are likely to stay until they are written. It is fastest with a
-  // few dozen.
-  void look_up(std::span<Expected> records);
-  // One step in bringing into the processor's cache what writing a few records will need. Their values come while the
-  // next live transactions run.
-  void warm(std::span<const Expected> records, Expected::Step step);
-  PrefetchQueue& prefetches() { return prefetches_; }  // which those work off
+  // Brings into the processor's cache what using these records will need, and notes which are in memory. After a
+  // kLookup those are likely to stay until they are written. It is fastest with a few dozen.
+  void warm(std::span<Expected> records, Expected::Use use);
   // For a logged operation that will write the record, and outside any transaction. Returns whether it is in memory. If
   // not, its disk read begins, and the listener gets the first caller's `tag` when it has come. The listener may only
   // take notes, and its item is still `loading` if a write has come first. Nothing holds the record, but it is likely
@@ -335,7 +330,6 @@ class Cache final : private store::Store::Reader {
   std::optional<Instant> held_back_since_;  // the first batch
   std::unique_ptr<io::Alarm> held_back_poll_;
   std::unique_ptr<io::Alarm> shrinker_;
-  PrefetchQueue prefetches_;
   RecentChanges recent_changes_;
   Changes changed_;
   std::vector<std::unique_ptr<ChangeBatch>> batches_;  // the store is writing the first

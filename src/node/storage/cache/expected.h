@@ -4,17 +4,16 @@
 
 namespace lockstep::cache {
 
-// A record that a logged operation will use: see Cache::look_up and Cache::warm.
+// A record that a logged operation will use: see Cache::warm.
 struct Expected {
-  enum class Role : uint8_t { kKey, kChangedPage, kReadPage };
-  // What is brought into the processor's cache. Each step reads what the one before has asked for.
-  enum class Step : uint8_t { kCell, kHeader, kRest };
+  enum class Use : uint8_t {
+    kLookup,  // only to learn whether it is in memory
+    kWrite,   // in a moment
+  };
 
   uint64_t hash = 0;
   store::Space space = 0;
-  Role role = Role::kKey;
-  bool is_cached = false;     // as `look_up` found it, judging by the hash alone
-  uint16_t unread_bytes = 0;  // at the start of its value
+  bool is_cached = false;  // as `warm` found it, judging by the hash alone
 };
 
 }  // namespace lockstep::cache

@@ -96,15 +96,11 @@ SpaceState* Snapshot::cached_space(Space space, Fetcher& /*fetcher*/) { return c
 
 void Snapshot::fail(Fetcher& fetcher) { fetcher.give_up(); }
 
-void LiveSnapshot::begin(const ReadSet& opened) {
-  cache().live_read_set_ = &opened;
-  cache().prefetches_.fetch_some();
-}
+void LiveSnapshot::begin(const ReadSet& opened) { cache().live_read_set_ = &opened; }
 
 void LiveSnapshot::end(ReadSet& opened, uint64_t lookups) {
   cache().live_read_set_ = nullptr;
   cache().locks_.unlock();
-  cache().prefetches_.fetch_some();
   Snapshot::end(opened, lookups);
 }
 

@@ -7,25 +7,31 @@ namespace lockstep::cache {
 namespace {
 
 constexpr size_t kTogether = 32;
-constexpr size_t kHeadBytes = 64;            // a header, a usual name, and the start of the value
+constexpr size_t kHeadBytes = 96;            // a header and a usual name
 constexpr size_t kValueBytesMax = 2 * kKiB;  // further on, the processor sees the pattern by itself
 
 }  // namespace
 
-void Cache::look_up(std::span<Expected> records) {
-  for (; records.size() > kTogether; records = records.subspan(kTogether)) look_up(records.first(kTogether));
+void Cache::warm(std::span<Expected> records, Expected::Use use) {
+  for (; records.size() > kTogether; records = records.subspan(kTogether)) warm(records.first(kTogether), use);
   struct Lookup {
     Expected* record;
     const HashIndex* table;
     Item* item;
   };
   std::array<Lookup, kTogether> all;  // NOLINT(cppcoreguidelines-pro-type-member-init)
+  const bool copies = use == Expected::Use::kWrite && !versions_.snapshots().empty();
   size_t count = 0;
+  const SpaceState* state = nullptr;
   for (Expected& record : records) {
+    if (state == nullptr || record.space != all[count - 1].record->space) state = find_space(record.space);
     record.is_cached = false;
-    const SpaceState* state = find_space(record.space);
     if (state == nullptr) continue;
-    state->table.fetch_cell(record.hash);
+    copies ? state->table.fetch_cell_to_write(record.hash) : state->table.fetch_cell(record.hash);
+    if (use == Expected::Use::kWrite) {
+      recent_changes_.fetch_place_of(record.hash);
+      if (locks_.is_open()) locks_.fetch(record.hash);
+    }
     all[count++] = {&record, &state->table, nullptr};
   }
   const std::span lookups = std::span(all).first(count);
@@ -33,32 +39,13 @@ void Cache::look_up(std::span<Expected> records) {
   for (const auto& [record, table, item] : lookups) {
     if (item == nullptr || item->hash != record->hash) continue;
     record->is_cached = item->loading == 0;
-    item->note_awaited();
-  }
-}
-
-void Cache::warm(std::span<const Expected> records, Expected::Step step) {
-  const bool writes_copy = !versions_.snapshots().empty();
-  for (const Expected& record : records) {
-    const SpaceState* state = find_space(record.space);
-    if (state == nullptr) continue;
-    const bool changes = record.role != Expected::Role::kReadPage;
-    if (step == Expected::Step::kCell) {
-      changes && writes_copy ? state->table.fetch_cell_to_write(record.hash) : state->table.fetch_cell(record.hash);
-      if (record.role != Expected::Role::kKey) continue;
-      recent_changes_.fetch_place_of(record.hash);
-      if (locks_.is_open()) locks_.fetch(record.hash);
+    if (use == Expected::Use::kLookup) {
+      item->note_awaited();
       continue;
     }
-    const Item* item = state->table.fetch_item(record.hash, step == Expected::Step::kHeader ? sizeof(Item) : 0);
-    if (step == Expected::Step::kHeader || item == nullptr || item->hash != record.hash) continue;
-    const View value = item->value();
-    const View wanted = value.substr(std::min<size_t>(record.unread_bytes, value.size()), kValueBytesMax);
-    const char* start = record.unread_bytes == 0 ? item->name().data() : wanted.data();
-    prefetches_.add(start, wanted.end() - start);
-    if (!changes) continue;
+    item->fetch(sizeof(Item) + item->name_bytes + std::min<size_t>(item->value_bytes, kValueBytesMax));
     changed_.staying.fetch_place_of(item);
-    if (writes_copy && item->loading == 0) queues_[item->queue].fetch_place_of(item);
+    if (copies && item->loading == 0) queues_[item->queue].fetch_place_of(item);
   }
 }
 

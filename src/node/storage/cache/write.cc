@@ -26,7 +26,6 @@ bool overlaps(View bytes, const Item& item) {
 }  // namespace
 
 Write::Change& Write::add_change(Slot& slot) {
-  cache_.prefetches_.fetch_some();
   cache_.changed_.staying.fetch_place_of(slot.item);  // for `mark_dirty`
   SpaceState* space = &counted_space(slot.item->space);
   Change& change = changes_.emplace_back();
@@ -195,7 +194,6 @@ void Write::erase_unread(const store::Key& key, size_t value_bytes) {
 
 void Write::note_changes(uint64_t version, Visitor<bool(Space)> is_asked_about) {
   if (!has_effect()) return;
-  cache_.prefetches_.fetch_some();
   cache_.locks_.set_version(version);
   RecentChanges& recent = cache_.recent_changes();
   if (!dropped_.empty()) recent.note_all(version);

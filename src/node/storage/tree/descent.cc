@@ -36,12 +36,6 @@ bool Descent::step(const cache::HashIndex& table) {
   }
 }
 
-void Descent::visit_last_pages(store::Space space, Visitor<void(const cache::Expected&)> add) const {
-  using enum cache::Expected::Role;
-  if (pages_ > 1) add({.hash = parent_hash_, .space = space, .role = kReadPage, .unread_bytes = parent_unread_bytes_});
-  if (pages_ > 0) add({.hash = hash_, .space = space, .role = kChangedPage});
-}
-
 bool Descent::may_join() const {
   constexpr size_t kFramingBytesMax = 16;  // of an item besides its key, if its value is short
   return height_ > 0 && page_.size() < Shape().leaf_bytes / 4 + key_.size() + kFramingBytesMax;
@@ -50,8 +44,6 @@ bool Descent::may_join() const {
 void Descent::route(const cache::HashIndex& table) {
   const Inner inner(page_);
   const uint32_t child = inner.route(key_, [](uint32_t /*child*/) { return false; });
-  parent_hash_ = hash_;
-  parent_unread_bytes_ = static_cast<uint16_t>(inner.id_offset(child));
   table.fetch_cell(hash_ = hash64(inner.name(child)));
   height_ = inner.height();
   state_ = State::kAwaitsCell;

@@ -20,8 +20,6 @@ class Descent {
   State state() const { return state_; }
   int pages() const { return pages_; }  // that it has looked up
   View leaf() const { return page_; }
-  // The leaf and the page above it, unless either is the root. `add` gets what of them a write there will use.
-  void visit_last_pages(store::Space space, Visitor<void(const cache::Expected&)> add) const;
   bool may_join() const;  // that leaf with a neighbour, if an item is erased
 
  private:
@@ -32,8 +30,6 @@ class Descent {
   View page_;
   cache::Item* item_ = nullptr;  // that seems to be the next page
   uint64_t hash_ = 0;            // of the next page
-  uint64_t parent_hash_ = 0;     // of the last inner page, if it was looked up
-  uint16_t parent_unread_bytes_ = 0;
   size_t leaf_bytes_ = 0;
   int height_ = 0;  // of the last inner page, or 0
   int pages_ = 0;
