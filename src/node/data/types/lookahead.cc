@@ -48,6 +48,12 @@ void Lookahead::enter_order() {
   if (write_.kind != ElementWrite::Kind::kErases) begin(to_, to_key_, score);
 }
 
+LastPages Lookahead::last_pages() const {
+  const auto unless_same = [](uint64_t hash, uint64_t other) { return hash != other ? hash : 0; };
+  return {{by_name_.leaf_hash(), from_.leaf_hash(), unless_same(to_.leaf_hash(), from_.leaf_hash())},
+          {by_name_.parent_hash(), from_.parent_hash(), unless_same(to_.parent_hash(), from_.parent_hash())}};
+}
+
 bool Lookahead::has_found_all() const {
   if (by_name_.state() == State::kCold || from_.state() == State::kCold || to_.state() == State::kCold) return false;
   return !from_.may_join() && !(write_.kind == ElementWrite::Kind::kErases && by_name_.may_join());

@@ -14,6 +14,12 @@ struct ElementWrite {
   double score = 0;  // or what is added to it
 };
 
+// The hashes of the pages on a write's way that the processor's cache is least likely to have. 0 stands for none.
+struct LastPages {
+  std::array<uint64_t, 3> leaves{};
+  std::array<uint64_t, 3> parents{};
+};
+
 // Nothing may change the cache from its beginning to its end.
 class Lookahead {
  public:
@@ -21,9 +27,10 @@ class Lookahead {
   bool begin(const cache::HashIndex& pages, View record, const ElementWrite& write);
   bool step();  // returns whether there are more
 
-  // These two are for after the last step.
+  // These are for after the last step.
   bool has_found_all() const;  // in memory, as the collection is now
   int pages() const { return by_name_.pages() + from_.pages() + to_.pages(); }
+  LastPages last_pages() const;
 
  private:
   void enter_order();

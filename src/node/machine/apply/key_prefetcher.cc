@@ -24,7 +24,36 @@ bool all_cached(std::span<const Expected> keys) { return std::ranges::all_of(key
 
 void KeyPrefetcher::prefetch_batch() {
   forget_applied();
-  prefetched_ = look_up_batch(prefetched_ + 1, Expected::Use::kWrite);
+  const keyspace::Version first = prefetched_ + 1;
+  prefetched_ = look_up_batch(first, Expected::Use::kWrite);
+  prefetch_pages(first, prefetched_);
+}
+
+void KeyPrefetcher::expect_pages(QueuedOperation& plain, const types::LastPages& pages) {
+  const size_t place = pages_expected_++ % kWritesWithPagesMax;
+  if (place == pages_.size()) pages_.emplace_back();
+  pages_[place] = pages;
+  plain.pages = static_cast<uint16_t>(1 + place);
+}
+
+// Of a leaf's parent a write reads only a part and seldom changes any, so only the way to it is fetched.
+void KeyPrefetcher::prefetch_pages(keyspace::Version first, keyspace::Version last) {
+  absl::InlinedVector<Expected, kBatchSize> leaves;
+  absl::InlinedVector<Expected, kBatchSize> parents;
+  for (keyspace::Version version = first; version <= last; ++version) {
+    const QueuedOperation& queued = queue_.at(version);
+    if (queued.pages == 0) continue;
+    const store::Space space = catalog_.databases[std::min(queued.plain.database, catalog_.database_count() - 1)].pages;
+    const auto add = [&](std::span<const uint64_t> hashes, auto& list) {
+      for (const uint64_t hash : hashes) {
+        if (hash != 0) list.push_back({hash, space});
+      }
+    };
+    add(pages_[queued.pages - 1].leaves, leaves);
+    add(pages_[queued.pages - 1].parents, parents);
+  }
+  if (!parents.empty()) cache_.warm(parents, Expected::Use::kLookup);
+  if (!leaves.empty()) cache_.warm(leaves, Expected::Use::kWrite);
 }
 
 void KeyPrefetcher::forget_applied() {

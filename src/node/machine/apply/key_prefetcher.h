@@ -2,6 +2,7 @@
 // overlap. Nothing but speed depends on it.
 #pragma once
 
+#include "node/data/types/lookahead.h"
 #include "node/machine/apply/operation_queue.h"
 
 namespace lockstep::machine {
@@ -16,6 +17,8 @@ class KeyPrefetcher {
     if (prefetched_ < std::min(queue_.front().version + kLead, queue_.last_version())) prefetch_batch();
   }
 
+  void expect_pages(QueuedOperation& plain, const types::LastPages& pages);  // which are then fetched with its key
+
   // Both tell whether all records that the operation names are known to be in memory. The first is for going through
   // the queue in order, and may go by an earlier lookup.
   bool are_cached(const QueuedOperation& queued);
@@ -27,7 +30,10 @@ class KeyPrefetcher {
  private:
   static constexpr keyspace::Version kLead = 3;  // so that the last lines that were asked for have time to come
 
+  static constexpr size_t kWritesWithPagesMax = 1024;
+
   void prefetch_batch();
+  void prefetch_pages(keyspace::Version first, keyspace::Version last);
   void forget_applied();
   keyspace::Version look_up_batch(keyspace::Version first, cache::Expected::Use use);  // returns its last operation
   QueuedOperation& listed(keyspace::Version version);
@@ -41,6 +47,8 @@ class KeyPrefetcher {
   OperationQueue& queue_;
   std::vector<cache::Expected> keys_;
   uint64_t first_key_ = 0;  // the number of the first of them
+  std::vector<types::LastPages> pages_;  // a ring. A write whose place is taken again only fetches the wrong ones
+  size_t pages_expected_ = 0;
 
   // The last operation that each step has reached.
   keyspace::Version listed_ = queue_.last_version();

@@ -35,6 +35,7 @@ struct QueuedOperation {
   bool lists_all_keys = false;  // it is a request, and names no records but those
   bool was_cold = false;        // one of those
   uint16_t kind = 0;            // see Depths
+  uint16_t pages = 0;           // 1 + their place in KeyPrefetcher, once a lookahead has found them
   uint16_t lookups = 0;         // of records, in its last dry or cold run
   uint8_t futile_runs = 0;      // dry ones in a row, which waited only for what others had asked for
 

@@ -45,6 +45,7 @@ void PageFinder::find(Visitor<void(QueuedOperation&)> on_doubt) {
   for (size_t index = 0; index < added_.size(); ++index) {
     if ((begun >> index & 1) != 0 && lookaheads_[index].has_found_all()) {
       added_[index]->set_lookups(1 + lookaheads_[index].pages());
+      keys_.expect_pages(*added_[index], lookaheads_[index].last_pages());
     } else {
       on_doubt(*added_[index]);
     }

@@ -2,16 +2,15 @@
 // and a dozen at a time. That spares most of them a dry run. Nothing but speed depends on it.
 #pragma once
 
-#include "node/data/types/lookahead.h"
 #include "node/machine/apply/crash_suspects.h"
-#include "node/machine/apply/operation_queue.h"
+#include "node/machine/apply/key_prefetcher.h"
 
 namespace lockstep::machine {
 
 class PageFinder {
  public:
-  PageFinder(cache::Cache& cache, const keyspace::Catalog& catalog, CrashSuspects& suspects)
-      : records_(cache), catalog_(catalog), suspects_(suspects) {}
+  PageFinder(cache::Cache& cache, const keyspace::Catalog& catalog, CrashSuspects& suspects, KeyPrefetcher& keys)
+      : records_(cache), catalog_(catalog), suspects_(suspects), keys_(keys) {}
 
   // Both are about its key, and judge by the hash alone.
   bool is_loading(const QueuedOperation& plain) const;
@@ -37,6 +36,7 @@ class PageFinder {
   cache::LiveSnapshot records_;
   const keyspace::Catalog& catalog_;
   CrashSuspects& suspects_;
+  KeyPrefetcher& keys_;
   PlainOperation decoded_;
   std::vector<QueuedOperation*> added_;
   std::array<types::Lookahead, kTogether> lookaheads_;

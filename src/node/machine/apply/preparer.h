@@ -86,7 +86,7 @@ class Preparer {
   ApplyCounters& counters_;
 
   KeyPrefetcher keys_{cache_, state_.catalog, queue_};
-  PageFinder pages_{cache_, state_.catalog, suspects_};
+  PageFinder pages_{cache_, state_.catalog, suspects_, keys_};
   Depths depths_;
   keyspace::Version prepared_ = 0;  // the last operation that has had its first visit
   std::deque<keyspace::Version> to_revisit_;

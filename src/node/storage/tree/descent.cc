@@ -44,6 +44,7 @@ bool Descent::may_join() const {
 void Descent::route(const cache::HashIndex& table) {
   const Inner inner(page_);
   const uint32_t child = inner.route(key_, [](uint32_t /*child*/) { return false; });
+  parent_hash_ = hash_;
   table.fetch_cell(hash_ = hash64(inner.name(child)));
   height_ = inner.height();
   state_ = State::kAwaitsCell;

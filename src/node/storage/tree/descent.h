@@ -20,6 +20,9 @@ class Descent {
   State state() const { return state_; }
   int pages() const { return pages_; }  // that it has looked up
   View leaf() const { return page_; }
+  // The hashes of that leaf and of the page above it. Each is 0 if that page was not looked up.
+  uint64_t leaf_hash() const { return hash_; }
+  uint64_t parent_hash() const { return parent_hash_; }
   bool may_join() const;  // that leaf with a neighbour, if an item is erased
 
  private:
@@ -30,6 +33,7 @@ class Descent {
   View page_;
   cache::Item* item_ = nullptr;  // that seems to be the next page
   uint64_t hash_ = 0;            // of the next page
+  uint64_t parent_hash_ = 0;
   size_t leaf_bytes_ = 0;
   int height_ = 0;  // of the last inner page, or 0
   int pages_ = 0;
