@@ -34,8 +34,7 @@ class Depths {
   };
 
   bool is_deep(uint16_t kind) const { return credits_[kind] != Credits(); }  // in any case
-  bool is_deep(uint16_t kind, Case which) const { return credits_[kind][place_of(which)] > 0; }
-  // The same, but a dry run uses up some of the credit that its last deep miss gave it.
+  // Whether this case is. A dry run uses up some of the credit that its last deep miss gave it.
   bool spend(uint16_t kind, Case which = kPlain) {
     uint16_t& credit = credit_of(kind, which);
     if (credit == 0) return false;
@@ -53,8 +52,9 @@ class Depths {
   static constexpr uint16_t kUsualCredit = 64;
   static constexpr size_t kScriptNameBytes = 64;
 
-  static size_t place_of(Case which) { return (which.is_paged ? 2 : 0) + (which.was_cold ? 1 : 0); }
-  uint16_t& credit_of(uint16_t kind, Case which) { return credits_[kind][place_of(which)]; }
+  uint16_t& credit_of(uint16_t kind, Case which) {
+    return credits_[kind][(which.is_paged ? 2 : 0) + (which.was_cold ? 1 : 0)];
+  }
 
   std::array<Credits, kKinds> credits_{};
 };

@@ -91,14 +91,12 @@ keyspace::Version KeyPrefetcher::look_up_batch(keyspace::Version first, Expected
   return next - 1;
 }
 
-// What has waited in a long queue has left the processor's cache. Its place in the queue is fetched first, and its
-// bytes a few operations later.
+// What has waited in a long queue has left the processor's cache. A plain write is listed without its bytes.
 QueuedOperation& KeyPrefetcher::listed(keyspace::Version version) {
   while (listed_ < version) {
-    if (++listed_ + (2 * kDecodingLead) <= queue_.last_version()) {
-      prefetch_bytes(&queue_.at(listed_ + (2 * kDecodingLead)), sizeof(QueuedOperation));
-      const View bytes = queue_.at(listed_ + kDecodingLead).bytes;
-      prefetch_bytes(bytes.data(), std::min(bytes.size(), kPrefetchedHeadBytes));
+    if (++listed_ + kDecodingLead <= queue_.last_version()) {
+      if (const QueuedOperation& next = queue_.at(listed_ + kDecodingLead); next.plain.command == nullptr)
+        prefetch_bytes(next.bytes.data(), std::min(next.bytes.size(), kPrefetchedHeadBytes));
     }
     list(queue_.at(listed_));
   }

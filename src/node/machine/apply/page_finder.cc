@@ -27,7 +27,7 @@ bool PageFinder::begin(types::Lookahead& lookahead, const QueuedOperation& plain
   return write && lookahead.begin(records_.table_of(database_of(plain).pages), record_of(plain), *write);
 }
 
-void PageFinder::find(Visitor<void(QueuedOperation&)> on_doubt) {
+void PageFinder::find(Visitor<void(QueuedOperation&, bool has_looked)> on_doubt) {
   if (added_.empty()) return;
   uint32_t begun = 0;  // a bit for each
   for (size_t index = 0; index < added_.size(); ++index) {
@@ -43,11 +43,12 @@ void PageFinder::find(Visitor<void(QueuedOperation&)> on_doubt) {
   }
   suspects_.set_running({});
   for (size_t index = 0; index < added_.size(); ++index) {
-    if ((begun >> index & 1) != 0 && lookaheads_[index].has_found_all()) {
+    const bool has_looked = (begun >> index & 1) != 0;
+    if (has_looked && lookaheads_[index].has_found_all()) {
       added_[index]->set_lookups(1 + lookaheads_[index].pages());
       keys_.expect_pages(*added_[index], lookaheads_[index].last_pages());
     } else {
-      on_doubt(*added_[index]);
+      on_doubt(*added_[index], has_looked);
     }
   }
   added_.clear();

@@ -21,7 +21,8 @@ class PageFinder {
     added_.push_back(&plain);
     return added_.size() == kTogether;
   }
-  void find(Visitor<void(QueuedOperation&)> on_doubt);  // it is called for each that may need the disk
+  // `on_doubt` is called for each that may need the disk. A lookahead has said so, or else none could be made.
+  void find(Visitor<void(QueuedOperation&, bool has_looked)> on_doubt);
 
  private:
   static constexpr size_t kTogether = 12;  // about as many lines as a core can wait for

@@ -23,6 +23,7 @@ constexpr Duration kDryRun = 3us;
 constexpr Duration kStallMin = 64 * kDryRun;
 constexpr size_t kOperationsOfBacklog = 1024;
 constexpr size_t kDryRunsPerStallMin = 8;
+constexpr uint64_t kLookaheadsPerDryRun = 64;  // for the same credit, since the write gains about what one takes
 constexpr size_t kRehearsedMax = 256;
 constexpr Duration kRehearsalMax = 500us;  // it cannot be cut into slices, and reads wait for it
 
@@ -96,9 +97,10 @@ void Preparer::prepare_plain(QueuedOperation& queued, bool has_key) {
   ++counters_.prepared;
   if (!has_key && !std::exchange(queued.was_cold, true) && read_key_ahead(queued)) return;
   if (!has_key && !load_key(queued)) return;
-  const bool is_paged = pages_.is_paged(queued);
-  if (!depths_.spend(queued.kind, {is_paged, queued.was_cold})) return;
-  if (!is_paged) return try_depth(queued, false);
+  const Depths::Case which{pages_.is_paged(queued), queued.was_cold};
+  const bool is_free = which.is_paged && queued.seed % kLookaheadsPerDryRun != 0;
+  if (!is_free && !depths_.spend(queued.kind, which)) return;
+  if (!which.is_paged) return try_depth(queued, false);
   if (pages_.add(queued)) find_pages();
 }
 
@@ -124,8 +126,8 @@ bool Preparer::load_key(QueuedOperation& plain) {
 }
 
 void Preparer::find_pages() {
-  pages_.find([this](QueuedOperation& plain) {
-    if (may_prepare(plain)) try_depth(plain, true);
+  pages_.find([this](QueuedOperation& plain, bool has_looked) {
+    if (may_prepare(plain) && (has_looked || depths_.spend(plain.kind, {true, plain.was_cold}))) try_depth(plain, true);
   });
 }
 

@@ -5,8 +5,8 @@
 // records, the stage goes far ahead of apply, and starts the reads of cold keys as soon as their entry arrives. The
 // kinds of request that have lately needed more than their keys (a tree's pages, a script's other keys) are also run
 // dry, the more readily the longer the queue is. An operation is prepared again when its reads land, so a chain of
-// reads runs ahead too. A write to one element of a large collection gets a lookahead, and a dry run only if that
-// misses a page.
+// reads runs ahead too. Of such kinds, each write to one element of a large collection gets a lookahead, and a dry run
+// only if that misses a page.
 //
 // A dry run sees the data as it is now, so it goes astray where an operation queued before it will change the way: the
 // second increment of a score, or the second pop of a queue of jobs. When such stalls begin to add up, the queued

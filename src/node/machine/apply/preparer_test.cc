@@ -91,6 +91,24 @@ TEST_P(ElementWrites, HaveTheirColdPagesReadSideBySideAndAreRunDryOnlyForThose) 
   EXPECT_LT(counters().dry_runs - before.dry_runs, reads * 3 / 2);
 }
 
+// One write in 50 meets a cold page, which is too few to keep dry runs going in a short queue.
+TEST_P(ElementWrites, DoNotStallWhenFewOfTheirPagesAreCold) {
+  const auto play_short_entry = [&] {
+    std::vector<Bytes> writes = {fmt::format("INCR small{}", entries_++)};
+    const auto write_to = [&](int element) {
+      writes.push_back(fmt::format(fmt::runtime(GetParam()), fmt::format("element:{}", element)));
+    };
+    while (writes.size() < 50) write_to(0);
+    write_to((++next_ * 7907) % kElements);
+    write_plain(log_, rig_, writes);
+    rig_.play(log_);
+  };
+  while (entries_ < 10) play_short_entry();
+  const uint64_t stalls_before = counters().stalls;
+  while (entries_ < 30) play_short_entry();
+  EXPECT_LT(counters().stalls - stalls_before, 5);
+}
+
 INSTANTIATE_TEST_SUITE_P(Of, ElementWrites,
                          ::testing::Values("ZINCRBY z 5000 {}", "ZADD z GT 50000 {}", "ZADD z INCR -3000 {}",
                                            "ZADD z 20000 {}:new", "ZREM z {}", "HSET h {} value", "HINCRBY h {} 1",
