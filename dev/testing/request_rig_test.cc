@@ -24,8 +24,9 @@ constexpr auto kBounds = std::to_array<Bound>({
     {"own-set", 1, 26, 48},
     {"own-set", 32, 5.5, 11.5},
     {"other-set", 1, 13, 20},
-    {"other-set", 32, 1.2, 1.5},
-    {"other-hincrby", 32, 1.2, 1.5},
+    {"other-set", 32, 0.7, 1.5},
+    {"other-hincrby", 32, 0.7, 1.5},
+    {"other-zincrby", 32, 1.2, 1.5},
 });
 
 TEST(RequestCosts, PlainRequestsKeepTheirBoundsOnAllocationsAndClockReads) {

@@ -50,8 +50,9 @@ class NameIndex {
   static uint64_t ends_of(View name) {
     constexpr uint64_t kEach = 0x0101010101010101;
     const auto byte = [&](size_t index) -> uint64_t { return static_cast<uint8_t>(name[index]); };
-    const uint64_t ends = name.size() >= 4 ? load<uint32_t>(name.data()) | uint64_t{load<uint32_t>(name.end() - 4)} << 32
-                                           : byte(0) | byte(name.size() / 2) << 8 | byte(name.size() - 1) << 16;
+    const uint64_t ends = name.size() >= 4
+                              ? load<uint32_t>(name.data()) | uint64_t{load<uint32_t>(name.end() - 4)} << 32
+                              : byte(0) | byte(name.size() / 2) << 8 | byte(name.size() - 1) << 16;
     const uint64_t low_bits = ends & (0x7f * kEach);
     const uint64_t from_a = low_bits + ((0x80 - 'A') * kEach);  // these two have their answers in the bytes' top bits
     const uint64_t past_z = low_bits + ((0x7f - 'Z') * kEach);

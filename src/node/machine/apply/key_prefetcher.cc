@@ -26,7 +26,7 @@ void KeyPrefetcher::prefetch_batch() {
   forget_applied();
   const keyspace::Version first = prefetched_ + 1;
   prefetched_ = look_up_batch(first, Expected::Use::kWrite);
-  prefetch_pages(first, prefetched_);
+  if (!pages_.empty()) prefetch_pages(first, prefetched_);
 }
 
 void KeyPrefetcher::expect_pages(QueuedOperation& plain, const types::LastPages& pages) {

@@ -46,7 +46,7 @@ class KeyPrefetcher {
   const keyspace::Catalog& catalog_;
   OperationQueue& queue_;
   std::vector<cache::Expected> keys_;
-  uint64_t first_key_ = 0;  // the number of the first of them
+  uint64_t first_key_ = 0;               // the number of the first of them
   std::vector<types::LastPages> pages_;  // a ring. A write whose place is taken again only fetches the wrong ones
   size_t pages_expected_ = 0;
 
