@@ -9,9 +9,8 @@ namespace {
 
 constexpr size_t kDiscardsPerTurn = 256;
 constexpr size_t kSpacesKept = 256;
-constexpr int kCheckpointHalvings = 3;
-constexpr size_t kBudgetBytesPerChange = 4 * kKiB;  // fewer changes than that are not worth another run in the store
-constexpr size_t kHalvedChangesMin = 1024;
+constexpr size_t kCheckpointPartsMax = 5;
+constexpr size_t kPartBytesMin = 512 * kKiB;  // fewer are not worth another run in the store
 constexpr size_t kLargeBytes = 64 * kKiB;  // smaller records take the memory of those that they evict
 constexpr size_t kBytesPerLoad = 256;      // besides its placeholder: the cache's, the store's and a hold's notes of it
 constexpr double kLatenessHeldBackMax = 0.625;
@@ -321,7 +320,7 @@ void Cache::erase(const store::Key& key) {
     enqueue(absence);
     state.table.insert(absence);
   }
-  if (!changed_.holds(absence)) changed_.staying.add(absence);
+  changed_.note_change(absence);
 }
 
 void Cache::on_read(const store::Key& key, std::optional<View> value) {
@@ -385,17 +384,17 @@ void Cache::wake_holds() {
 bool Cache::wants_write() const {
   if (overflows_without_batch_ > 0) return true;
   // Records that were in the last write when they were due to leave also wait for the next, but add nothing to it.
-  const size_t spill_bytes = std::min(budget_bytes_ / 24, 64 * kMiB);
-  return changed_.leaving.item_bytes() > spill_bytes || unwritten_bytes_ > 2 * spill_bytes ||
-         unsaved_bytes() > unsaved_bytes_max() / 2;
+  return changed_.leaving.total_bytes() > spill_bytes() || unwritten_bytes_ > std::min(budget_bytes_ / 12, 128 * kMiB) ||
+         unsaved_share() > kUnsavedOnTime;
 }
 
 void Cache::write(std::optional<Bytes> checkpoint, Task done) {
+  limit_staying_changes();
   auto batch = std::make_unique<ChangeBatch>();
   std::ranges::sort(dropped_);
   for (ChangeList* list : {&changed_.staying, &changed_.leaving}) {
-    for (size_t index = dropped_.empty() ? 0 : list->items().size(); index-- > 0;) {
-      Item* item = list->items()[index];
+    for (size_t index = dropped_.empty() ? 0 : list->size(); index-- > 0;) {
+      Item* item = (*list)[index];
       if (!std::ranges::binary_search(dropped_, item->space)) continue;
       list->remove(item);
       if (dropped_spaces_.contains(item->space)) batch->of_dropped_spaces.add(item);
@@ -410,28 +409,12 @@ void Cache::write(std::optional<Bytes> checkpoint, Task done) {
   }
   std::swap(batch->changes.leaving, changed_.leaving);
   if (checkpoint) std::swap(batch->changes.staying, changed_.staying);
-  // The records that changed last for the first time are the least likely to change again.
-  const size_t staying_max = unsaved_bytes_max() / 16 * 7;
-  if (const size_t size = changed_.staying.items().size(); changed_.total_bytes() > staying_max) {
-    batch->changes.staying = changed_.staying.split(size / 2);
-  }
   batch->dropped = std::exchange(dropped_, {});
   batch->overflows = std::exchange(overflows_without_batch_, 0);
   versions_.skip_number();  // so that later removals can be told from those of this batch
   const bool idle = batches_.empty();
   const auto first = batches_.insert(batches_.end(), std::move(batch)) - batches_.begin();
-  // A frozen record that changes is held twice until its batch is done. Those that were first to change after the last
-  // checkpoint will be the first again, so they go ahead, as small spills.
-  ChangeList& staying = batches_.back()->changes.staying;
-  for (int halvings = 0; checkpoint && halvings < kCheckpointHalvings; ++halvings) {
-    const size_t size = staying.items().size();
-    if (size < std::max(budget_bytes_ / kBudgetBytesPerChange, kHalvedChangesMin) &&
-        (size == 0 || !chaos_.sometimes("a small checkpoint is written in parts"))) {
-      break;
-    }
-    (*batches_.insert(batches_.begin() + first + 1, std::make_unique<ChangeBatch>()))->changes.staying =
-        staying.split(size / 2);
-  }
+  if (checkpoint) divide_last_batch();
   batches_.back()->checkpoint = std::move(checkpoint);
   batches_.back()->done = std::move(done);
   for (const auto& part : std::span(batches_).subspan(first)) {
@@ -440,6 +423,26 @@ void Cache::write(std::optional<Bytes> checkpoint, Task done) {
     frozen_bytes_ += part->changes.total_bytes();
   }
   if (idle) write_first_batch();
+}
+
+// A frozen record that changes is held twice until its batch is done, and a batch frees its room only at its end. So a
+// checkpoint goes in parts of about the size of a spill. Those records that were first to change after the last one
+// will be the first again, so they go ahead.
+void Cache::divide_last_batch() {
+  Changes& whole = batches_.back()->changes;
+  const auto place = std::ssize(batches_);
+  const size_t count = whole.staying.size();
+  const size_t staying_bytes = whole.staying.total_bytes();
+  const size_t all_bytes = whole.total_bytes();
+  size_t parts = std::min(all_bytes / std::max(spill_bytes(), kPartBytesMin), kCheckpointPartsMax - 1) + 1;
+  if (count > 0 && chaos_.sometimes("a small checkpoint is written in parts")) parts = kCheckpointPartsMax;
+  for (size_t later = 1; later < parts && whole.staying.size() > 0; ++later) {
+    const size_t later_bytes = std::min(all_bytes / parts * later, staying_bytes);
+    const size_t first = count - static_cast<size_t>(__uint128_t{count} * later_bytes / staying_bytes);
+    if (first == whole.staying.size()) continue;
+    (*batches_.insert(batches_.begin() + place, std::make_unique<ChangeBatch>()))->changes.staying =
+        whole.staying.split(first);
+  }
 }
 
 bool Cache::is_held_back(const ChangeBatch& batch) {

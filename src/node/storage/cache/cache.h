@@ -3,7 +3,7 @@
 // Eviction is S3-FIFO, weighted by size: a record starts in a short probation queue, and only further uses earn it a
 // place in the main one, so a scan or a burst of cold keys leaves the hot ones alone. A miss costs about the same
 // whatever the size, so a large record needs more uses to stay than a small one. A changed record that is due to go
-// waits in a third queue for a spill to the store; hot changed records reach the disk once a checkpoint. The last stop
+// waits in a third queue for a spill to the store; those that change most reach the disk once a checkpoint. The last stop
 // is a queue of spare records, mostly from the main queue, which still serve, and are memory that can be had at once
 // however much of the rest is unwritten.
 #pragma once
@@ -99,8 +99,8 @@ class Cache final : private store::Store::Reader {
   bool wants_write() const;
   // Change no more until a write is done. Each write costs a sync, so however small the budget it waits for a fair
   // amount.
-  bool congested() const { return is_crowded(8) || overflow_.files_to_drain() > 1; }
-  bool nearly_congested() const { return is_crowded(6); }
+  bool congested() const { return unwritten_share() > 1 || unsaved_share() > 1 || overflow_.files_to_drain() > 1; }
+  bool nearly_congested() const { return unwritten_share() > kUnwrittenToWait || unsaved_share() > kUnsavedToWait; }
   // Change no more until a spared snapshot has ended, and keep asking. Not inside a transaction.
   bool awaits_snapshot() {
     return (held_back_since_ && congested()) || (versions_.memory_bytes() > version_bytes_max() && spares_versions());
@@ -166,6 +166,17 @@ class Cache final : private store::Store::Reader {
   static constexpr size_t kSlackShare = 48;  // of the budget: an excess that is worked off a little at a time
   static constexpr size_t kLooseShare = 128;
   static constexpr size_t kWorkBytesMax = 48 * kMiB;  // the default limit
+
+  // Shares of the memory that changed records may take. Each one that stays saves a write whenever it changes again, so
+  // most of it is theirs. The rest is for a spill as it gathers, and for what changes while that is written.
+  static constexpr double kUnsavedStaying = 0.57;
+  static constexpr double kUnsavedOnTime = 0.74;  // at which a spill begins at the latest
+  static constexpr double kUnsavedLate = 0.88;
+  static constexpr double kUnsavedToWait = 0.95;  // clients' writes
+  // Likewise, of the memory for those that cannot leave the cache until they are written.
+  static constexpr double kUnwrittenOnTime = 0.5;
+  static constexpr double kUnwrittenLate = 0.7;
+  static constexpr double kUnwrittenToWait = 0.75;
 
   static constexpr size_t kBytesBetweenCollections = 64 * kKiB;
   static constexpr size_t kBytesWorthCollecting = 12 * kKiB;
@@ -235,6 +246,7 @@ class Cache final : private store::Store::Reader {
   void end_load(const Load& load);
   bool is_held_back(const ChangeBatch& batch);
   bool rescue_erased(SnapshotNumber oldest, SnapshotNumber until);
+  void divide_last_batch();
   void write_first_batch();
   void count_store_write();
   void discard_some();
@@ -251,10 +263,11 @@ class Cache final : private store::Store::Reader {
   // Changed records cannot be dropped, so their share leaves the largest operation its room at any moment.
   size_t unsaved_bytes() const { return changed_.total_bytes() + frozen_bytes_; }
   size_t unsaved_bytes_max() const;
-  bool is_crowded(size_t eighths) const {
-    return unwritten_bytes_ > unwritten_bytes_max() / 8 * eighths ||
-           unsaved_bytes() > unsaved_bytes_max() / 8 * eighths;
-  }
+  static double share(size_t bytes, size_t most) { return static_cast<double>(bytes) / static_cast<double>(most); }
+  double unwritten_share() const { return share(unwritten_bytes_, unwritten_bytes_max()); }
+  double unsaved_share() const { return share(unsaved_bytes(), unsaved_bytes_max()); }
+  size_t spill_bytes() const;
+  void limit_staying_changes();
   bool has_room_to_hold(size_t bytes) const;
   size_t operation_bytes() const { return work_bytes_ / 3 * 4; }  // beyond the headroom that the node leaves for it
   size_t version_bytes_max() const { return std::max(budget_bytes_ / 4, std::min(16 * kMiB, work_bytes_ / 3 * 2)); }

@@ -11,6 +11,7 @@ constexpr size_t kSpareShare = 8;
 constexpr size_t kStepsPerBatch = 64;
 constexpr size_t kBatchBytesMax = 16 * kKiB;
 constexpr size_t kBatchShare = 1024;
+constexpr size_t kShedShare = 1024;  // likewise, of the changes that stay
 // Each of these takes some tens of microseconds.
 constexpr size_t kStepsPerTurn = 256;
 constexpr size_t kVersionsPerTurn = 1024;
@@ -48,6 +49,7 @@ void Cache::set_budget(size_t bytes, size_t leeway_bytes) {
 }
 
 void Cache::shrink() {
+  limit_staying_changes();
   if (!versions_.is_settled() || outdated_bytes() > outdated_bytes_left_ + kBytesBetweenCollections) reclaim();
   if (used_bytes() > budget_bytes_) {
     const size_t batch_bytes = std::min(budget_bytes_ / kBatchShare, kBatchBytesMax);
@@ -100,21 +102,26 @@ size_t Cache::unsaved_bytes_max() const {
   return std::max(std::min<uint64_t>(room, batch_bytes_max_), kMiB);
 }
 
+size_t Cache::spill_bytes() const {
+  const auto room = static_cast<size_t>(static_cast<double>(unsaved_bytes_max()) * (kUnsavedOnTime - kUnsavedStaying));
+  return std::min({room, budget_bytes_ / 12, 64 * kMiB});
+}
+
+void Cache::limit_staying_changes() {
+  const auto most = static_cast<size_t>(static_cast<double>(unsaved_bytes_max()) * kUnsavedStaying);
+  if (changed_.staying.total_bytes() > most) changed_.staying.shed_to(changed_.leaving, most - std::min(most / kShedShare, 4 * kBatchBytesMax));
+}
+
 bool Cache::awaits_write() const {
   return memory_bytes() > budget_bytes_ + work_bytes_ / kExcessShare && (!batches_.empty() || wants_write());
 }
 
 double Cache::write_lateness() const {
-  constexpr double kOnTime = 0.5;  // at which a spill begins at the latest
-  constexpr double kLate = 0.7;
   if (awaits_write() || overflow_.files_to_drain() > 0) return 1;
-  const auto share = [](size_t bytes, size_t most) {
-    return static_cast<double>(bytes) / static_cast<double>(most + 1);
-  };
-  const double crowding =
-      std::max({share(unwritten_bytes_, unwritten_bytes_max()), share(unsaved_bytes(), unsaved_bytes_max()),
-                share(batch_bytes_, budget_bytes_ / 2)});
-  return std::clamp((crowding - kOnTime) / (kLate - kOnTime), 0.0, 1.0);
+  const double waiting = std::max(unwritten_share(), share(batch_bytes_, (budget_bytes_ / 2) + 1));
+  return std::clamp(std::max((waiting - kUnwrittenOnTime) / (kUnwrittenLate - kUnwrittenOnTime),
+                             (unsaved_share() - kUnsavedOnTime) / (kUnsavedLate - kUnsavedOnTime)),
+                    0.0, 1.0);
 }
 
 bool Cache::has_room_to_hold(size_t bytes) const {

@@ -274,7 +274,7 @@ void Write::install(Change& change, SpaceState& space, Item* cached) {
 
 void Write::mark_dirty(Item* item) {
   item->awaited = 0;
-  if (!cache_.changed_.holds(item)) cache_.changed_.staying.add(item);
+  cache_.changed_.note_change(item);
 }
 
 void Write::commit() {
