@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include <ranges>
 #include <set>
 
 #include "common/base/codec.h"
@@ -245,6 +246,25 @@ TEST(Cache, AWriteGetsLateByDegreesAndIsFullyLateBeforeClientsWaitForIt) {
   }
   EXPECT_GT(degrees.size(), 20);
   EXPECT_EQ(*degrees.rbegin(), 1);
+}
+
+TEST(Cache, SpillsLeaveOutTheRecordsThatKeepChanging) {
+  constexpr int kBusy = 600;
+  Rig rig(1, 8 * kMiB);
+  const Bytes value(kKiB, 'v');
+  int once = 0;
+  while (once < 3000) rig.put(fmt::format("once {}", once++), value);
+  for (int step = 0; step < 40 * kBusy; ++step) {
+    rig.put(fmt::format("busy {}", step % kBusy), value);
+    if (step % 8 == 0) rig.put(fmt::format("once {}", once++), value);
+  }
+  const auto stored = [&](View kind, int count) {
+    return std::ranges::count_if(std::views::iota(0, count), [&](int number) {
+      return rig.store.may_hold(store::Key::of(kSpace, fmt::format("{} {}", kind, number)));  // a 16th by chance
+    });
+  };
+  EXPECT_GT(stored("once", once), once - 1000);
+  EXPECT_LT(stored("busy", kBusy), kBusy / 8);
 }
 
 TEST(Cache, ATransactionFarOverItsLimitDoesNotReadAllThatItNames) {
