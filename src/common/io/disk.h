@@ -68,6 +68,19 @@ class Disk {
   // Makes `call(0)` and on, perhaps from other threads, so that their waits for the disk pass together.
   virtual void overlap(size_t count, Visitor<void(size_t index)> call) = 0;
 
+  struct Read {
+    File* file;  // one of its own
+    uint64_t offset;
+    std::span<char> into;
+    Result<size_t> outcome;  // a failure until it has been made
+
+    void make() { outcome = file->read(offset, into); }
+  };
+  // Likewise for reads, which may need no threads.
+  virtual void read_all(std::span<Read> reads) {
+    overlap(reads.size(), [&](size_t index) { reads[index].make(); });
+  }
+
   virtual std::unique_ptr<AsyncReader> reader(Loop& loop) = 0;  // of its own files; call it on that loop
 
   // What it has had to do without so far. Each makes it slower.

@@ -53,6 +53,7 @@ class Gate final : private io::Loop, private io::Disk {
   Status sync_directory(View path) override { return outer_.disk.sync_directory(path); }
   Status lock_directory(View path) override { return outer_.disk.lock_directory(path); }
   void overlap(size_t count, Visitor<void(size_t)> call) override { outer_.disk.overlap(count, call); }
+  void read_all(std::span<Read> reads) override { outer_.disk.read_all(reads); }
   std::unique_ptr<io::AsyncReader> reader(io::Loop& loop) override;
 
   bool passes(size_t ended);  // takes note of calls that have ended, and says whether their outcomes are wanted

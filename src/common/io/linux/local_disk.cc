@@ -17,6 +17,7 @@
 #include "common/base/size.h"
 #include "common/io/linux/async_reader.h"
 #include "common/io/linux/descriptor_limit.h"
+#include "common/io/linux/read_batch.h"
 
 namespace lockstep::io {
 namespace {
@@ -209,6 +210,10 @@ class LocalDisk final : public Disk {
     pthread_attr_destroy(&small);
     work();
     for (const pthread_t thread : threads) pthread_join(thread, nullptr);
+  }
+
+  void read_all(std::span<Read> reads) override {
+    if (reads.size() < 2 || !io_uring_ || !read_in_batch(reads)) Disk::read_all(reads);
   }
 
   std::unique_ptr<AsyncReader> reader(Loop& loop) override {

@@ -5,6 +5,9 @@
 #include <atomic>
 #include <thread>
 
+#include "common/io/aligned_buffer.h"
+#include "testing/real.h"
+
 namespace lockstep::io {
 namespace {
 
@@ -36,6 +39,32 @@ TEST(LocalDisk, StartsNoThreadsForAQuickDiskOnWhichSomeCallsAreLong) {
   int rounds = 0;
   while (rounds < 1000 && overlap(*disk, every_eighth) > 0) ++rounds;
   EXPECT_LT(rounds, 1000);
+}
+
+TEST(LocalDisk, MakesManyReadsTogetherAsItWouldEachAlone) {
+  constexpr size_t kBlocks = 150;
+  const testing::TemporaryDirectory directory;
+  for (const bool io_uring : {true, false}) {
+    const std::unique_ptr<Disk> disk = make_local_disk(io_uring);
+    const std::unique_ptr<File> file = *disk->create(directory.path() + "/file", Access::kDirect);
+    const AlignedBuffer buffer(2 * (kBlocks + 2) * kBlockBytes);
+    for (size_t at = 0; at < kBlocks * kBlockBytes; ++at) buffer.data()[at] = static_cast<char>(at % 251);
+    const Bytes contents(buffer.data(), kBlocks * kBlockBytes);
+    ASSERT_TRUE(file->write(0, {buffer.data(), contents.size()}).ok());
+
+    std::vector<Disk::Read> reads;
+    for (size_t block = 0; block <= kBlocks; ++block) {
+      char* into = buffer.data() + (2 * (kBlocks - block) * kBlockBytes);
+      reads.push_back({file.get(), block * kBlockBytes, {into, 2 * kBlockBytes}});
+    }
+    reads.push_back({file.get(), 0, {nullptr, kBlockBytes}});
+    disk->read_all(reads);
+    EXPECT_FALSE(reads.back().outcome.ok());
+    for (const Disk::Read& read : std::span(reads).first(kBlocks + 1)) {
+      ASSERT_TRUE(read.outcome.ok());
+      EXPECT_TRUE(View(read.into.data(), *read.outcome) == View(contents).substr(read.offset, read.into.size()));
+    }
+  }
 }
 
 }  // namespace

@@ -147,12 +147,12 @@ RunCursor* MergedCursor::next() {
   if (!started_) {
     started_ = true;
     for (size_t age = 0; age < cursors_.size() && intact; ++age) {
-      order_.insert(order_.begin(), {cursors_[age].get(), age});
+      order_.insert(order_.begin(), {0, cursors_[age].get(), age});
       intact = advance(0);
     }
   } else if (!order_.empty()) {
     intact = order_[0].cursor->status().ok();
-    while (intact && order_.size() > 1 && order_[1].cursor->key() == order_[0].cursor->key()) intact = advance(1);
+    while (intact && order_.size() > 1 && order_[1].is_at_key_of(order_[0])) intact = advance(1);
     intact = intact && advance(0);
   }
   if (!intact) order_.clear();
@@ -170,19 +170,20 @@ uint64_t MergedCursor::bytes_read() const {
   return bytes;
 }
 
+bool MergedCursor::Entry::comes_before(const Entry& other) const {
+  if (point != other.point) return point < other.point;
+  return std::tie(cursor->key().name, age) < std::tie(other.cursor->key().name, other.age);
+}
+
 // Moves one cursor on, and back to its place in the order.
 bool MergedCursor::advance(size_t place) {
-  const Entry moved = order_[place];
+  Entry moved = order_[place];
   if (!moved.cursor->next()) {
     order_.erase(order_.begin() + static_cast<ptrdiff_t>(place));
     return moved.cursor->status().ok();
   }
-  for (; place + 1 < order_.size(); ++place) {
-    const Entry& behind = order_[place + 1];
-    const std::strong_ordering order = moved.cursor->key() <=> behind.cursor->key();
-    if (order < 0 || (order == 0 && moved.age < behind.age)) break;
-    order_[place] = behind;
-  }
+  moved.point = (__uint128_t{moved.cursor->key().space} << 64) | moved.cursor->key().hash;
+  for (; place + 1 < order_.size() && !moved.comes_before(order_[place + 1]); ++place) order_[place] = order_[place + 1];
   order_[place] = moved;
   return true;
 }

@@ -57,10 +57,14 @@ class MergedCursor {
 
   std::vector<std::unique_ptr<RunCursor>> cursors_;
   struct Entry {
+    __uint128_t point;  // of the cursor's key, as one number: that decides nearly every comparison
     RunCursor* cursor;
     size_t age;
+
+    bool is_at_key_of(const Entry& other) const { return point == other.point && cursor->key() == other.cursor->key(); }
+    bool comes_before(const Entry& other) const;
   };
-  std::vector<Entry> order_;  // by key, then newest first. Runs are few, and the largest is usually in front
+  std::vector<Entry> order_;  // by key, then newest first
   bool started_ = false;
 };
 

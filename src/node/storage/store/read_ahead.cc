@@ -1,7 +1,5 @@
 #include "node/storage/store/read_ahead.h"
 
-#include <cstring>
-
 namespace lockstep::store {
 namespace {
 
@@ -62,16 +60,20 @@ std::vector<Window> ReadAhead::windows(RunSpan runs) {
 }
 
 // What cannot be read is left out: the walk may not need it, and reads it for itself if it does.
-void ReadAhead::fill(Visitor<void()> beside) {
+void ReadAhead::fill(io::Disk::Read* beside) {
   if (++fills_ % kFillsBetweenDeals == 0) deal();
   std::vector<Piece*> pieces;
   for (Stream& stream : streams_) stream.plan(divisor_, pieces);
   divisor_ = std::max<size_t>(divisor_ / 2, 1);
-  disk_.overlap(pieces.size() + 1, [&](size_t index) {
-    if (index == pieces.size()) return beside();
-    auto& [table, extent, bytes] = *pieces[index];
-    extent.bytes = align_down(table->file().read(extent.offset, {bytes, extent.bytes}).value_or(0), io::kBlockBytes);
-  });
+  std::vector<io::Disk::Read> reads;
+  reads.reserve(pieces.size() + 1);
+  for (const Piece* piece : pieces)
+    reads.push_back({&piece->table->file(), piece->extent.offset, {piece->bytes, piece->extent.bytes}});
+  if (beside != nullptr) reads.push_back(*beside);
+  disk_.read_all(reads);
+  if (beside != nullptr) *beside = reads.back();
+  for (size_t index = 0; index < pieces.size(); ++index)
+    pieces[index]->extent.bytes = align_down(reads[index].outcome.value_or(0), io::kBlockBytes);
 }
 
 void ReadAhead::Stream::follow(const Run& run) {
@@ -109,16 +111,16 @@ Result<size_t> ReadAhead::Stream::read(const Table& table, uint64_t offset, std:
   seek(table, offset);
   size_t copied = copy(table, offset, into);
   if (copied < into.size() && into.size() <= kShareBytesMin / 4 * 3) {
-    owner_.fill([] {});
+    owner_.fill();
     copied = copy(table, offset, into);
   }
   if (copied == into.size()) return copied;
 
   // It is a long value, which goes straight to its place.
-  Result<size_t> rest;
+  io::Disk::Read rest{&table.file(), offset + copied, into.subspan(copied)};
   seek(table, offset + into.size() - 1);  // the next read may begin in the last block of this one
-  owner_.fill([&] { rest = table.file().read(offset + copied, into.subspan(copied)); });
-  return rest.ok() ? copied + *rest : rest;
+  owner_.fill(&rest);
+  return rest.outcome.ok() ? copied + *rest.outcome : rest.outcome;
 }
 
 size_t ReadAhead::Stream::copy(const Table& table, uint64_t offset, std::span<char> into) const {
@@ -132,20 +134,26 @@ size_t ReadAhead::Stream::copy(const Table& table, uint64_t offset, std::span<ch
   return copied;
 }
 
+std::span<char> ReadAhead::Stream::free_stretch() const {
+  if (pieces_.empty()) return buffer_;
+  char* const first = pieces_.front().bytes;
+  char* const end = pieces_.back().bytes + pieces_.back().extent.bytes;
+  if (pieces_.back().bytes < first) return {end, first};
+  char* const buffer_end = buffer_.data() + buffer_.size();
+  return end < buffer_end ? std::span(end, buffer_end) : std::span(buffer_.data(), first);
+}
+
 void ReadAhead::Stream::plan(size_t divisor, std::vector<Piece*>& planned) {
   const uint64_t wanted_bytes = std::max(align_down(buffer_.size() / divisor, io::kBlockBytes), kShareBytesMin);
   uint64_t held_bytes = 0;
   for (const Piece& piece : pieces_) held_bytes += piece.extent.bytes;
   if (held_bytes > wanted_bytes / 4 * 3) return;
-  char* front = buffer_.data();
-  for (Piece& piece : pieces_) {
-    piece.bytes = static_cast<char*>(std::memmove(front, piece.bytes, piece.extent.bytes));
-    front += piece.extent.bytes;
-  }
   while (held_bytes < wanted_bytes && table_ != nullptr) {
+    const std::span<char> room = free_stretch();
+    if (room.empty()) return;
     const uint64_t end = align_up(table_->id().index.end(), io::kBlockBytes);
-    const uint64_t bytes = std::min({wanted_bytes - held_bytes, kPieceBytesMax, end - offset_});
-    planned.push_back(&pieces_.emplace_back(table_, Extent{offset_, bytes}, buffer_.data() + held_bytes));
+    const uint64_t bytes = std::min({wanted_bytes - held_bytes, room.size(), kPieceBytesMax, end - offset_});
+    planned.push_back(&pieces_.emplace_back(table_, Extent{offset_, bytes}, room.data()));
     held_bytes += bytes;
     if (offset_ += bytes; offset_ < end) continue;
     const auto next = std::next(place());

@@ -46,10 +46,11 @@ class ReadAhead {
 
    private:
     Tables::const_iterator place() const { return std::ranges::find(*tables_, table_, &Tables::value_type::get); }
+    std::span<char> free_stretch() const;  // where the next piece may lie
     size_t copy(const Table& table, uint64_t offset, std::span<char> into) const;
 
     ReadAhead& owner_;
-    std::span<char> buffer_;  // the pieces lie in it in order
+    std::span<char> buffer_;  // a ring, in which the pieces lie in order
     const Tables* tables_ = nullptr;
     const Table* table_ = nullptr;  // with `offset_`, where the next piece begins
     uint64_t offset_ = 0;
@@ -57,7 +58,7 @@ class ReadAhead {
   };
 
   void deal();
-  void fill(Visitor<void()> beside);
+  void fill(io::Disk::Read* beside = nullptr);
 
   io::Disk& disk_;
   const size_t spare_bytes_;   // for each run
