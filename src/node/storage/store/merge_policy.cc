@@ -1,37 +1,58 @@
 #include "node/storage/store/merge_policy.h"
 
 #include <algorithm>
+#include <array>
 
 #include "common/io/loop.h"
 
 namespace lockstep::store {
 namespace {
 
-constexpr uint64_t kSamplesPerRun = 256;
+// A run that is a small part of all adds little to the error of their sum.
+constexpr uint64_t kSamplesMin = 64;
+constexpr uint64_t kSamplesMax = 256;
+constexpr uint64_t kSamplesOfAll = 8192;
 constexpr double kFanIn = 8;
 constexpr size_t kRunsGoal = 12;
 constexpr size_t kRoomyRunsGoal = 16;  // which forces fewer merges of little worth, and keeps more garbage
 constexpr size_t kWideRunsGoal = 48;
 constexpr size_t kInputsOfLongMergeMax = 20;
 
-uint64_t estimate_live_bytes(const Run& run, RunSpan newer) {
+// Leaves those that the run lacks. Their loads from memory overlap.
+void remove_held(std::vector<Point>& points, const Run& run) {
+  std::array<const Run::Part*, kSamplesMax> parts{};
+  for (size_t index = 0; index < points.size(); ++index) {
+    parts[index] = run.part_at(points[index]);
+    if (parts[index] != nullptr) parts[index]->segment->prefetch(points[index].hash);
+  }
+  size_t kept = 0;
+  for (size_t index = 0; index < points.size(); ++index) {
+    if (parts[index] == nullptr || !parts[index]->segment->may_hold(points[index].hash)) points[kept++] = points[index];
+  }
+  points.resize(kept);
+}
+
+uint64_t estimate_live_bytes(const Run& run, RunSpan newer, uint64_t sample_count) {
   uint64_t total_bytes = 0;
   for (const Run::Part& part : run.parts()) total_bytes += part.segment->extent().bytes;
   if (total_bytes == 0) return 0;
 
-  uint64_t live_samples = 0;
+  std::vector<Point> live;
   uint64_t part_start = 0;
   const Run::Part* part = run.parts().data();
-  for (uint64_t index = 0; index < kSamplesPerRun; ++index) {
-    io::give_way();
-    const uint64_t byte = total_bytes * ((2 * index) + 1) / (2 * kSamplesPerRun);
+  for (uint64_t index = 0; index < sample_count; ++index) {
+    const uint64_t byte = total_bytes * ((2 * index) + 1) / (2 * sample_count);
     for (; byte - part_start >= part->segment->extent().bytes; ++part) part_start += part->segment->extent().bytes;
     const Segment& segment = *part->segment;
     const size_t sample = (byte - part_start) * segment.samples().size() / segment.extent().bytes;
     const Point point{segment.first().space, segment.samples()[sample]};
-    if (point >= run.floor() && !may_hold(newer, point)) ++live_samples;
+    if (point >= run.floor()) live.push_back(point);
   }
-  return total_bytes * live_samples / kSamplesPerRun;
+  for (const auto& other : newer) {
+    io::give_way();
+    remove_held(live, *other);
+  }
+  return total_bytes * live.size() / sample_count;
 }
 
 // Frees the most for each byte that it copies, among merges that free a good part of the garbage.
@@ -104,10 +125,13 @@ size_t first_step_of(std::span<const RunWeight> inputs, size_t width) {
 }  // namespace
 
 std::vector<RunWeight> weigh(RunSpan runs) {
+  uint64_t all_bytes = 1;
+  for (const auto& run : runs) all_bytes += run->data_bytes();
   std::vector<RunWeight> weights;
   for (size_t index = 0; index < runs.size(); ++index) {
     const Run& run = *runs[index];
-    const uint64_t in_force = std::min(estimate_live_bytes(run, runs.first(index)), run.data_bytes());
+    const uint64_t samples = std::clamp(kSamplesOfAll * run.data_bytes() / all_bytes, kSamplesMin, kSamplesMax);
+    const uint64_t in_force = std::min(estimate_live_bytes(run, runs.first(index), samples), run.data_bytes());
     __uint128_t all_erasures = 0;
     for (const auto& table : run.contents().tables) all_erasures += table->id().erasure_bytes;
     const auto erasures = static_cast<uint64_t>(all_erasures * in_force / (run.data_bytes() + 1));
