@@ -16,6 +16,9 @@ constexpr double kFanIn = 8;
 constexpr size_t kRunsGoal = 12;
 constexpr size_t kRoomyRunsGoal = 16;  // which forces fewer merges of little worth, and keeps more garbage
 constexpr size_t kWideRunsGoal = 48;
+// Spills leave out the records that keep changing, so a few neighbours have little in common, and merging those would
+// only copy them. All of one checkpoint's have much in common, and are merged once it is made.
+constexpr size_t kRoomySpillsGoal = 40;
 constexpr size_t kInputsOfLongMergeMax = 20;
 
 // Leaves those that the run lacks. Their loads from memory overlap.
@@ -95,6 +98,7 @@ size_t merge_for_files(std::span<const RunWeight> runs, const MergeLimits& limit
 
 // Waits until a merge replaces many times the bytes of its largest input, so that no byte is copied often.
 size_t merge_for_count(std::span<const RunWeight> runs, const MergeLimits& limits) {
+  if (limits.are_spills && limits.has_room && runs.size() <= kRoomySpillsGoal) return 0;
   const uint64_t small_run_bytes = limits.small_run_bytes;
   size_t best = 0;
   double best_fan_in = 1;

@@ -24,6 +24,7 @@ struct MergeLimits {
   size_t tables = SIZE_MAX;
   size_t width = 1;       // a factor for how many runs there may be, and how many a merge waits for
   bool has_room = false;  // to spare, on the disk
+  bool are_spills = false;
 };
 
 // A very large store is thousands of times its batches, and would copy each byte five times on its way to the oldest

@@ -47,6 +47,15 @@ TEST(MergePolicy, BoundsTheNumberOfRunsWhateverTheirSizes) {
   EXPECT_GT(choose_merge(runs, roomy), 1);
 }
 
+TEST(MergePolicy, LeavesSpillsForTheirCheckpointUnlessTheyAreManyOrTheDiskIsTight) {
+  MergeLimits limits{.garbage_bytes = 500, .small_run_bytes = 1, .has_room = true, .are_spills = true};
+  EXPECT_EQ(choose_merge(above(40, {10, 9}, {}), limits), 0);
+  EXPECT_EQ(choose_merge(above(41, {10, 9}, {}), limits), 41);
+  EXPECT_EQ(choose_merge(above(10, {100, 10}, {}), limits), 10) << "for their garbage";
+  limits.has_room = false;
+  EXPECT_EQ(choose_merge(above(8, {10, 9}, {}), limits), 8);
+}
+
 // Follows the policy through a month of a store of 2.4 TB, which takes 15 MB of writes a second and makes a checkpoint
 // every ten. Returns the bytes that it writes for each that it takes. A tenth of the records are the active ones.
 double write_amplification(double share_of_active) {

@@ -12,7 +12,8 @@ constexpr size_t kMergesMax = 4;
 // are not yet a sign of trouble.
 constexpr std::pair<double, double> kGarbageShares{1.1, 1.4};
 constexpr std::pair<double, double> kTightGarbageShares{1.1, 1.3};  // which keeps the disk under twice the data
-constexpr std::pair<double, double> kRunCounts{40, 56};
+constexpr std::pair<double, double> kRunCounts{60, 80};
+constexpr std::pair<double, double> kTightRunCounts{40, 56};
 // A wait ends after this long, and the longer the more waits in a row have not been enough. The node must keep applying
 // the log even on a disk that is far too slow, so only a full disk or memory, or this many runs, hold a write longer.
 constexpr Duration kPatienceMin = 60ms;
@@ -247,7 +248,8 @@ void Merger::consider(RunSpan side, std::span<const RunWeight> weights, uint64_t
                            .includes_oldest = side[free_count - 1]->id() == runs.back()->id(),
                            .tables = 4 * tables_max(options_),
                            .width = width(),
-                           .has_room = has_room_to_spare()};
+                           .has_room = has_room_to_spare(),
+                           .are_spills = stack_.index_of(side.front()->id()) < stack_.spilled().size()};
   size_t count = choose_merge(weights.first(free_count), limits);
   if (count == 0 && free_count > 1 && env_.chaos.sometimes("the store merges early")) count = free_count;
   if (count == 0) return;
@@ -323,7 +325,8 @@ double Merger::pressure() const {
   const double share =
       (garbage - static_cast<double>(table_bytes_min(options_))) / static_cast<double>(garbage_goal() + 1);
   return std::max(way_through(share, has_room_to_spare() ? kGarbageShares : kTightGarbageShares),
-                  way_through(static_cast<double>(stack_.runs()->size()) / static_cast<double>(width()), kRunCounts));
+                  way_through(static_cast<double>(stack_.runs()->size()) / static_cast<double>(width()),
+                              has_room_to_spare() ? kRunCounts : kTightRunCounts));
 }
 
 // A slow merge keeps its inputs for longer. That takes a disk with room to spare.
