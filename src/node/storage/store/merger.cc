@@ -11,9 +11,13 @@ constexpr size_t kMergesMax = 4;
 // second they no longer give way to clients, and writes wait. Three merges at once, each with a dozen inputs or more,
 // are not yet a sign of trouble.
 constexpr std::pair<double, double> kGarbageShares{1.1, 1.4};
-constexpr std::pair<double, double> kTightGarbageShares{1.1, 1.3};  // which keeps the disk under twice the data
+constexpr std::pair<double, double> kTightGarbageShares{1.1, 1.3};
+// Of the runs' files to the live data, on a tight disk. Over this range a write waits for ever more merging, which at
+// the end frees several times what the write adds. So the files stay under twice the data, however fast the writes are.
+constexpr std::pair<double, double> kTightFileRatios{1.6, 1.8};
 constexpr std::pair<double, double> kRunCounts{60, 80};
 constexpr std::pair<double, double> kTightRunCounts{40, 56};
+constexpr std::pair<double, double> kFileShares{0.5, 0.75};  // of those that it may have open
 // A wait ends after this long, and the longer the more waits in a row have not been enough. The node must keep applying
 // the log even on a disk that is far too slow, so only a full disk or memory, or this many runs, hold a write longer.
 constexpr Duration kPatienceMin = 60ms;
@@ -36,6 +40,10 @@ constexpr Duration kOpenBeforeQuiet = 30s;
 
 uint64_t step_bytes(const Options& options) { return std::min(options.scale_bytes() / 256, kMiB); }
 uint64_t small_run_bytes(const Options& options) { return std::min(options.scale_bytes() / 1024, kMiB); }
+
+double way_through(double value, std::pair<double, double> range) {
+  return std::clamp((value - range.first) / (range.second - range.first), 0.0, 1.0);
+}
 
 uint64_t garbage_in(std::span<const RunWeight> weights) {
   uint64_t bytes = 0;
@@ -89,11 +97,11 @@ void Merger::on_write(uint64_t stored_bytes, uint64_t index_bytes) {
   // What is written during a merge has no part in it, so the merge has to end before that has used up the memory.
   const uint64_t memory_left = index_bytes_max(options_) - std::min(index_bytes_max(options_), stack_.memory_bytes());
   const uint64_t room = std::max({memory_left, options_.memory_bytes / 16, index_bytes});
+  const uint64_t overdue_bytes = overdue_for(counted_bytes);
   for (const auto& merge : merges_) {
     const uint64_t debt_for_memory = __uint128_t{merge->input_bytes} * index_bytes / room;
     merge->debt_bytes += std::max(spreads_merges() ? 0 : debt_for(counted_bytes), debt_for_memory);
-    // Merges run flat out by now. A write waits only for so much as keeps things from getting worse.
-    merge->overdue_bytes = behind() ? std::max(counted_bytes * kDebtPerWrittenByteMin, debt_for_memory) : 0;
+    merge->overdue_bytes = behind() ? std::max(overdue_bytes, debt_for_memory) : 0;
   }
   if (spreads_merges()) debt_bytes_ += debt_for(counted_bytes);
   plan();
@@ -318,15 +326,14 @@ bool Merger::waits_for_snapshot(const Merge& merge) const {
 bool Merger::short_of_memory() const { return stack_.memory_bytes() > index_bytes_max(options_); }
 
 double Merger::pressure() const {
-  const auto way_through = [](double value, std::pair<double, double> range) {
-    return std::clamp((value - range.first) / (range.second - range.first), 0.0, 1.0);
-  };
   const auto garbage = static_cast<double>(garbage_bytes_ + std::min(stack_.spilled_bytes(), live_bytes_ / 4));
   const double share =
       (garbage - static_cast<double>(table_bytes_min(options_))) / static_cast<double>(garbage_goal() + 1);
-  return std::max(way_through(share, has_room_to_spare() ? kGarbageShares : kTightGarbageShares),
-                  way_through(static_cast<double>(stack_.runs()->size()) / static_cast<double>(width()),
-                              has_room_to_spare() ? kRunCounts : kTightRunCounts));
+  const double runs = static_cast<double>(stack_.runs()->size()) / static_cast<double>(width());
+  const double files = static_cast<double>(stack_.table_count()) / static_cast<double>(options_.files_max);
+  const bool has_room = has_room_to_spare();
+  return std::max({way_through(share, has_room ? kGarbageShares : kTightGarbageShares),
+                   way_through(runs, has_room ? kRunCounts : kTightRunCounts), way_through(files, kFileShares)});
 }
 
 // A slow merge keeps its inputs for longer. That takes a disk with room to spare.
@@ -339,6 +346,15 @@ uint64_t Merger::debt_for(uint64_t written_bytes) const {
                                           static_cast<double>(merges_.size()) * kDebtPerWrittenByteMax, pressure())
                               : std::lerp(double{kDebtPerWrittenByteMin}, kDebtPerWrittenByteMax, pressure());
   return static_cast<uint64_t>(static_cast<double>(written_bytes) * per_byte);
+}
+
+// Merges run flat out by now. A write waits only for so much as keeps things from getting worse.
+uint64_t Merger::overdue_for(uint64_t written_bytes) const {
+  const double ratio =
+      static_cast<double>(stack_.disk_bytes() - stack_.leaving_bytes()) / static_cast<double>(live_bytes_ + 1);
+  const double excess = has_room_to_spare() ? 0 : way_through(ratio, kTightFileRatios);
+  return static_cast<uint64_t>(static_cast<double>(written_bytes) *
+                               std::lerp(double{kDebtPerWrittenByteMin}, kDebtPerWrittenByteMax, excess));
 }
 
 // Merging between the batches keeps the sum of their work even. That ends once it has doubled the debt.

@@ -87,6 +87,7 @@ class Merger {
   bool spreads_merges() const;
   bool waits_for_write() const;
   uint64_t debt_for(uint64_t written_bytes) const;
+  uint64_t overdue_for(uint64_t written_bytes) const;
   uint64_t debt_bytes() const;
   bool any_overdue() const;
 

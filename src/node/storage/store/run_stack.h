@@ -46,6 +46,7 @@ class RunStack {
 
   Tables take_unused();                                     // those that nothing refers to any more
   Tables take_all() { return std::exchange(tables_, {}); }  // before its end
+  size_t table_count() const { return tables_.size(); }
   uint64_t disk_bytes() const { return disk_bytes_; }
   uint64_t leaving_bytes() const;  // on disk but in no run: held by a snapshot or the manifest
   uint64_t memory_bytes() const { return memory_bytes_; }

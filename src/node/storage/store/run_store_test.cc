@@ -260,13 +260,20 @@ TEST(RunStore, OnlyACheckpointWaitsForSyncsAndNotForOneATable) {
 TEST(RunStore, KeepsRewrittenValuesInUnderTwiceTheirSizeWithoutLongWaits) {
   constexpr uint64_t kValues = 800;
   constexpr uint64_t kValueBytes = 20'000;
-  Node node(1, 3 * kValues * kValueBytes);
-  for (uint64_t first = 0; first < kValues; first += 10) node.put(1, first, 10, kValueBytes);
-  for (int round = 0; round < 500; ++round) {
-    const uint64_t written_before = node.store().usage().bytes_written;
-    node.put(1, node.rng.below(kValues - 10), 10, kValueBytes, node.store().wants_checkpoint());
-    ASSERT_LT(node.store().usage().bytes_written - written_before, kValues * kValueBytes / 2) << "round " << round;
-    ASSERT_LT(node.machine.disk().used_bytes(), 2 * kValues * kValueBytes) << "round " << round;
+  const char* more = std::getenv("LOCKSTEP_SEEDS");
+  for (uint64_t seed = 1, last = more != nullptr ? std::stoull(more) : 6; seed <= last; ++seed) {
+    Node node(seed, 3 * kValues * kValueBytes);
+    for (uint64_t first = 0; first < kValues; first += 10) node.put(1, first, 10, kValueBytes);
+    uint64_t most_written = 0;
+    uint64_t most_used = 0;
+    for (int round = 0; round < 500; ++round) {
+      const uint64_t written_before = node.store().usage().bytes_written;
+      node.put(1, node.rng.below(kValues - 10), 10, kValueBytes, node.store().wants_checkpoint());
+      most_written = std::max(most_written, node.store().usage().bytes_written - written_before);
+      most_used = std::max(most_used, node.machine.disk().used_bytes());
+    }
+    EXPECT_LT(most_written, kValues * kValueBytes / 2) << "seed " << seed;
+    EXPECT_LT(most_used, 2 * kValues * kValueBytes) << "seed " << seed;
   }
 }
 
