@@ -91,8 +91,21 @@ class Nodes : public ::testing::Test {
     ask(1 - wrong, {"SET", "gold", "old"});
     get(wrong, "gold");
     Node& node = *cluster.node(wrong).node();
-    node.machine()->applier().skip({{node.applied() + 1, 0}});
-    ask(1 - wrong, {"SET", "gold", "new"});
+    // Other entries may come first, so the write is found on the node that takes it, while this one stands still.
+    cluster.node(wrong).pause();
+    const machine::Machine& other = *cluster.node(1 - wrong).node()->machine();
+    const uint64_t fingerprint = other.fingerprint();
+    Position position = 0;
+    sim::Connection connection(cluster, verdict, 1 - wrong);
+    connection.send({"SET", "gold", "new"});
+    world.run_until(
+        [&] {
+          if (position == 0 && other.fingerprint() != fingerprint) position = other.applier().shown();
+          return connection.idle();
+        },
+        10s);
+    node.machine()->applier().skip({{position, 0}});
+    cluster.node(wrong).resume();
     ASSERT_EQ(get(wrong, "gold"), "old");
   }
 

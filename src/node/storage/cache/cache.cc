@@ -11,8 +11,8 @@ constexpr size_t kDiscardsPerTurn = 256;
 constexpr size_t kSpacesKept = 256;
 constexpr size_t kCheckpointPartsMax = 5;
 constexpr size_t kPartBytesMin = 512 * kKiB;  // fewer are not worth another run in the store
-constexpr size_t kLargeBytes = 64 * kKiB;  // smaller records take the memory of those that they evict
-constexpr size_t kBytesPerLoad = 256;      // besides its placeholder: the cache's, the store's and a hold's notes of it
+constexpr size_t kLargeBytes = 64 * kKiB;     // smaller records take the memory of those that they evict
+constexpr size_t kBytesPerLoad = 256;  // besides its placeholder: the cache's, the store's and a hold's notes of it
 constexpr double kLatenessHeldBackMax = 0.625;
 constexpr Duration kHeldBackMax = 3s;
 constexpr Duration kHeldBackPollPeriod = 1ms;
@@ -384,8 +384,8 @@ void Cache::wake_holds() {
 bool Cache::wants_write() const {
   if (overflows_without_batch_ > 0) return true;
   // Records that were in the last write when they were due to leave also wait for the next, but add nothing to it.
-  return changed_.leaving.total_bytes() > spill_bytes() || unwritten_bytes_ > std::min(budget_bytes_ / 12, 128 * kMiB) ||
-         unsaved_share() > kUnsavedOnTime;
+  return changed_.leaving.total_bytes() > spill_bytes() ||
+         unwritten_bytes_ > std::min(budget_bytes_ / 12, 128 * kMiB) || unsaved_share() > kUnsavedOnTime;
 }
 
 void Cache::write(std::optional<Bytes> checkpoint, Task done) {

@@ -109,7 +109,8 @@ size_t Cache::spill_bytes() const {
 
 void Cache::limit_staying_changes() {
   const auto most = static_cast<size_t>(static_cast<double>(unsaved_bytes_max()) * kUnsavedStaying);
-  if (changed_.staying.total_bytes() > most) changed_.staying.shed_to(changed_.leaving, most - std::min(most / kShedShare, 4 * kBatchBytesMax));
+  if (changed_.staying.total_bytes() > most)
+    changed_.staying.shed_to(changed_.leaving, most - std::min(most / kShedShare, 4 * kBatchBytesMax));
 }
 
 bool Cache::awaits_write() const {

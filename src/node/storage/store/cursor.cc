@@ -183,7 +183,8 @@ bool MergedCursor::advance(size_t place) {
     return moved.cursor->status().ok();
   }
   moved.point = (__uint128_t{moved.cursor->key().space} << 64) | moved.cursor->key().hash;
-  for (; place + 1 < order_.size() && !moved.comes_before(order_[place + 1]); ++place) order_[place] = order_[place + 1];
+  for (; place + 1 < order_.size() && !moved.comes_before(order_[place + 1]); ++place)
+    order_[place] = order_[place + 1];
   order_[place] = moved;
   return true;
 }

@@ -68,7 +68,8 @@ void ReadAhead::fill(io::Disk::Read* beside) {
   std::vector<io::Disk::Read> reads;
   reads.reserve(pieces.size() + 1);
   for (const Piece* piece : pieces)
-    reads.push_back({&piece->table->file(), piece->extent.offset, {piece->bytes, piece->extent.bytes}, Result<size_t>()});
+    reads.push_back(
+        {&piece->table->file(), piece->extent.offset, {piece->bytes, piece->extent.bytes}, Result<size_t>()});
   if (beside != nullptr) reads.push_back(*beside);
   disk_.read_all(reads);
   if (beside != nullptr) *beside = reads.back();
@@ -106,15 +107,15 @@ void ReadAhead::Stream::seek(const Table& table, uint64_t offset) {
   }
 }
 
-Result<size_t> ReadAhead::Stream::read(const Table& table, uint64_t offset, std::span<char> into) {
+Result<size_t> ReadAhead::Stream::read(const Table& table, uint64_t offset, std::span<char> into, size_t needed_bytes) {
   weight += into.size();
   seek(table, offset);
   size_t copied = copy(table, offset, into);
-  if (copied < into.size() && into.size() <= kShareBytesMin / 4 * 3) {
+  if (copied < needed_bytes && into.size() <= kShareBytesMin / 4 * 3) {
     owner_.fill();
     copied = copy(table, offset, into);
   }
-  if (copied == into.size()) return copied;
+  if (copied >= needed_bytes) return copied;
 
   // It is a long value, which goes straight to its place.
   io::Disk::Read rest{&table.file(), offset + copied, into.subspan(copied), Result<size_t>()};

@@ -37,7 +37,7 @@ class ReadAhead {
 
     void follow(const Run& run);
     void seek(const Table& table, uint64_t offset) override;
-    Result<size_t> read(const Table& table, uint64_t offset, std::span<char> into) override;
+    Result<size_t> read(const Table& table, uint64_t offset, std::span<char> into, size_t needed_bytes) override;
     void plan(size_t divisor, std::vector<Piece*>& planned);
     size_t share_bytes() const { return buffer_.size(); }
     void move_to(std::span<char> share);  // it will read again what it held

@@ -131,8 +131,9 @@ Result<View> Window::read(const Table& table, Extent extent) {
 
     table_number_.reset();
     const std::span<char> into = buffer_.first(whole.bytes);
-    const Result<size_t> size =
-        source_ != nullptr ? source_->read(table, whole.offset, into) : table.file().read(whole.offset, into);
+    const Result<size_t> size = source_ != nullptr
+                                    ? source_->read(table, whole.offset, into, extent.end() - whole.offset)
+                                    : table.file().read(whole.offset, into);
     if (!size.ok() || whole.offset + *size < extent.end()) return table.damage(extent.offset, size.status());
     table_number_ = table.id().number;
     held_ = {whole.offset, *size};

@@ -67,7 +67,8 @@ class Window {
    public:
     virtual ~Source() = default;
     virtual void seek(const Table& table, uint64_t offset) = 0;  // no read will begin before that block
-    virtual Result<size_t> read(const Table& table, uint64_t offset, std::span<char> into) = 0;
+    // It may give no more than is needed, if the rest would take a wait.
+    virtual Result<size_t> read(const Table& table, uint64_t offset, std::span<char> into, size_t needed_bytes) = 0;
   };
 
   explicit Window(size_t ahead_bytes_max, Source* source = nullptr)
