@@ -72,7 +72,7 @@ class Disk {
     File* file;  // one of its own
     uint64_t offset;
     std::span<char> into;
-    Result<size_t> outcome;  // a failure until it has been made
+    Result<size_t> outcome = Result<size_t>();  // a failure until it has been made
 
     void make() { outcome = file->read(offset, into); }
   };

@@ -55,9 +55,9 @@ TEST(LocalDisk, MakesManyReadsTogetherAsItWouldEachAlone) {
     std::vector<Disk::Read> reads;
     for (size_t block = 0; block <= kBlocks; ++block) {
       char* into = buffer.data() + (2 * (kBlocks - block) * kBlockBytes);
-      reads.push_back({file.get(), block * kBlockBytes, {into, 2 * kBlockBytes}, Result<size_t>()});
+      reads.push_back({file.get(), block * kBlockBytes, {into, 2 * kBlockBytes}});
     }
-    reads.push_back({file.get(), uint64_t{1} << 63, buffer.first(kBlockBytes), Result<size_t>()});
+    reads.push_back({file.get(), uint64_t{1} << 63, buffer.first(kBlockBytes)});
     disk->read_all(reads);
     EXPECT_FALSE(reads.back().outcome.ok());
     for (const Disk::Read& read : std::span(reads).first(kBlocks + 1)) {

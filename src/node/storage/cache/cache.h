@@ -3,9 +3,11 @@
 // Eviction is S3-FIFO, weighted by size: a record starts in a short probation queue, and only further uses earn it a
 // place in the main one, so a scan or a burst of cold keys leaves the hot ones alone. A miss costs about the same
 // whatever the size, so a large record needs more uses to stay than a small one. A changed record that is due to go
-// waits in a third queue for a spill to the store; those that change most reach the disk once a checkpoint. The last stop
-// is a queue of spare records, mostly from the main queue, which still serve, and are memory that can be had at once
-// however much of the rest is unwritten.
+// waits in a third queue for a spill to the store. The last stop is a queue of spare records, mostly from the main
+// queue, which still serve, and are memory that can be had at once however much of the rest is unwritten.
+//
+// Changed records may take only a part of the cache. Those that change most stay so, and reach the disk once a
+// checkpoint; the others are spilled (changes.h).
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -93,7 +95,7 @@ class Cache final : private store::Store::Reader {
     outdated_bytes_kept_ = outdated_bytes();
   }
 
-  // A spill writes the changed records that are due to leave, and a checkpoint all of them, as they are at the call.
+  // A spill writes the changes that are `leaving`, and a checkpoint all of them, as they are at the call.
   // Not inside a transaction. Writes queue up, each holding its records' memory, so keep them few.
   size_t writes_under_way() const { return batches_.size(); }
   bool wants_write() const;

@@ -68,8 +68,7 @@ void ReadAhead::fill(io::Disk::Read* beside) {
   std::vector<io::Disk::Read> reads;
   reads.reserve(pieces.size() + 1);
   for (const Piece* piece : pieces)
-    reads.push_back(
-        {&piece->table->file(), piece->extent.offset, {piece->bytes, piece->extent.bytes}, Result<size_t>()});
+    reads.push_back({&piece->table->file(), piece->extent.offset, {piece->bytes, piece->extent.bytes}});
   if (beside != nullptr) reads.push_back(*beside);
   disk_.read_all(reads);
   if (beside != nullptr) *beside = reads.back();
@@ -118,7 +117,7 @@ Result<size_t> ReadAhead::Stream::read(const Table& table, uint64_t offset, std:
   if (copied >= needed_bytes) return copied;
 
   // It is a long value, which goes straight to its place.
-  io::Disk::Read rest{&table.file(), offset + copied, into.subspan(copied), Result<size_t>()};
+  io::Disk::Read rest{&table.file(), offset + copied, into.subspan(copied)};
   seek(table, offset + into.size() - 1);  // the next read may begin in the last block of this one
   owner_.fill(&rest);
   return rest.outcome.ok() ? copied + *rest.outcome : rest.outcome;
