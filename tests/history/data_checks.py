@@ -11,6 +11,7 @@ from .events import CONFLICT, OK, Call
 from .model import Acknowledgements, History, Violation, grouped
 
 STALENESS_S = 2
+EARLY_S, LATE_S = 0.25, 2  # for a deadline to pass
 ONCE_WINDOW = 1024
 
 
@@ -60,18 +61,27 @@ def writes_did_as_they_replied(history: History) -> Iterator[Violation]:
             yield Violation("watch", f"{token} ran although its watched key had changed", evidence)
 
 
+def _may_be_stale(history: History, call: Call, sent: dict[int, list[Call]]) -> bool:
+    """`sent` has the calls of its id, by their numbers."""
+    others = [other.sent for other in sent[call.once_seq] if other is not call and not other.without_effect]
+    if others and history.may_have_purged(min(others), call.received):
+        return True
+    if call.once_until:
+        return call.received > call.once_until - EARLY_S
+    newer = (other for seq in range(call.once_seq + ONCE_WINDOW, max(sent) + 1) for other in sent.get(seq, []))
+    return any(other.sent < call.received for other in newer)
+
+
 def once_numbers_count_once(history: History) -> Iterator[Violation]:
     for calls in grouped((call for call in history.calls if call.once_id), lambda call: call.once_id).values():
         sent = grouped(calls, lambda call: call.once_seq)
         for call in calls:
             if call.kind == "reuse" and (call.outcome == OK or history.took_effect(call)):
                 yield Violation("once", "a number was accepted for a second command", tuple(sent[call.once_seq]))
-            if call.code == "STALESEQ":
-                newer = (
-                    other for seq in range(call.once_seq + ONCE_WINDOW, max(sent) + 1) for other in sent.get(seq, [])
-                )
-                if not any(other.sent < call.received for other in newer):
-                    yield Violation("once", "a number within the window was called stale", (call,))
+            if call.code == "STALESEQ" and not _may_be_stale(history, call, sent):
+                yield Violation("once", "a number within its window or time was called stale", (call,))
+            if call.once_until and call.code in (OK, "ERR") and call.sent > call.once_until + LATE_S:
+                yield Violation("once", "a number was known or run past its time", (call,))
 
 
 def reads_are_fresh(history: History) -> Iterator[Violation]:

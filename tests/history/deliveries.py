@@ -89,5 +89,7 @@ class Deliveries:
             await asyncio.gather(*(self._send([copy]) for copy in copies))
             if answered := [copy.call for copy in copies if copy.call.outcome == OK]:
                 return answered[0].values
+            if any(copy.call.code == "STALESEQ" for copy in copies):
+                break
             await asyncio.sleep(self._chance.random())
         return None

@@ -54,6 +54,7 @@ class Call:
     basis: str = ""
     once_id: str = ""
     once_seq: int = 0
+    once_until: float = 0  # its time, if it is a ONCE UNTIL
     strict: bool = False
     local: bool = False  # it went to the strict port, from a user with `local-reads`
     lifetime: float = 0
@@ -103,6 +104,7 @@ class Span:
       recovery   from the end of a fault until the nodes took writes and reads again
       voting     from a replica's start on an old or empty disk until it could vote
       full       the cluster may have been full
+      purge      a purge may have begun, which ends the replies that ONCE had kept
       fault      only names what was done, in `note`
     """
 

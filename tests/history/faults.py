@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import Callable
 
 from harness import lockstep, wait_until
+from harness.traces import make_secret, traces
 
 from .connection import ask_anew
 from .events import Span, now
@@ -45,7 +46,7 @@ class Faults:
         if self._bed.network:
             groups += [[self.isolate_node, self.deafen_node, self.strand_with_leader, self.wake_isolated]]
             groups += [[self.isolate_leader, self.half_cut_leader, self.cut_node_from_leader]]
-        return groups
+        return [*groups, [self.purge_through_kills]]
 
     def draw(self, every: bool) -> list[Callable[[], None]]:
         """Every fault, or one of each group, in a random order."""
@@ -320,6 +321,29 @@ class Faults:
             elif self._chance.random() < 0.5:
                 bed.heal()
             self._linger(0.6)
+
+    def purge_through_kills(self) -> None:
+        """One purge is killed, and the next meets the restart of a node and of a replica. No file may keep a secret."""
+        bed, secret = self._bed, make_secret().hex()
+        story = [("SET", "email", secret), ("LOCKSTEP", "DIGEST"), ("DEL", "email")]  # the second makes a checkpoint
+
+        def has_stored_and_deleted() -> bool:
+            replies = asyncio.run(ask_anew(self._node().address, bed.password, story, 30))
+            return bool(replies and replies[0] == "OK" and replies[2] == 1)
+
+        wait_until(has_stored_and_deleted, "a secret to be deleted")
+        with bed.purging() as tool:
+            self._linger(2)
+            tool.restart()
+            for member in self._chance.sample([self._node(), self._chance.choice(bed.logs)], 2):
+                self._linger(3)
+                bed.kill(member)
+                self._linger(1)
+                bed.heal()
+                bed.await_recovery()
+            assert tool.wait(180) == 0, tool.output()
+        left = traces((member.directory for member in bed.members), {"email": secret.encode()})
+        assert not left, f"a purge has left {left}"
 
     def _linger(self, longest_s: float) -> None:
         time.sleep(self._chance.uniform(0, longest_s))

@@ -134,6 +134,7 @@ def request_for(call: Call) -> Request:
         commands = [("EVALSHA", hashlib.sha1(script.encode()).hexdigest(), 1, *call.keys, call.token, *more)]
     elif call.form in ("blob", "keys", "hash", "hash script", "board"):
         commands[0], decode = _mirror_read(call.form, call.keys[0])
-    prefix = ("ONCE", call.once_id, call.once_seq) if call.once_id else ("STRICT",) if call.strict else ()
+    until = ("UNTIL", round(call.once_until * 1000)) if call.once_until else ()
+    prefix = ("ONCE", *until, call.once_id, call.once_seq) if call.once_id else ("STRICT",) if call.strict else ()
     commands[-1] = (*prefix, *commands[-1])
     return Request(call, commands, decode)

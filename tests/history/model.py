@@ -83,6 +83,9 @@ class History:
             for span in self.spans.get("unserved", [])
         )
 
+    def may_have_purged(self, start: float, end: float) -> bool:
+        return any(span.start < end and start < span.end for span in self.spans.get("purge", []))
+
     def version(self, key: str, token: str) -> Optional[int]:
         """The ledger's length once the token was appended, or None if it never was."""
         return self._versions.get((key, token)) if token else 0

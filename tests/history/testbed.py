@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import json
+import math
 import os
 import random
 import re
@@ -146,6 +147,13 @@ class Testbed:
 
     def rebuild(self) -> None:
         lockstep("rebuild", "--yes", *self._flags, check=True)
+
+    @contextmanager
+    def purging(self) -> Iterator[Process]:
+        self.spans.append(span := Span("purge", now(), math.inf))
+        with Process([PROGRAM, "purge", *self._flags], self.password_file.with_name("purge.log")) as tool:
+            yield tool
+        span.end = now()
 
     def kill(self, *members: Member) -> None:
         self.check_alive()

@@ -4,14 +4,13 @@ from bisect import bisect_right
 from itertools import pairwise
 from typing import Iterator
 
-from .data_checks import STALENESS_S
+from .data_checks import EARLY_S, LATE_S, STALENESS_S
 from .events import ABANDONED, CLOSED, CONFLICT, OK, REFUSALS, SETBACKS, TIMEOUT, Call, Span
 from .model import History, Violation, grouped
 
 WRITE_DEADLINE_S, OTHER_DEADLINE_S = 2, 5
 CUT_OFF_S = 2
 SILENCE_S = 0.35  # for a connection to notice that its write does not come back
-EARLY_S, LATE_S = 0.25, 2
 RECOVERY_S, VOTING_S = 15, 2
 
 

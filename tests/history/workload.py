@@ -25,6 +25,7 @@ SPECIAL = {
 SHARED_SHARE = 0.4
 PAUSES_S = (0.001, 0.02, 0.3, 1, 2.2)
 ONCE_DISORDER = 300
+ONCE_LIFETIMES_S = (0.5, 2, 10, 60)
 CACHED_KEYS, CACHE_EVERY_S = 10, 0.05
 
 
@@ -191,8 +192,10 @@ class Workload:
         """Races two copies, or not; resends until it is answered; then resends, or reuses the number."""
         client = self._chance.randrange(len(self._once_numbers))
         write = replace(self._append(), once_id=f"{self._run}-{client}", once_seq=next(self._once_numbers[client]))
-        if self._chance.random() < 0.2:  # an id that is used no more, so this reply stays its latest
+        if self._chance.random() < 0.4:  # an id that is used no more, so this reply stays its latest
             write = replace(write, once_id=f"{self._run}-{write.token}", once_seq=self._chance.randint(1, 1000))
+            if self._chance.random() < 0.5:
+                write.once_until = now() + self._chance.choice(ONCE_LIFETIMES_S)
         for _ in range(10):
             copies = [replace(write) for _ in range(self._chance.randint(1, 2))]
             await asyncio.gather(*(self._send([request_for(c)], abandon=self._chance.random() < 0.05) for c in copies))
@@ -200,6 +203,8 @@ class Workload:
                 self._old_onces.append(write)
                 again = self._chance.choice([replace(write), replace(write, kind="reuse", token=next(self._tokens))])
                 await self._send([request_for(again)])
+                return
+            if any(copy.code == "STALESEQ" for copy in copies):
                 return
             await asyncio.sleep(self._chance.random())
 

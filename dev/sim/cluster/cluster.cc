@@ -220,6 +220,7 @@ Bytes Cluster::client_address(size_t node, server::Port port) const {
 Bytes Cluster::peer_address(View machine) { return fmt::format("{}:{}", machine, kPeerPort); }
 
 Member& Cluster::duplicate(const Member& replica, DiskImage disk) {
+  duplicated_.insert(&replica);
   log_options_.address = peer_address(replica.machine.name());
   Member& twin = duplicates_.emplace_back(world_, fmt::format("twin{}", duplicates_.size()), log_options_);
   twin.lose_disk(false, std::move(disk));

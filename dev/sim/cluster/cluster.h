@@ -85,10 +85,14 @@ class Cluster {
   // Starts that replica once more, on another machine with this disk. It is none of the members.
   Member& duplicate(const Member& replica, DiskImage disk);
 
+  bool has_duplicated(const Member& replica) const { return duplicated_.contains(&replica); }
+
   Member* leader();
   bool serves();   // every node takes reads and writes
   bool healthy();  // and every replica may vote
   Bytes describe();
+
+  bool has_been_purged = false;  // or may have been, so ONCE may have forgotten any reply
 
  private:
   World& world_;
@@ -100,6 +104,7 @@ class Cluster {
   log::Options log_options_;
   std::deque<Member> replicas_;
   std::deque<Member> duplicates_;
+  std::set<const Member*> duplicated_;
   std::deque<Member> nodes_;
   std::vector<Member*> members_;
 };

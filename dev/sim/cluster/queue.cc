@@ -93,7 +93,9 @@ void Queue::work(Client& client) {
     if (once_) client.pop.insert(client.pop.begin(), {"ONCE", client.id, std::to_string(++client.sequence)});
   }
   client.connection->send(client.pop, [this, &client](const Answer& answer) {
-    verdict_.require(!answer.is(resp::Type::kError), "a blocking pop failed: {}", answer.value.text);
+    const bool is_purged = cluster_.has_been_purged && answer.value.text.starts_with("STALESEQ");
+    verdict_.require(!answer.is(resp::Type::kError) || is_purged, "a blocking pop failed: {}", answer.value.text);
+    pops_in_doubt_ += is_purged ? 1 : 0;
     if (!once_ || answer.kind == Answer::Kind::kReply) client.pop.clear();
     if (!once_ && answer.kind == Answer::Kind::kUnknown) ++pops_in_doubt_;
     take_jobs(answer.value);

@@ -2,6 +2,7 @@
 
 #include "sim/cluster/audience.h"
 #include "sim/cluster/disaster.h"
+#include "sim/cluster/eraser.h"
 #include "sim/cluster/faults.h"
 #include "sim/cluster/invariants.h"
 #include "sim/cluster/large_jobs.h"
@@ -16,12 +17,13 @@ namespace {
 
 constexpr int kRounds = 2;
 constexpr Duration kRecoveryMax = 15s;
+constexpr Duration kPurgeMax = 120s;
 constexpr uint64_t kWritesOfService = 30;  // more than can have been in flight
 constexpr Duration kPoll = 20ms;
 
 class Run {
  public:
-  explicit Run(World& world)
+  Run(World& world, uint64_t seed)
       : world_(world),
         verdict_(world),
         cluster_(world, world.rng().chance(0.2)),
@@ -33,6 +35,7 @@ class Run {
         timekeeper_(cluster_, verdict_),
         multiplexers_(cluster_, verdict_),
         large_jobs_(cluster_, verdict_),
+        eraser_(cluster_, verdict_, seed),
         faults_(cluster_, workload_) {}
 
   Trial run() {
@@ -46,6 +49,7 @@ class Run {
       timekeeper_.set_running(true);
       multiplexers_.set_running(true);
       large_jobs_.set_running(true);
+      eraser_.set_running(true);
       if (round == 0 && world_.rng().chance(0.15)) outlast_a_fault();
       round < kRounds ? faults_.strike_for(world_.between(1s, 6s)) : outlast_a_disaster();
       faults_.heal();
@@ -56,8 +60,10 @@ class Run {
       timekeeper_.set_running(false);
       multiplexers_.set_running(false);
       large_jobs_.set_running(false);
+      eraser_.set_running(false);
       wait("the last replies", [&] { return workload_.at_rest(); });
       wait("every job to be delivered", [&] { return queue_.drained(); });
+      wait("a purge to succeed", [&] { return eraser_.at_rest(); }, kPurgeMax);
       compare_copies();
     }
     trial_.broken = verdict_.text();
@@ -67,8 +73,8 @@ class Run {
   }
 
  private:
-  void wait(View what, Visitor<bool()> done) {
-    const Duration end = world_.now() + kRecoveryMax;
+  void wait(View what, Visitor<bool()> done, Duration limit = kRecoveryMax) {
+    const Duration end = world_.now() + limit;
     while (!verdict_.broken() && !done()) {
       verdict_.require(world_.now() < end, "waited in vain for {}: {}", what, cluster_.describe());
       world_.run_for(kPoll);
@@ -167,6 +173,7 @@ class Run {
   Timekeeper timekeeper_;
   Multiplexers multiplexers_;
   LargeJobs large_jobs_;
+  Eraser eraser_;
   Faults faults_;
   Trial trial_;
 };
@@ -177,7 +184,7 @@ Trial run_trial(uint64_t seed, View planted_bug) {
   World world(seed);
   world.chaos().enable();
   if (!planted_bug.empty()) world.chaos().plant(planted_bug);
-  return Run(world).run();
+  return Run(world, seed).run();
 }
 
 }  // namespace lockstep::sim

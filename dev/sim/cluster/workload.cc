@@ -138,6 +138,7 @@ void Workload::push_once(Player& player) {
                     element_for(player.retry->token)};
   player.connection->send(words, [this, &player](const Answer& answer) {
     if (answer.kind != Answer::Kind::kReply) return;
+    if (cluster_.has_been_purged && answer.value.text.starts_with("STALESEQ")) return player.retry.reset();
     Player::Retry& retry = *player.retry;
     verdict_.require(answer.is(Type::kInteger) && retry.reply.value_or(answer.value.number) == answer.value.number,
                      "ONCE replied {} to a repeat of what it had answered with {}", answer.value.text,

@@ -45,6 +45,14 @@ Status write_sealed(Disk& disk, View directory, View name, View contents) {
   return disk.sync_directory(directory);
 }
 
+Status remove_sealed(Disk& disk, View directory, View name) {
+  for (const View ending : {"", ".new"}) {
+    const Status removed = disk.remove(fmt::format("{}/{}{}", directory, name, ending));
+    if (!absl::IsNotFound(removed)) RETURN_IF_ERROR(removed);
+  }
+  return disk.sync_directory(directory);
+}
+
 Result<Bytes> read_sealed(Disk& disk, View directory, View name) {
   const Bytes path = fmt::format("{}/{}", directory, name);
   Result<Bytes> sealed = read_file(disk, path);

@@ -19,6 +19,7 @@ Result<Bytes> read_file(Disk& disk, View path, size_t bytes_max = kGiB);
 // A crash leaves the old contents or the new. The contents carry a checksum, which `read_sealed` verifies (DataLoss).
 Status write_sealed(Disk& disk, View directory, View name, View contents);
 Result<Bytes> read_sealed(Disk& disk, View directory, View name);
+Status remove_sealed(Disk& disk, View directory, View name);  // durably, with any draft of it. It may be missing
 
 Status remove_files(Disk& disk, View directory, std::span<const Bytes> names);  // as many as it can
 

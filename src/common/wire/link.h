@@ -17,7 +17,7 @@ constexpr uint8_t kDialect = 4;
 
 // What a connection is for. One listening port serves several.
 // Nodes of 0.6.0 may call service 9, which is not served.
-enum class Service : uint8_t { kRaft = 1, kFeed, kAdmin, kSnapshot, kNodes, kShare, kRing, kRoom };
+enum class Service : uint8_t { kRaft = 1, kFeed, kAdmin, kSnapshot, kNodes, kShare, kRing, kRoom, kPurge = 10 };
 
 // Destroying a link closes it and ends its callbacks; that is allowed inside one of them.
 class Link {

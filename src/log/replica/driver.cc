@@ -263,7 +263,9 @@ void Driver::trim() {
   while (true) {
     const auto position = storage_.next_trim();
     if (!position || *position > core_.trimmable() || *position < core_.log().base().stamp.position) return;
-    if (storage_.bytes() + 3 * storage_.segment_bytes() <= std::min(options_.retain_bytes, storage_.room())) return;
+    const bool fits =
+        storage_.bytes() + 3 * storage_.segment_bytes() <= std::min(options_.retain_bytes, storage_.room());
+    if (fits && !purger_.takes_trim(*position)) return;
     core_.trim_through(*position);
     storage_.trim(core_.log().base());
     ++counters_.trims;

@@ -9,6 +9,7 @@
 #include "log/replica/homing.h"
 #include "log/replica/node_service.h"
 #include "log/replica/peers.h"
+#include "log/replica/purger.h"
 #include "log/replica/sequencer.h"
 
 namespace lockstep::log {
@@ -77,6 +78,7 @@ class Driver final : private NodeService::Host {
   Peers peers_;
   feed::Branches branches_;
   NodeService node_service_;
+  Purger purger_{env_.loop, endpoint_, core_.state(), storage_, node_service_, [this] { wake(); }};
   feed::Pulse pulse_{env_.loop};
   Instant sparing_until_;
   Homing homing_;

@@ -80,6 +80,7 @@ void NodeService::Guest::on_message(View head, raft::Slice /*bulk*/) {
                  [&](feed::Read& read) {
                    caller = std::move(read.caller);
                    wants_bytes = read.bytes;
+                   if (caller.address.empty()) followed_through = read.from - 1;
                    if (!std::exchange(wants, read.from) && !reading) service.read_queue_.push_back(number);
                    service.start_reads();
                  },
@@ -156,6 +157,12 @@ std::vector<Waiter> NodeService::waiters(ClusterId cluster) const {
                        core_.log().holds(bookmark.stamp)});
   }
   return waiters;
+}
+
+Position NodeService::followed_through() const {
+  Position through = UINT64_MAX;
+  for (const auto& [number, guest] : guests_) through = std::min(through, guest.followed_through);
+  return through;
 }
 
 void NodeService::offer(Guest& guest) {

@@ -29,6 +29,7 @@ class NodeService {
   void summon_all();
   void on_controls_committed();
   std::vector<Waiter> waiters(ClusterId cluster) const;
+  Position followed_through() const;  // by all who are reading the log without being members, as backups do
 
  private:
   struct Guest final : feed::Channel::Handler {
@@ -52,6 +53,7 @@ class NodeService {
     Position checkpointed = 0;
     std::optional<Position> wants;  // a read that has not begun
     std::optional<uint64_t> wants_bytes;
+    Position followed_through = UINT64_MAX;
     bool reading = false;   // until its reply has left
     size_t read_bytes = 0;  // that this holds in memory, or may come to
   };

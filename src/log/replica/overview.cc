@@ -402,6 +402,7 @@ Bytes Overview::text(size_t nodes_max) const {
       text += fmt::format("data    {} of {}\n", rough_size(room_->stored_bytes), rough_size(room_->limit_bytes));
     if (room_ && room_->import_idle_seconds)
       text += fmt::format("import  mode is on, last written {} s ago\n", *room_->import_idle_seconds);
+    if (room_ && !room_->purge.empty()) text += fmt::format("purge   a node is {}\n", room_->purge);
     if (rates_) {
       text += fmt::format("rates   {:.0f} writes/s in {:.0f} entries/s, {}/s\n", rates_->writes, rates_->entries,
                           rough_size(static_cast<uint64_t>(rates_->bytes)));

@@ -282,7 +282,7 @@ bool Storage::begin_frame() {
   // A disk that is short of room has none to spare for the padding of more frames.
   if (overlaps && (flights_.size() == kLanes || !overlap_.allows() || room() != UINT64_MAX)) return false;
   Frame frame = next_frame();
-  const bool fits = offset_ + frame.bytes() <= segments_.back().size;
+  const bool fits = offset_ + frame.bytes() <= segments_.back().size && segments_.back().number >= first_new_segment_;
   if (overlaps && !(fits && frame.can_overlap())) return false;
   queue_.erase(queue_.begin(), queue_.begin() + std::ssize(frame.records));
   // Without a spare the segment grows, which is slower than overwriting but faster than waiting.
@@ -517,6 +517,42 @@ void Storage::trim(const raft::Base& base) {
   move_root(base, start, [] {});
 }
 
+bool Storage::begin_purge() {
+  if (preparing_ || recycling_ || removing_old_) return false;
+  first_new_segment_ = highest_number_ + 1;
+  spare_.reset();
+  recyclable_.clear();
+  recycled_bytes_ = 0;
+  remove_old_segments();  // first, since the new spare may need their room
+  prepare_spare();
+  return true;
+}
+
+bool Storage::remove_old_segments() {
+  if (none_left_below_ == first_new_segment_) return true;
+  if (std::exchange(removing_old_, true)) return false;
+  auto are_gone = std::make_shared<bool>(false);
+  run(
+      *keeper_,
+      [this, are_gone, first_new = first_new_segment_, first = segments_.front().number, last = segments_.back().number,
+       roots = roots_begun_] {
+        const Result<std::vector<Bytes>> names = env_.disk.list(directory_);
+        if (!names.ok() || newest_root_written_ < roots) return;  // the root on disk may still need them
+        bool all = true;
+        for (const Bytes& name : *names) {
+          const uint64_t number = segment_number(name).value_or(first_new);
+          if (number >= first_new) continue;
+          all &= (number < first || number > last) && env_.disk.remove(segment_path(directory_, number)).ok();
+        }
+        *are_gone = env_.disk.sync_directory(directory_).ok() && all;
+      },
+      [this, are_gone] {
+        removing_old_ = false;
+        if (*are_gone) none_left_below_ = first_new_segment_;
+      });
+  return false;
+}
+
 void Storage::move_root(const raft::Base& base, Place start, Task done) {
   std::vector<uint64_t> freed;
   uint64_t freed_bytes = 0;
@@ -527,7 +563,7 @@ void Storage::move_root(const raft::Base& base, Place start, Task done) {
   }
   trimmed_bytes_ += freed_bytes;
   std::optional<uint64_t> kept;
-  if (recyclable_.empty() && !freed.empty() && !std::exchange(recycling_, true)) {
+  if (recyclable_.empty() && !freed.empty() && freed.back() >= first_new_segment_ && !std::exchange(recycling_, true)) {
     kept = freed.back();
     freed.pop_back();
   }

@@ -56,6 +56,11 @@ class Storage {
   std::optional<Position> next_trim() const;
   void trim(const raft::Base& base);  // at that position
 
+  // For a purge, all segments so far become *old*: the next frame begins a new one, and none of them is recycled.
+  bool begin_purge();  // false if it cannot just now
+  bool has_old_segments() const { return segments_.front().number < first_new_segment_; }  // that are not trimmed
+  bool remove_old_segments();  // that are. Call it until it returns true: the directory then lists none at all
+
  private:
   // One segment's, opened once for each lane, since the syncs of one File take turns.
   using Files = std::vector<std::shared_ptr<io::File>>;
@@ -130,6 +135,9 @@ class Storage {
   uint64_t roots_begun_ = 0;
   uint64_t newest_root_written_ = 0;  // by that count. It is the keeper's
   std::vector<uint64_t> unremoved_;   // trimmed segments. They are the keeper's too
+  uint64_t first_new_segment_ = 0;
+  uint64_t none_left_below_ = 0;
+  bool removing_old_ = false;
   uint64_t bytes_max_ = UINT64_MAX;
   uint64_t room_ = 0;
   Instant room_until_;

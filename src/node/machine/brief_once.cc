@@ -20,7 +20,7 @@ struct Used {
   uint64_t reply_bytes = 0;
   FIELDS(until, owner, reply_space, version, reply_bytes)
 
-  bool has_reply(const BriefOnce& state) const { return reply_space == state.replies; }
+  bool has_reply(const BriefOnce& state) const { return reply_space != 0 && reply_space == state.replies; }
 };
 
 // Its items are a time, most significant byte first, and the name of a number. Its pages lie among the numbers.
@@ -114,9 +114,8 @@ bool BriefOnceLedger::replay(resp::Reply& reply) {
 
 void BriefOnceLedger::admit() const {
   BriefOnce& state = context_.catalog.brief_once;
-  if (state.numbers == 0) {
-    assign(context_.txn, state.numbers, context_.catalog.new_space(context_.txn));
-    assign(context_.txn, state.replies, context_.catalog.new_space(context_.txn));
+  for (keyspace::Space* space : {&state.numbers, &state.replies}) {
+    if (*space == 0) assign(context_.txn, *space, context_.catalog.new_space(context_.txn));
   }
   if (context_.txn.cold()) return;
   keep_to(state.numbers, Share::kBriefOnceNumbers, context_);
@@ -154,6 +153,12 @@ void remove_overdue_once_numbers(Context& context) {
     if (used->has_reply(state)) context.txn.erase_unread(state.replies, bytes_of(used->version), used->reply_bytes);
     record.erase();
   }
+}
+
+void drop_brief_once_replies(Context& context) {
+  keyspace::Space& replies = context.catalog.brief_once.replies;
+  if (replies != 0) context.txn.drop(replies);
+  assign(context.txn, replies, 0);
 }
 
 }  // namespace lockstep::machine

@@ -24,5 +24,6 @@ class BriefOnceLedger {
 
 // Of a sweep. It goes first, and takes a step as wide as that for keys.
 void remove_overdue_once_numbers(keyspace::Context& context);
+void drop_brief_once_replies(keyspace::Context& context);  // for a purge. The numbers stay until their times
 
 }  // namespace lockstep::machine

@@ -15,6 +15,7 @@ class OldOnceLedger {
 
   static Bytes record_name(View client);
   static std::optional<OnceName> id_of(View record_name);  // nothing if the record is not a client's
+  static bool holds_replies(View record_name) { return record_name.starts_with('r'); }
 
   bool knows_client() const { return client_.exists(); }
   // Nothing if the number may still run. Else its reply as `KeptReply::encode` made it, or an empty view if forgotten.

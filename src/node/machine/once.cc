@@ -11,6 +11,7 @@ using keyspace::Space;
 constexpr uint64_t kShelfSpaceBytesMax = 4 * kGiB;
 constexpr uint64_t kOldRepliesBytesMax = 16 * kGiB;
 constexpr size_t kConvertedPerSweep = 32;
+constexpr size_t kPurgedPerSweep = 128;
 constexpr Space kLastSpaceToConvert = UINT32_MAX - 1024;  // a sweep must not run out of spaces, as it cannot be refused
 
 constexpr View kNoRoomError =
@@ -141,8 +142,9 @@ void convert(Context& context, View record_name, const OnceName& name) {
   cache::Record record = id_record(context, name);
   const std::vector<uint64_t> numbers = old.numbers_run();
   if (numbers.empty()) return;
-  OnceId id(record.value());
-  note_run(context, name, id, numbers.back(), old.find(numbers.back()).value_or(View()));
+  const uint32_t purges = context.catalog.purge.count;
+  OnceId id(record.value(), purges);
+  note_run(context, name, id, numbers.back(), purges == 0 ? old.find(numbers.back()).value_or(View()) : View());
   for (const uint64_t number : numbers) id.mark_run(number);
   record.assign(id.encode());
   old.erase();
@@ -203,7 +205,7 @@ OnceLedger::OnceLedger(Context& context, const Request& request, const Once& onc
 void OnceLedger::open_record() {
   for (;;) {
     record_ = id_record(context_, name_);
-    id_ = OnceId(record_->value());
+    id_ = OnceId(record_->value(), context_.catalog.purge.count);
     if (!identity_ || id_.identity.value_or(*identity_) == *identity_) return;
     name_ = next_once_name(name_, *identity_);
   }
@@ -275,6 +277,33 @@ void convert_old_once_ids(Context& context) {
     }
   }
   keyspace::assign(context.txn, cursor, next == 0 ? std::nullopt : std::optional(next));
+}
+
+void drop_once_shelves(Context& context) {
+  keyspace::OnceSpaces& spaces = context.catalog.since2.once;
+  for (keyspace::OnceSpaces::Shelf* shelf : {&spaces.small_replies, &spaces.large_replies}) {
+    for (const Space space : {shelf->newer, shelf->older}) {
+      if (space != 0) context.txn.drop(space);
+    }
+    keyspace::assign(context.txn, *shelf, {});
+  }
+}
+
+uint64_t erase_old_once_replies(Context& context, uint64_t cursor) {
+  return context.txn.scan(kOnceSpace, cursor, kConvertedPerSweep, [&](View name, View /*head*/) {
+    if (OldOnceLedger::holds_replies(name)) context.txn.find_maybe_huge(kOnceSpace, name).erase();
+  });
+}
+
+uint64_t erase_purged_once_replies(Context& context, uint64_t cursor) {
+  const Space ids = context.catalog.since2.once.ids;
+  if (ids == 0) return 0;
+  return context.txn.scan(ids, cursor, kPurgedPerSweep, [&](View name, View /*head*/) {
+    if (name.size() != sizeof(OnceName)) return;  // it counts a user's reserve
+    cache::Record record = context.txn.find(ids, name);
+    const Bytes purged = OnceId(record.value(), context.catalog.purge.count).encode();
+    if (!context.txn.cold() && purged != record.value()) record.assign(purged);
+  });
 }
 
 }  // namespace lockstep::machine

@@ -49,4 +49,9 @@ class OnceLedger {
 // Behaviour 1 spent up to 8 KB on an id. While its records take more than their share, each sweep converts some.
 void convert_old_once_ids(keyspace::Context& context);
 
+// For a purge. Which numbers have run stays known. The last two take a step from that hash, and return the next, or 0.
+void drop_once_shelves(keyspace::Context& context);
+uint64_t erase_old_once_replies(keyspace::Context& context, uint64_t cursor);
+uint64_t erase_purged_once_replies(keyspace::Context& context, uint64_t cursor);  // those in the records of ids
+
 }  // namespace lockstep::machine

@@ -3,9 +3,10 @@
 namespace lockstep::machine {
 namespace {
 
-// No highest number begins like the first two, and no operation count, which behaviour 3 puts behind a reply, like the
-// last.
+// No highest number begins like the first three, and no operation count, which behaviour 3 puts behind a reply, like
+// the last.
 constexpr View kIdentityMark{"\x80\0", 2};
+constexpr View kPurgesMark{"\x81\0", 2};
 constexpr char kOwnerMark = 0;
 constexpr char kStrongHashMark = 0;
 
@@ -43,11 +44,16 @@ KeptReply KeptReply::decode(View bytes) {
   return reply;
 }
 
-OnceId::OnceId(View record) {
+OnceId::OnceId(View record, uint32_t purges) : purges_(purges) {
   Decoder in(record);
   if (record.starts_with(kIdentityMark)) {
     in.raw(kIdentityMark.size());
     identity = in.fixed<StrongHash>();
+  }
+  uint64_t purges_before_reply = 0;
+  if (in.rest().starts_with(kPurgesMark)) {
+    in.raw(kPurgesMark.size());
+    purges_before_reply = in.varint();
   }
   if (in.rest().starts_with(kOwnerMark)) {
     in.fixed<char>();
@@ -57,13 +63,14 @@ OnceId::OnceId(View record) {
   std::array<char, kOnceWindow / 8> gaps{};
   in.string().copy(gaps.data(), gaps.size());
   gaps_ = std::bit_cast<decltype(gaps_)>(gaps);
-  latest_reply = in.rest();
+  if (purges_before_reply == purges) latest_reply = in.rest();
 }
 
 Bytes OnceId::encode() const {
   const View gaps = gaps_.any() ? bytes_of(gaps_) : View();
   Bytes bytes;
   if (identity) Encoder(bytes).raw(kIdentityMark).fixed(*identity);
+  if (purges_ > 0 && !latest_reply.empty()) Encoder(bytes).raw(kPurgesMark).varint(purges_);
   if (owner) Encoder(bytes).fixed(kOwnerMark).fixed(*owner);
   Encoder(bytes).varint(highest_).string(gaps.substr(0, gaps.find_last_not_of('\0') + 1)).raw(latest_reply);
   return bytes;

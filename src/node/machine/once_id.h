@@ -30,7 +30,8 @@ struct KeptReply {
 class OnceId {
  public:
   OnceId() = default;
-  explicit OnceId(View record);  // empty for a new id
+  // `record` is empty for a new id. It has no latest reply if that was kept before the last of so many purges.
+  OnceId(View record, uint32_t purges);
   Bytes encode() const;
 
   uint64_t highest() const { return highest_; }
@@ -43,6 +44,7 @@ class OnceId {
   Bytes latest_reply;                  // of `highest()`, encoded; empty if it lies elsewhere
 
  private:
+  uint32_t purges_ = 0;
   uint64_t highest_ = 0;
   std::bitset<kOnceWindow> gaps_;  // bit i: number `highest_ - 1 - i` has not run
 };

@@ -11,7 +11,7 @@ namespace lockstep::machine {
 
 enum class Kind : uint8_t {
   kRequest,
-  kPlace,      // changes nothing; see skip_agreement.h. Releases up to 0.3.0 log it for reads
+  kPlace,      // see skip_agreement.h, request_parts.h and purge.h. Any other changes nothing
   kSweep,      // keyspace::sweep
   kAudit,      // every node examines its copy as of the end of this entry
   kFinding,    // and says what it found

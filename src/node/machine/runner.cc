@@ -4,6 +4,7 @@
 #include "node/machine/backdating.h"
 #include "node/machine/brief_once.h"
 #include "node/machine/named_keys.h"
+#include "node/machine/purge.h"
 #include "node/machine/work_limits.h"
 
 namespace lockstep::machine {
@@ -166,6 +167,7 @@ Runner::End Runner::try_run(const Request* request, const Run& how, resp::Reply&
       if (how.sweep_pass == 0) {
         convert_old_once_ids(context);
         types::repair_sorted_sets(context);
+        advance_purge(context);
       }
     } catch (const cache::OverWorkLimit&) {  // NOLINT(bugprone-empty-catch): it has met enough cold records for one run
     }

@@ -46,6 +46,17 @@ void HotKeys::detach() {
   cache_ = nullptr;
 }
 
+void HotKeys::forget(Callback<void(const Status&)> done) {
+  if (listing_) listing_.emplace();
+  auto status = std::make_shared<Status>();
+  worker_->run(
+      [this, status] {
+        saved_hash_ = 0;
+        *status = io::remove_sealed(disk_, directory_, kFileName);
+      },
+      [status, done = std::move(done)]() mutable { done(*status); });
+}
+
 // It ends once the cache is full, since what clients have asked for meanwhile is worth more.
 void HotKeys::reload_some() {
   // Unused records would be missing from the next list.

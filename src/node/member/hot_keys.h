@@ -13,8 +13,9 @@ class HotKeys {
  public:
   HotKeys(io::Env& env, const Options& options);
 
-  void attach(cache::Cache& cache);  // a new one, which it begins to fill
-  void detach();                     // before the cache ends. It saves the names first
+  void attach(cache::Cache& cache);                 // a new one, which it begins to fill
+  void detach();                                    // before the cache ends. It saves the names first
+  void forget(Callback<void(const Status&)> done);  // the names that it has saved or listed so far
   void await_save(Task done) { worker_->run(nullptr, std::move(done)); }
 
  private:

@@ -80,6 +80,10 @@ Status Node::start() {
     if (donor.has_just_hung_up() && copy_->machine().usage().is_making_room) return;
     donor.accept(std::move(link));
   });
+  purger_.emplace(env_.disk, endpoint_, options_, hot_keys_, file_jobs_, [this] {
+    return Purger::Ground{usable() && !disputed() ? machine() : nullptr, tail_ ? nullptr : outbox_if_current(),
+                          disk_in_use_};
+  });
   endpoint_.serve(wire::Service::kRoom, [this](std::unique_ptr<wire::Link> link) {
     if (!usable()) return;
     machine::Machine& machine = copy_->machine();
@@ -88,7 +92,8 @@ Status Node::start() {
                                      .limit_bytes = machine.applier().capacity_bytes(),
                                      .import_idle_seconds = machine.state().import_idle_seconds(),
                                      .refuses_once_ids = machine::once_ids_percent(catalog, machine.cache()) >= 100,
-                                     .small_nodes = machine::small_nodes(catalog)});
+                                     .small_nodes = machine::small_nodes(catalog),
+                                     .purge = Purger::activity_of(machine)});
   });
   slowdown_requester_.begin(env_.loop.now());
   join();

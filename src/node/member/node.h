@@ -15,6 +15,7 @@
 #include "node/member/memory_budget.h"
 #include "node/member/own_copy_check.h"
 #include "node/member/probation.h"
+#include "node/member/purger.h"
 #include "node/member/recovery.h"
 #include "node/member/resignation.h"
 #include "node/member/seeker.h"
@@ -310,6 +311,7 @@ class Node final : public machine::Backend,
   std::unique_ptr<io::Alarm> ticker_;
   std::unique_ptr<io::Alarm> rejoiner_;
   Recovery recovery_{env_.loop, *this};
+  std::optional<Purger> purger_;
 };
 
 }  // namespace lockstep::node

@@ -50,9 +50,11 @@ Bytes Catalog::encode() const {
   if (behaviour >= 2) bytes += serialize(since2);
   if (behaviour >= 3) bytes += serialize(settings.default_consistency) + serialize(since3);
   if (behaviour >= 6) bytes += serialize(settings.import_mode) + serialize(since6);
-  const bool has_imported = imported != DatabaseSet();
+  const bool has_purge = purge.position != 0;
+  const bool has_imported = imported != DatabaseSet() || has_purge;  // no part before it may be left out
   if (brief_once.numbers != 0 || has_imported) bytes += serialize(brief_once);
   if (has_imported) bytes += bytes_of(imported);
+  if (has_purge) bytes += serialize(purge);
   if (behaviour < 3 && !since3.skips.made.empty()) bytes += serialize(since3.skips);
   return bytes;
 }
@@ -80,6 +82,7 @@ Result<Catalog> Catalog::decode(View bytes) {
     Serial<Since6>::get(in, catalog.since6);
     if (!in.empty()) Serial<BriefOnce>::get(in, catalog.brief_once);
     if (!in.empty()) catalog.imported = in.fixed<DatabaseSet>();
+    if (!in.empty()) Serial<Purge>::get(in, catalog.purge);
   }
   catalog.settings.databases = std::clamp(catalog.database_count(), kDatabasesMin, kDatabasesMax);
   if (!in.finished() || catalog.database_count() != catalog.settings.databases ||

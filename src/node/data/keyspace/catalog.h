@@ -74,6 +74,22 @@ struct SortedSetRepair {
   bool under_way() const { return stage != Stage::kOver; }
 };
 
+// How far sweeps are with the last purge (machine/purge.h).
+struct Purge {
+  enum class Stage : uint32_t { kBeginning, kOldReplies, kReplies, kExpiry, kTrees, kGarbage, kOver };
+  Stage stage = Stage::kOver;
+  uint32_t count = 0;     // of all that have begun
+  uint64_t position = 0;  // of its order, and the log time there
+  UnixMs time = 0;
+  uint64_t steps = 0;
+  Space space = 0;  // and the hash in it, from which its stage goes on
+  Space last_space = 0;
+  uint64_t cursor = 0;
+  FIELDS(stage, count, position, time, steps, space, last_space, cursor)
+
+  bool under_way() const { return stage != Stage::kOver; }
+};
+
 // The operations that the nodes were told to skip (machine/skip_agreement.h).
 struct Skips {
   struct Made {
@@ -144,6 +160,7 @@ struct Catalog {
   // These are encoded only once they are in use.
   BriefOnce brief_once;
   DatabaseSet imported;  // those in which an import source has written since they were last flushed
+  Purge purge;
 
   Capacity capacity;  // not encoded: the applier derives it
 

@@ -5,7 +5,6 @@
 namespace lockstep::keyspace {
 namespace {
 
-constexpr View kRootName = "expiry";
 constexpr size_t kTimeBytes = Header::kIndexedTimeBytes;
 
 tree::Shape shape_in(uint32_t behaviour) {

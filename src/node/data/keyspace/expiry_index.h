@@ -8,6 +8,8 @@ namespace lockstep::keyspace {
 
 class ExpiryIndex {
  public:
+  static constexpr View kRootName = "expiry";  // among the database's pages
+
   explicit ExpiryIndex(const Database& db);
   ExpiryIndex(const ExpiryIndex&) = delete;
   ExpiryIndex& operator=(const ExpiryIndex&) = delete;

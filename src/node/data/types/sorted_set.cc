@@ -126,7 +126,9 @@ void SortedSet::settle(NameTree& index, View member) const {
 }
 
 void SortedSet::buffer_if_huge() {
-  if (!in_batches() || is_buffered(object_) || memory_per_member(object_) >= kMemoryBytesPerMemberLeast) return;
+  if (!in_batches() || is_buffered(object_) ||
+      memory_per_member(db_.context().catalog, body()) >= kMemoryBytesPerMemberLeast)
+    return;
   object_.splice(0, sizeof(Layout), bytes_of(Layout::kBuffered));
 }
 

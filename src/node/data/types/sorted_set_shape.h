@@ -16,25 +16,27 @@ inline bool is_short(View member) { return member.size() <= tree::kShortKeyBytes
 
 inline bool is_buffered(const keyspace::Object& object) { return layout_of(object.body()) == Layout::kBuffered; }
 
-inline uint64_t memory_per_member(const keyspace::Object& object) {
-  const uint64_t members = tree::Tree::size_of(object.body().substr(kIndexedOffset));
-  return object.context().catalog.capacity.memory_bytes / std::max<uint64_t>(members, 1);
+inline uint64_t memory_per_member(const keyspace::Catalog& catalog, View body) {
+  return catalog.capacity.memory_bytes / std::max<uint64_t>(tree::Tree::size_of(body.substr(kIndexedOffset)), 1);
 }
 
 // Large leaves keep the pages above them few. The changes that wait for leaves get about a sixth of memory.
-inline tree::Shape shape_for(const keyspace::Object& object, bool of_index) {
-  if (!object) return {};
-  const uint32_t behaviour = object.context().catalog.behaviour;
-  const bool cuts_passes_anywhere = behaviour < 3;
-  if (!is_buffered(object)) return {.cuts_passes_anywhere = cuts_passes_anywhere, .moves_in_two_steps = behaviour < 6};
+inline tree::Shape buffered_shape(const keyspace::Catalog& catalog, View body, bool of_index) {
   constexpr uint32_t kPendingBytesMax = 400;
   constexpr uint32_t kUpperPendingBytes = 128;
   const auto for_leaf =
-      static_cast<uint32_t>(15 * std::clamp<uint64_t>(memory_per_member(object), 6, kPendingBytesMax / 15));
+      static_cast<uint32_t>(15 * std::clamp<uint64_t>(memory_per_member(catalog, body), 6, kPendingBytesMax / 15));
   return {.leaf_bytes = 4 * kKiB,
           .pending_bytes = {for_leaf, kPendingBytesMax, kUpperPendingBytes},
           .filter_by = of_index ? NameTree::key_of : nullptr,
-          .cuts_passes_anywhere = cuts_passes_anywhere};
+          .cuts_passes_anywhere = catalog.behaviour < 3};
+}
+
+inline tree::Shape shape_for(const keyspace::Object& object, bool of_index) {
+  if (!object) return {};
+  const keyspace::Catalog& catalog = object.context().catalog;
+  if (is_buffered(object)) return buffered_shape(catalog, object.body(), of_index);
+  return {.cuts_passes_anywhere = catalog.behaviour < 3, .moves_in_two_steps = catalog.behaviour < 6};
 }
 
 }  // namespace lockstep::types

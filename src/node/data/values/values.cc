@@ -12,6 +12,7 @@
 #include "node/data/types/set.h"
 #include "node/data/types/sorted_set.h"
 #include "node/data/types/sorted_set_repair.h"
+#include "node/data/values/scrub.h"
 #include "node/storage/tree/whole.h"
 
 namespace lockstep::values {
@@ -67,17 +68,21 @@ void copy_contents(const Database& source_db, Object source, Database destinatio
 
 void rename(Database db, Object& object, View key) {
   const bool suspect = types::awaits_repair(db, object);
+  const std::optional<Bytes> unscrubbed = scrub_progress_of(db, object);
   db.rename(object, key);
+  if (unscrubbed) scrub_too(db, key, *unscrubbed);
   if (suspect) types::repair_too(db, key);
 }
 
 void copy(const Database& source_db, Object source, Database destination, View key) {
   const bool suspect = types::awaits_repair(source_db, source);
+  const std::optional<Bytes> unscrubbed = scrub_progress_of(source_db, source);
   if (source.is_recorded())
     source.record({"COPY", source.key(), key, "DB", fmt::to_string(destination.index()), "REPLACE"},
                   source.whole_until());
   const keyspace::Effects::Muted muted(source_db.context().effects);
   copy_contents(source_db, source, destination, key);
+  if (unscrubbed) scrub_too(destination, key, *unscrubbed);
   if (suspect) types::repair_too(destination, key);
 }
 

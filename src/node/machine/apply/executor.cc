@@ -9,6 +9,7 @@
 #include "node/machine/behaviour.h"
 #include "node/machine/capacity.h"
 #include "node/machine/depths.h"
+#include "node/machine/purge.h"
 
 namespace lockstep::machine {
 namespace {
@@ -260,6 +261,7 @@ void Executor::conclude(QueuedOperation& first, const Operation& operation, bool
     note_memory(state_, first.origin, operation.detail);
   }
   if (has_run && operation.kind == Kind::kSweep && state_.catalog.behaviour >= 2) state_.last_sweep = first.version;
+  if (operation.kind == Kind::kPlace) begin_purge_if_ordered(state_, operation.detail);
   if (operation.kind == Kind::kAdmission) hear(first.origin, operation.detail);
   if (operation.request.terms && operation.request.terms->heavy())
     admission_.on_heavy(first.origin, current_.heavy_time);

@@ -26,6 +26,8 @@ constexpr uint64_t kItemsMax = UINT32_MAX;
 constexpr size_t kShortKeyBytesMax = 116;
 constexpr size_t kChangeBytesMax = 127;  // of an item that `apply` takes
 
+constexpr int64_t kScrubCostOfPage = 32;  // where passing a separator costs 1
+
 using KeyOf = View (*)(View item);
 
 // All but `ordered` may change in a tree's life, and then holds for the pages that are edited.
@@ -141,6 +143,12 @@ class Tree {
   void each_separator(View after, View last, Visitor<void(View separator)> visit) const;
   void cut_separators(View key, View last);  // down to `key`. No item or pending change may lie between the two
 
+  // For a purge. The first makes pending changes in their leaves. The second replaces each wanted separator that is no
+  // longer the start of an item. Both go as far as `budget` allows, and return where to go on, if anywhere. In a cold
+  // transaction that means nothing.
+  std::optional<Bytes> settle_from(View from, int64_t& budget);
+  std::optional<Bytes> renew_separators(View after, Visitor<bool(View separator)> is_wanted, int64_t& budget);
+
  private:
   class Batch;
   enum class Purpose : uint8_t { kGet, kApply };
@@ -171,6 +179,7 @@ class Tree {
   void recount(const Location& location, size_t first_depth, int items_added);
   void splice_leaf(const Location& location, const LeafEdit& edit);
   void splice(const Location& location, size_t depth, size_t offset, size_t removed, View inserted);
+  void renew(View separator);
   void restructure(const Location& location, Bytes page, bool shrank);
 
   Home& home_;
