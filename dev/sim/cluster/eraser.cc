@@ -59,6 +59,7 @@ void Eraser::send(const Words& words, Stage next) {
   if (connection_ && !connection_->idle()) return;
   if (at_rest()) return;
   connection_.emplace(cluster_, verdict_, rng_.below(cluster_.nodes().size()));
+  connection_->send({"SELECT", "3"});  // since others store the names of the keys that they come across
   connection_->send(words, [this, next](const Answer& answer) {
     if (answer.kind == Answer::Kind::kUnknown) stage_ = Stage::kResting;
     if (answer.kind == Answer::Kind::kReply) stage_ = answer.is(resp::Type::kError) ? Stage::kResting : next;

@@ -19,7 +19,7 @@ struct PurgeTest : ::testing::TestWithParam<bool> {
   PurgeTest() { redis.catalog.behaviour = 6; }
 
   void order(Position after) {
-    Checkpoint state{.position = ++position, .time = redis.now, .catalog = redis.catalog};
+    Checkpoint state{.position = position++, .time = redis.now, .catalog = redis.catalog};
     begin_purge_if_ordered(state, order_to_purge(after));
     redis.catalog.purge = state.catalog.purge;
   }
@@ -48,10 +48,10 @@ struct PurgeTest : ::testing::TestWithParam<bool> {
 
   // In the order of bytes, a run of secret names lies between each two runs of others.
   static Bytes name(int number, size_t padding = 0) {
-    return fmt::format("{:05}{}{}{}", number / 50, is_secret(number) ? kSecret : "bob@example", Bytes(padding, '.'),
+    return fmt::format("{:05}{}{}{:05}", number / 10, is_secret(number) ? kSecret : "bob@example", Bytes(padding, '.'),
                        number);
   }
-  static bool is_secret(int number) { return number / 50 % 2 == 1; }
+  static bool is_secret(int number) { return number / 10 % 3 == 1; }
   void fill_and_erase(View key, int count, size_t padding = 0) {
     for (int number = 0; number < count; ++number) redis({"ZADD", key, "0", name(number, padding)});
     for (int number = 0; number < count; ++number) {
@@ -61,8 +61,7 @@ struct PurgeTest : ::testing::TestWithParam<bool> {
   void expect_whole(View key, int count, size_t padding = 0) {
     for (int number = 0, rank = 0; number < count; ++number) {
       ASSERT_EQ(redis({"ZSCORE", key, name(number, padding)}) == "nil", is_secret(number)) << number;
-      if (!is_secret(number) && number >= 1000)
-        ASSERT_EQ(redis({"ZRANK", key, name(number, padding)}), std::to_string(rank)) << number;
+      if (!is_secret(number)) ASSERT_EQ(redis({"ZRANK", key, name(number, padding)}), std::to_string(rank)) << number;
       rank += is_secret(number) ? 0 : 1;
     }
   }
@@ -108,7 +107,7 @@ TEST_P(PurgeTest, MembersWhoseErasuresArePendingGoWhileTheSetChanges) {
   purge([&] {
     for (const Bytes& member : std::exchange(passing, {})) ASSERT_EQ(redis({"ZREM", "board", member}), "1");
     for (int count = 0; count < 20; ++count) {
-      const Bytes member = fmt::format("{:05}a{}", rng.below(600), rng());
+      const Bytes member = fmt::format("{:05}a{}", rng.below(3000), rng());
       redis({"ZADD", "board", "0", passing.emplace_back(member)});
     }
   });
@@ -120,6 +119,7 @@ TEST_P(PurgeTest, MembersWhoseErasuresArePendingGoWhileTheSetChanges) {
 TEST_P(PurgeTest, AValueThatIsRenamedMovedOrCopiedMeanwhileDoesNotEscape) {
   for (int number = 0; number < 5000; ++number) redis({"SET", fmt::format("other{}", number), "v"});
   fill_and_erase("name0", 6000);
+  ASSERT_GT(records_with_secret(), 0);
   int moves = 0;
   purge([&] {
     if (redis.catalog.purge.stage != Stage::kTrees) return;
@@ -150,8 +150,8 @@ TEST_P(PurgeTest, ItOutlastsTheExpiryOfKeysAndFieldsAndTheReclaimingOfPages) {
   redis.now += 20;
   purge();
   EXPECT_EQ(records_with_secret(), 0);
-  EXPECT_EQ(redis("DBSIZE"), "3001");
-  EXPECT_EQ(redis("HLEN fields"), "3000");
+  EXPECT_EQ(redis("DBSIZE"), "4001");
+  EXPECT_EQ(redis("HLEN fields"), "4000");
   redis.now += 1'000'000;
   redis.sweep();
   EXPECT_EQ(redis.cache().total().records, 0);

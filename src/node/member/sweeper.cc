@@ -5,6 +5,7 @@ namespace {
 
 // Keys that expire close together share a sweep. While more are overdue, sweeps follow each other without a pause.
 constexpr UnixMs kGapMs = 20;
+constexpr UnixMs kGapMsInPurge = 8;  // each takes a step of it, and one after another they would fill the loop
 constexpr UnixMs kWaitMsMax = 3'600'000;
 constexpr Duration kWarmSpan = 100ms;  // between dry runs, while they find nothing cold
 // More keys come due while it reads and proposes. There are only two figures, so that all nodes read the same keys.
@@ -29,10 +30,12 @@ Sweeper::Sweeper(const machine::DryRun::Ground& ground, Callback<UnixMs()> log_t
       teller_(ground.env.loop.alarm([this] { keep_telling(); })) {}
 
 void Sweeper::schedule() {
-  const std::optional<UnixMs> due = keyspace::next_sweep(ground_.state.catalog);
+  const bool purges = ground_.state.catalog.purge.under_way();
+  std::optional<UnixMs> due = keyspace::next_sweep(ground_.state.catalog);
+  if (purges) due = std::min(due.value_or(keyspace::kNever), last_ + 1);
   if (!due || due == next_ || log_time_() == 0) return;
   next_ = due;
-  const UnixMs at = *due <= last_ ? 0 : std::max(*due, last_ + kGapMs);
+  const UnixMs at = *due <= last_ ? 0 : std::max(*due, last_ + (purges ? kGapMsInPurge : kGapMs));
   if (!run_) reader_->after(std::chrono::milliseconds(std::clamp<UnixMs>(at - log_time_(), 0, kWaitMsMax)));
 }
 
@@ -101,7 +104,7 @@ void Sweeper::sweep_now_if_due() {
 
 void Sweeper::read() {
   const Instant now = ground_.env.loop.now();
-  if (!run_ && (cold_ || now >= tried_at_ + kWarmSpan)) {
+  if (!run_ && (cold_ || ground_.state.catalog.purge.under_way() || now >= tried_at_ + kWarmSpan)) {
     run_.emplace(ground_, [this] { reader_->this_turn(); });
     run_time_ = log_time_();
     tried_at_ = now;

@@ -44,9 +44,8 @@ bool sweep_pass(Context& context, uint32_t pass) {
 }
 
 std::optional<UnixMs> next_sweep(const Catalog& catalog) {
-  const bool has_job =
-      catalog.since2.once.converted_to || catalog.since3.repair.under_way() || catalog.purge.under_way();
-  UnixMs first = has_job ? 0 : catalog.brief_once.first_until;
+  UnixMs first =
+      catalog.since2.once.converted_to || catalog.since3.repair.under_way() ? 0 : catalog.brief_once.first_until;
   for (const Contents& contents : catalog.databases) {
     if (contents.garbage > 0) first = 0;
     if (!catalog.settings.import_mode) first = std::min(first, contents.first_indexed);

@@ -41,6 +41,7 @@ class Queue {
  public:
   explicit Queue(const Database& db) : home_(db, "unscrubbed"), tree_(home_, {}) {}
 
+  uint64_t size() const { return tree_.size(); }
   std::optional<View> progress_of(View key) const { return tree_.get(name_of(key)).rest; }
   void put(std::optional<View> key, View progress) {
     const Bytes name = name_of(key);
@@ -127,8 +128,8 @@ std::optional<Bytes> advance(const Database& db, const Job& job, int64_t& budget
   return settles ? tree.settle_from(from, budget) : tree.renew_separators(from, may_tell, budget);
 }
 
-// Returns whether the queue was empty. A cold run goes on to other keys, to meet their records too.
-bool work_off_queue(const Database& db) {
+// A cold run goes on to other keys, to meet their records too.
+void work_off_queue(const Database& db) {
   cache::Txn& txn = db.context().txn;
   Queue queue(db);
   std::vector<Job> jobs = queue.first_jobs();
@@ -144,7 +145,6 @@ bool work_off_queue(const Database& db) {
       job.progress.pass == Pass::kOver ? queue.erase(job.key) : queue.put(job.key, serialize(job.progress));
     if (budget <= 0) break;
   }
-  return jobs.empty();
 }
 
 // It goes by spaces, since databases may be swapped meanwhile. Returns whether all have been listed.
@@ -174,12 +174,17 @@ bool list_some(Context& context, Purge& state) {
 
 }  // namespace
 
+// The listing goes on beside a few jobs, or a value that is often renamed could hold it up for ever.
 bool scrub_trees(Context& context, Purge& state) {
+  uint64_t jobs = 0;
   for (int index = 0; index < context.catalog.database_count(); ++index) {
     if (context.txn.size(context.catalog.databases[index].pages).records == 0) continue;
-    if (!work_off_queue(Database(context, index)) || context.txn.cold()) return false;
+    const Database db(context, index);
+    const uint64_t own_jobs = Queue(db).size();
+    if (jobs == 0 && own_jobs > 0) work_off_queue(db);
+    jobs += own_jobs;
   }
-  return list_some(context, state);
+  return !context.txn.cold() && jobs < kJobsPerStep && list_some(context, state) && jobs == 0;
 }
 
 std::optional<Bytes> scrub_progress_of(const Database& db, const keyspace::Object& object) {
