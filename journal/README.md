@@ -148,6 +148,7 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [Rolling upgrades start from the previous release](rolling-only-from-0.6.0.md)
 - [An import's transaction is undone if any of its commands fails](imports-undo-what-fails.md)
 - [Replay or copy](replay-or-copy.md)
+- [Purging deleted values](purge.md)
 
 ### Testing
 

@@ -3,8 +3,6 @@
 import os
 import time
 
-import pytest
-
 from harness import PROGRAM, Process, lockstep, wait_until
 from harness.releases import PREVIOUS, form_with_old_node_first, release, set_program
 from harness.traces import make_secret, traces

@@ -48,12 +48,12 @@ struct PurgeTest : ::testing::TestWithParam<bool> {
 
   // In the order of bytes, a run of secret names lies between each two runs of others.
   static Bytes name(int number, size_t padding = 0) {
-    return fmt::format("{:05}{}{}{:05}", number / 10, is_secret(number) ? kSecret : "bob@example", Bytes(padding, '.'),
-                       number);
+    return fmt::format("{0:05}{1}{2}{3:05}{2}", number / 10, is_secret(number) ? kSecret : "bob@example",
+                       Bytes(padding, '.'), number);
   }
   static bool is_secret(int number) { return number / 10 % 3 == 1; }
   void fill_and_erase(View key, int count, size_t padding = 0) {
-    for (int number = 0; number < count; ++number) redis({"ZADD", key, "0", name(number, padding)});
+    for (int number = 0; number < count; ++number) redis({"ZADD", key, "0", name(number * 7919 % count, padding)});
     for (int number = 0; number < count; ++number) {
       if (is_secret(number)) redis({"ZREM", key, name(number, padding)});
     }
@@ -80,6 +80,7 @@ INSTANTIATE_TEST_SUITE_P(HotAndCold, PurgeTest, ::testing::Bool());
 
 TEST_P(PurgeTest, SeparatorsOfErasedMembersGoAndNoKeyChanges) {
   for (const size_t padding : {0, 200}) {
+    SCOPED_TRACE(padding);
     const Bytes key = fmt::format("names{}", padding);
     fill_and_erase(key, 6000, padding);
     ASSERT_GT(records_with_secret(), 0);

@@ -28,6 +28,7 @@ void Purge::look() {
   auto names = std::make_shared<Result<std::vector<Bytes>>>();
   worker_->run(
       [&factory = factory_, names] {
+        factory.spares.retry_removals();
         *names = factory.disk.list(factory.directory);
         if (const Status synced = factory.disk.sync_directory(factory.directory); !synced.ok()) *names = synced;
       },

@@ -103,6 +103,9 @@ TEST(StorePurge, IsNotDoneWhileAFileCannotBeRemoved) {
   node.machine.disk().fail_removals(true);
   node.store().purge(1);
   EXPECT_FALSE(node.finishes_within(10s));
+  node.machine.disk().fail_removals(false);
+  EXPECT_TRUE(node.finishes_within(10s));
+  EXPECT_FALSE(node.has_secret());
 }
 
 TEST(StorePurge, ALaterOneTakesOverAndAnEmptyStoreIsDoneAtOnce) {

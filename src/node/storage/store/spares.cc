@@ -42,6 +42,18 @@ void Spares::trim(uint64_t limit_bytes, bool urgent) {
   if (urgent || !pause_->pending()) remove_some();
 }
 
+void Spares::retry_removals() {
+  std::unique_lock lock(mutex_);
+  std::vector<Bytes> paths = std::exchange(unremoved_, {});
+  lock.unlock();
+  std::erase_if(paths, [&](const Bytes& path) {
+    const Status removed = disk_.remove(path);
+    return removed.ok() || absl::IsNotFound(removed);
+  });
+  lock.lock();
+  unremoved_.insert(unremoved_.end(), paths.begin(), paths.end());
+}
+
 void Spares::remove_some() {
   if (removing_bytes_ > 0) return;
   std::vector<Spare> going;
@@ -58,7 +70,10 @@ void Spares::remove_some() {
       [this, going = std::move(going), urgent = urgent_] {
         for (const Spare& spare : going) {
           const Status removed = disk_.remove(spare.path);
-          if (!removed.ok()) log_warning("{}; it will be removed at the next start", message_of(removed));
+          if (removed.ok()) continue;
+          log_warning("{}; it will be removed at the next start", message_of(removed));
+          const std::lock_guard lock(mutex_);
+          unremoved_.push_back(spare.path);
         }
         // Or the file system would gather the TRIMs of several removals, and send them together.
         if (!urgent) disk_.sync_directory(directory_).IgnoreError();

@@ -13,7 +13,7 @@
 
 namespace lockstep::store {
 
-// Only `take` and `bytes` are for other threads than the loop's.
+// Only `take`, `retry_removals` and `bytes` are for other threads than the loop's.
 class Spares {
  public:
   struct Spare {
@@ -28,6 +28,7 @@ class Spares {
   std::optional<Spare> take(uint64_t bytes_max);          // the longest that is no longer
   void trim(uint64_t limit_bytes, bool urgent);           // starts to remove the oldest, if there is more than that
   void withhold(bool withheld) { withheld_ = withheld; }  // then none is taken, and all are removed
+  void retry_removals();                                  // of those that failed; it blocks
 
   uint64_t bytes() const { return kept_bytes_ + removing_bytes_; }
   uint64_t removed_bytes() const { return removed_bytes_; }
@@ -45,6 +46,7 @@ class Spares {
 
   std::mutex mutex_;
   std::deque<Spare> kept_;  // oldest first
+  std::vector<Bytes> unremoved_;
   std::atomic<bool> withheld_ = false;
   std::atomic<uint64_t> kept_bytes_ = 0;
   std::atomic<uint64_t> removing_bytes_ = 0;
