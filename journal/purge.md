@@ -34,6 +34,6 @@ A replica trims no further than every node's checkpoint, any tool that follows t
 
 - A key that was renamed in every sweep kept the listing from ever going on. It now goes on beside a few unfinished values.
 - The store tried to remove a file only once, and left the rest to its next start. A purge then waited for ever, which the simulator found in one seed of 120. It now tries again.
-- Sweeps ran back to back. With 1.2 GB (2.2 million keys) on two nodes in tmpfs, at 5,000 operations a second on a busy machine, one purge took 77 s, of which 5 s for the records. The 99th percentile of reads went from 4.1 to 4.7 ms, and that of writes from 5.3 to 15.6 ms. Sweeps are now 8 ms apart.
+- Sweeps ran back to back. With 1.2 GB (2.2 million keys) on two nodes in tmpfs, at 5,000 operations a second on a busy machine, one purge took 77 s, of which 5 s for the records. The 99th percentile of reads went from 4.1 to 4.7 ms, and that of writes from 5.3 to 15.6 ms. Sweeps are now 8 ms apart. In one run of that, it took 83 s, of which 27 s for the records; over its first 30 s, reads went from 4.3 to 4.2 ms, and writes from 7.4 to 8.5 ms.
 
-The figures for 3 TB are extrapolated from that run. No purge has been timed at peak load, or on a real disk.
+The figures for 3 TB are extrapolated from these runs. No purge has been timed at peak load, or on a real disk.
