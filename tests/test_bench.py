@@ -199,6 +199,12 @@ def test_refusals_name_their_cause(redis_server):
 
     assert "bench load` first" in refusal("run")
     assert "is not serving" in refusal("run", "--patience", 0.2, server=f"127.0.0.1:{free_port()}")
+    client = redis_server.client()
+    client("MSET", *(f"session:of-{number}" for number in range(10_000)))
+    for key in ["board", "wallet:7000001"]:
+        client("SET", key, "mine")
+        assert f'overwrite the key "{key}"' in refusal("load", "--players", PLAYERS)
+        assert client("GETDEL", key) == b"mine" and client("DBSIZE") == 5000
     bench("load", redis_server, "--players", PLAYERS, check=True)
     assert "other bench data" in refusal("load", "--players", 2 * PLAYERS)
     assert "only 200 are loaded" in refusal("run", "--players", 201)

@@ -47,6 +47,11 @@ Name key_of(Aspect aspect, Player player) {
   return {kPrefixes[static_cast<size_t>(aspect)], aspect == Aspect::kGuild ? player / kGuildSize : player};
 }
 
+bool is_game_key(View key) {
+  return key == kBoardKey ||
+         std::ranges::any_of(kPrefixes, [&](View prefix) { return !prefix.empty() && number_in(key, prefix); });
+}
+
 Bytes describe(Aspect aspect, Player player) {
   if (aspect == Aspect::kBoard) return fmt::format("{} member {}{}", kBoardKey, kMemberPrefix, player);
   const Name key = key_of(aspect, player);

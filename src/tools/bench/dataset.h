@@ -50,6 +50,7 @@ struct Name {
   uint64_t number;
 };
 Name key_of(Aspect aspect, Player player);  // not for the board, which has no number
+bool is_game_key(View key);
 Bytes describe(Aspect aspect, Player player);
 std::optional<uint64_t> number_in(View name, View prefix);
 

@@ -33,6 +33,21 @@ Result<Bytes> read_manifest(const Target& target) {
   return answer->text().value_or("");
 }
 
+// The game's names are ones that an application may well use.
+Status expect_no_game_keys(const Target& target) {
+  Bytes cursor = "0";
+  do {
+    const Result<Answer> answer = ask_any(target, {"SCAN", cursor, "COUNT", "1000"});
+    RETURN_IF_ERROR(answer.status());
+    for (size_t index = 1; index < answer->values.size(); ++index) {
+      if (const Bytes key = answer->text(index).value_or(""); is_game_key(key))
+        return failure("the benchmark would overwrite the key {}; give it a database without your data", quoted(key));
+    }
+    cursor = answer->text().value_or("0");
+  } while (cursor != "0");
+  return {};
+}
+
 }  // namespace
 
 Status load_dataset(const Target& target, const CrewOptions& crew_options, const Dataset& data) {
@@ -47,6 +62,7 @@ Status load_dataset(const Target& target, const CrewOptions& crew_options, const
   if (!found->empty() && *found != unfinished) {
     return failure("the database holds other bench data ({}); empty it with FLUSHALL first", quoted(*found));
   }
+  if (found->empty()) RETURN_IF_ERROR(expect_no_game_keys(target));
   Crew crew(target, crew_options);
   RETURN_IF_ERROR(crew.assemble(unfinished));
   if (crew.leads()) RETURN_IF_ERROR(ask_any(target, {"SET", Bytes(kManifestKey), unfinished}).status());

@@ -31,7 +31,7 @@ Archive::Archive(io::Disk& disk, Bytes directory) : disk_(disk), directory_(std:
 
 Archive Archive::open_whole(io::Disk& disk, const Bytes& directory) {
   Archive archive(disk, directory);
-  if (!archive.exists()) fail("{} is not a backup", directory);
+  if (!archive.exists()) fail("{} is not a backup. If it holds rotated ones, name one of its subfolders", directory);
   if (!archive.whole()) fail("the backup in {} was interrupted before it had its snapshot", directory);
   return archive;
 }
