@@ -149,6 +149,7 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [An import's transaction is undone if any of its commands fails](imports-undo-what-fails.md)
 - [Replay or copy](replay-or-copy.md)
 - [Purging deleted values](purge.md)
+- [Why is p99 bad?](why-is-p99-bad.md)
 
 ### Testing
 
