@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
 """Runs hundreds of nodes on one machine, and counts what each process does. It shows what grows with the cluster.
 
-  tools/crowd.py --dir /dev/shm/crowd --nodes 200 --rate 1000 idle write lose slow join restart
+  tools/crowd.py --dir /dev/shm/crowd --nodes 200 --rate 1000 idle write write=5000 lose slow join restart
 
-All nodes start at once, empty. The steps then run in the order given, and last all digests are compared.
+All nodes start at once, empty. The steps then run in the order given, each at --rate or at its own. It fails if an
+acknowledged write is lost, if a node that was left alone loses its lease, or if the digests differ in the end.
 
   idle     nobody writes
   write    SETs at --rate, spread over all nodes
@@ -30,9 +31,10 @@ from contextlib import closing, contextmanager
 from pathlib import Path
 from typing import Any
 
+from rig.increments import Increments
 from rig.member import Member
 from rig.options import add_member_flags, run_main
-from rig.systems import HOST, RigError, await_reply, form_once, node_command, replica_command, send
+from rig.systems import HOST, RigError, await_reply, form_once, info, node_command, replica_command, send
 
 STEPS = ("idle", "write", "lose", "slow", "join", "restart")
 SET = "SET k{any:10000} {bytes:64}"
@@ -41,8 +43,16 @@ SLOW_RELAYS, FROZEN_S, THAWED_S = 5, 0.03, 0.07
 NEWCOMERS = 25
 YIELDING = ["nice", "-n", "19"]  # the replicas and the generator would have machines of their own
 DISTURBED_MS = 100
+ASKERS = 16
 SOCKET_COUNTS = re.compile(r"\b(bytes_sent|bytes_received|data_segs_out|data_segs_in):(\d+)")
 Json = dict[str, Any]
+
+
+def step_and_rate(text: str) -> tuple[str, int]:
+    name, _, rate = text.partition("=")
+    if name not in STEPS:
+        raise ValueError(text)
+    return name, int(rate or 0)
 
 
 def parse() -> argparse.Namespace:
@@ -53,7 +63,7 @@ def parse() -> argparse.Namespace:
     add("--nodes", type=int, default=200)
     add("--rate", type=int, default=1000, help="writes a second, from all nodes")
     add("--seconds", type=int, default=10, help="of each step; the default includes one audit")
-    add("steps", nargs="+", choices=STEPS)
+    add("steps", nargs="+", type=step_and_rate, metavar="STEP[=RATE]")
     parser.set_defaults(memory_mb=64, retain="64mb")
     return parser.parse_args()
 
@@ -81,6 +91,9 @@ class Crowd:
             command = replica_command(options.binary, directory, address, self.log, options.retain)
             self.replicas[address] = Member(directory, command, [], 0)
         self.nodes: dict[int, Member] = {}  # by client port; the peer port is the next
+        self.rate: int = options.rate  # of the present step
+        self.increments = Increments()
+        self.leases_lost = 0
 
     @property
     def members(self) -> list[Member]:
@@ -142,12 +155,13 @@ class Crowd:
 
     @contextmanager
     def writing(self, ports: list[int]) -> Iterator[subprocess.Popen[bytes]]:
-        """The body runs from the start of the measured time. Then the writes' times are printed."""
+        """Writes through `ports`, whose nodes should stay healthy. The body runs from the start of the measured time."""
+        lost_before = self.lease_losses(ports)
         options, report = self.options, self.directory / "report.json"
         command = [str(options.generator or options.binary), "bench", "run", "--threads", "1", "--only", "custom"]
         command += ["--nodes", ",".join(f"{HOST}:{port}" for port in ports), "--write", SET, "--verify", "nothing"]
-        command += ["--connections", str(max(2, options.rate // len(ports) // 5)), "--no-digests"]
-        command += ["--rate", str(options.rate), "--warm-up", str(WARM_UP_S), "--seconds", str(options.seconds)]
+        command += ["--connections", str(max(2, self.rate // len(ports) // 5)), "--no-digests"]
+        command += ["--rate", str(self.rate), "--warm-up", str(WARM_UP_S), "--seconds", str(options.seconds)]
         report.unlink(missing_ok=True)
         output = self.directory / "bench.log"
         with output.open("w") as log, subprocess.Popen([*command, "--json", report], stdout=log, stderr=log) as bench:
@@ -157,11 +171,20 @@ class Crowd:
                         raise RigError(output.read_text())
                     time.sleep(0.1)
                 time.sleep(max(0, float(start[1]) - time.time()))
-                yield bench
-                bench.wait()
+                with self.increments.sending([(HOST, port) for port in self.nodes]):
+                    yield bench
+                    bench.wait()
             finally:
                 bench.kill()
         self.print_writes(json.loads(report.read_text())["result"])
+        losers = len(self.lease_losses(ports) - lost_before)
+        print(f"{losers} of {len(ports)} healthy nodes lost a lease")
+        self.leases_lost += losers
+
+    @staticmethod
+    def lease_losses(ports: list[int]) -> Counter[int]:
+        with ThreadPoolExecutor(ASKERS) as pool:
+            return Counter(dict(zip(ports, pool.map(lambda port: int(info(port)["leases_lost"]), ports))))
 
     @staticmethod
     def print_writes(result: Json) -> None:
@@ -249,21 +272,24 @@ class Crowd:
         self.kill(self.members)
         self.start()
 
-    def compare_digests(self) -> bool:
+    def check(self) -> bool:
         time.sleep(WARM_UP_S)  # every node has the last write by then
-        digests = Counter(send(port, "LOCKSTEP DIGEST", timeout_s=60).split()[-1] for port in self.nodes)
-        print("digests:", dict(digests))
-        return len(digests) == 1
+        with ThreadPoolExecutor(ASKERS) as pool:
+            replies = Counter(pool.map(lambda port: send(port, "LOCKSTEP DIGEST", timeout_s=60), self.nodes))
+        print("digests:", {reply.split()[-1]: nodes for reply, nodes in replies.items()})
+        is_counted = self.increments.check(HOST, min(self.nodes))
+        return len(replies) == 1 and not min(replies).startswith("-") and is_counted and self.leases_lost == 0
 
 
 def main() -> int:
     options = parse()
     with closing(Crowd(options)) as crowd:
-        for step in ("start", *options.steps):
+        for step, rate in (("start", 0), *options.steps):
+            crowd.rate = rate or options.rate
             print(f"== {step}", flush=True)
             getattr(crowd, step)()
             crowd.check_alive()
-        return 0 if crowd.compare_digests() else 1
+        return 0 if crowd.check() else 1
 
 
 if __name__ == "__main__":

@@ -67,6 +67,14 @@ def send(port: int, command: str, timeout_s: float = 5, host: str = HOST, passwo
         return connection.recv(1 << 16).decode(errors="replace")
 
 
+def info(port: int) -> dict[str, str]:
+    """The fields of `INFO lockstep`, from a node on this machine."""
+    with socket.create_connection((HOST, port), 30) as connection, connection.makefile("rb") as replies:
+        connection.sendall(b"INFO lockstep\r\n")
+        text = replies.read(int(replies.readline()[1:])).decode()
+    return dict(line.split(":", 1) for line in text.splitlines() if ":" in line)
+
+
 def await_reply(address: str, command: str, wanted: str, check_alive: Callable[[], None], password: str = "") -> None:
     host, _, port = address.rpartition(":")
     deadline = time.monotonic() + START_LIMIT_S
