@@ -275,10 +275,11 @@ class Crowd:
     def check(self) -> bool:
         time.sleep(WARM_UP_S)  # every node has the last write by then
         with ThreadPoolExecutor(ASKERS) as pool:
-            replies = Counter(pool.map(lambda port: send(port, "LOCKSTEP DIGEST", timeout_s=60), self.nodes))
-        print("digests:", {reply.split()[-1]: nodes for reply, nodes in replies.items()})
+            replies = list(pool.map(lambda port: send(port, "LOCKSTEP DIGEST", timeout_s=60), self.nodes))
+        digests = Counter(reply.strip() if reply.startswith("-") else reply.split()[-1] for reply in replies)
+        print("digests:", dict(digests))
         is_counted = self.increments.check(HOST, min(self.nodes))
-        return len(replies) == 1 and not min(replies).startswith("-") and is_counted and self.leases_lost == 0
+        return len(digests) == 1 and not min(digests).startswith("-") and is_counted and self.leases_lost == 0
 
 
 def main() -> int:
