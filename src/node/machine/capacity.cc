@@ -1,5 +1,7 @@
 #include "node/machine/capacity.h"
 
+#include <absl/container/flat_hash_map.h>
+
 namespace lockstep::machine {
 namespace {
 
@@ -36,19 +38,26 @@ uint64_t percent_of(uint64_t used, uint64_t room) {
 // is refused. Until then it counts as the member that it replaces did, if any.
 void measure_capacity(Checkpoint& state) {
   keyspace::Capacity& capacity = state.catalog.capacity = {};
-  auto memories = std::exchange(state.catalog.since2.memory_bytes, {});
-  auto disks = std::exchange(state.catalog.since3.disk_bytes, {});
+  auto& memories = state.catalog.since2.memory_bytes;
+  auto& disks = state.catalog.since3.disk_bytes;
+  const bool lists_disks = state.catalog.behaviour >= 3;
+  // Every node does this for every member that leaves, so it searches no tree (journal/a-thousand-nodes.md).
+  absl::flat_hash_map<View, uint64_t> registered_disks(state.roster.seats().size());
   for (const auto& [incarnation, seat] : state.roster.seats()) {
-    const Bytes& address = seat.member.peer_address;
-    if (state.catalog.behaviour < 3) capacity.fit_disk(seat.member.disk_bytes);
-    auto memory = memories.extract(address);
-    if (!memory) continue;
-    capacity.fit_memory(memory.mapped());
-    state.catalog.since2.memory_bytes.insert(std::move(memory));
-    if (state.catalog.behaviour < 3) continue;
-    disks.try_emplace(address, seat.member.disk_bytes);
-    capacity.fit_disk(state.catalog.since3.disk_bytes[address] = disks[address]);
+    registered_disks[seat.member.peer_address] = seat.member.disk_bytes;
+    if (!lists_disks) capacity.fit_disk(seat.member.disk_bytes);
   }
+  std::erase_if(memories, [&](const auto& memory) { return !registered_disks.contains(memory.first); });
+  auto disk = disks.begin();
+  for (const auto& [address, bytes] : memories) {
+    capacity.fit_memory(bytes);
+    if (!lists_disks) continue;
+    while (disk != disks.end() && disk->first < address) disk = disks.erase(disk);
+    if (disk == disks.end() || disk->first != address)
+      disk = disks.emplace_hint(disk, address, registered_disks[address]);
+    capacity.fit_disk(disk++->second);
+  }
+  disks.erase(disk, disks.end());
 }
 
 void follow_members(Checkpoint& state, size_t members_before) {
