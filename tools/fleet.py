@@ -2,12 +2,14 @@
 """The stand-in on many machines, a step at a time. Give every machine the same step at once, with its own --index.
 
 Its place in --hosts gives a machine its role, as for machine.py. Pooled clients run on each node's own machine, on
-the cores of --beside; multiplexing clients run on the machines after the last node. For example, with those flags:
+the cores of --beside. With --remote or --multiplexed they run on the machines after the last node. With those flags:
 
   fleet.py ... start
   fleet.py ... load
   fleet.py ... run --name a --rate 50000 --seconds 60
   fleet.py ... run --name b --rate 100000 --multiplexed -- --jump 10
+  fleet.py ... run --name c --rate 50000 --one-of 12 --remote --local-reads
+  fleet.py ... run --name d --rate 600 --one-of 1000 --remote --absence 8
   fleet.py ... check
   fleet.py ... stop
 
@@ -24,8 +26,9 @@ import socket
 import subprocess
 import sys
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import ExitStack, suppress
+from itertools import pairwise
 from pathlib import Path
 from typing import NoReturn
 
@@ -34,13 +37,16 @@ from rig import lines, probes
 from rig.measure import profile
 from rig.member import Member, Meter, pinned
 from rig.options import run_main
-from rig.systems import START_LIMIT_S, RigError, await_reply, valkey_command
+from rig.systems import START_LIMIT_S, RigError, await_reply, info, valkey_command
 
 MEETING_S = 2.5  # from a step's start until the generators begin
-REMOTE_THREADS = 2  # for each node's multiplexing clients
+REMOTE_THREADS = 2  # for each node's clients, on a machine that others share
 VERIFY_ONE_IN = 50
 SPIN_FROM_RATE = 10_000  # a generator with less to do leaves its core to the network
 PROBING_NODES = 12  # more would load the replicas' machines
+LOAD_PERIOD_S = 5
+STRICT = 2  # the place of that port among a node's three
+PASSWORD = "fleet"  # it guards nothing, but only a user who logs in can have local reads
 
 
 def parse_step() -> argparse.Namespace:
@@ -57,12 +63,18 @@ def parse_step() -> argparse.Namespace:
     # Gains the traffic of clients that share connections: 301,000 a second on two cores, against 118,000 pooled
     # (journal/cost-of-the-fixes.md). Off, as pooled clients are the harder case. Turn it on if yours multiplex.
     add("--multiplexed", action="store_true")
+    # These two choose what is measured (journal/twelve-machines.md). Off, as the main job's goals were set without them.
+    add("--remote", action="store_true", help="pooled clients too run on the machines after the last node")
+    add("--local-reads", action="store_true", help="use the ports that a Sentinel names, as a user with that rule")
+    add("--one-of", type=int, default=0, metavar="N", help="load only the first node, beside the writes of N in all")
+    add("--absence", type=int, default=0, metavar="SECONDS", help="kill the first node, and start it so much later")
     # Gains where the time went; not measured, and with no journal entry. Off, as perf disturbs the run. Turn it on to
     # explain a figure.
     add("--profile", action="store_true", help="the first node, with perf")
     options = parse(parser)
-    if options.multiplexed and len(options.hosts) == options.replicas + options.nodes:
-        parser.error("--multiplexed needs machines after the last node in --hosts")
+    options.remote |= options.multiplexed
+    if options.remote and len(options.hosts) == options.replicas + options.nodes:
+        parser.error("--remote and --multiplexed need machines after the last node in --hosts")
     if options.command == "run" and options.seconds < 2 * MEETING_S:
         parser.error(f"--seconds must be at least {2 * MEETING_S:g}")
     return options
@@ -75,12 +87,19 @@ class Machine:
         self.place: int = options.index - options.replicas  # among the nodes
         self.is_node = 0 <= self.place < options.nodes
         self.is_member = self.is_node or (self.place < 0 and not self.lone)
-        self.addresses = [address_of(options, options.replicas + place) for place in range(options.nodes)]
+        offset = STRICT if options.local_reads else 0
+        self.addresses = [address_of(options, options.replicas + place, offset) for place in range(options.nodes)]
+        self.port = port_of(options, options.index)
         self.out: Path = options.out or options.directory
         # The supervisor holds a lock on this file, which has its process number, and then the member's.
         self.pids: Path = options.directory / f"pids{options.index}"
         for directory in (options.directory, self.out):
             directory.mkdir(parents=True, exist_ok=True)
+        self.password = "" if self.lone else PASSWORD
+        users = options.directory / f"users{options.index}"
+        if not users.exists():
+            users.write_text(f"user default on >{PASSWORD} ~* &* +@all local-reads\n")
+        self.login_flags = [] if self.lone else ["--password-file", str(users)]
 
     def serve(self) -> None:
         options = self.options
@@ -88,9 +107,11 @@ class Machine:
             fcntl.flock(pids, fcntl.LOCK_EX)
             if self.lone:
                 directory = options.directory / f"valkey{self.place}"
-                place = ["--port", str(port_of(options, options.index)), "--dir", str(directory)]
+                place = ["--port", str(self.port), "--dir", str(directory)]
                 place += ["--bind", options.hosts[options.index], "--protected-mode", "no"]
                 member = Member(directory, valkey_command() + place + options.server_args, options.cores, 0)
+            elif self.is_node:
+                member = make_member(options, "--strict-listen", f"0.0.0.0:{self.port + STRICT}", *self.login_flags)
             else:
                 member = make_member(options)
             supervise(options, member, lambda: self.pids.write_text(f"{os.getpid()} {member.pid}"))
@@ -110,7 +131,7 @@ class Machine:
         supervisor = None
         if self.is_member and not self.running():
             command = [sys.executable, *sys.argv]
-            command[command.index("start")] = "serve"
+            command[command.index(self.options.command)] = "serve"
             with log.open("w") as output:
                 supervisor = subprocess.Popen(
                     command, stdin=subprocess.DEVNULL, stdout=output, stderr=output, start_new_session=True
@@ -121,7 +142,7 @@ class Machine:
                 raise RigError(log.read_text())
 
         for address in self.addresses:
-            await_reply(address, "EXISTS standin", ":0", check_alive)
+            await_reply(address, "EXISTS standin", ":0", check_alive, self.password)
 
     def stop(self) -> None:
         deadline = time.monotonic() + START_LIMIT_S
@@ -136,7 +157,7 @@ class Machine:
         """Runs the part that belongs to one node. Returns its output's file."""
         options = self.options
         command = [str(options.generator or options.binary), "bench", verb, "--patience", str(START_LIMIT_S)]
-        command += ["--threads", str(len(cores) or REMOTE_THREADS)]
+        command += ["--threads", str(len(cores) or REMOTE_THREADS), *self.login_flags]
         command += ["--nodes", self.addresses[place] if self.lone else ",".join(self.addresses)]
         if not self.lone and not alone:
             command += ["--part", str(place), "--parts", str(options.nodes), "--name", f"{verb}-{options.name}"]
@@ -148,9 +169,30 @@ class Machine:
         return log
 
     def load(self) -> None:
-        if self.is_node:
-            log = self.bench("load", self.place, self.options.beside, ["--players", str(self.options.players)])
-            print(last_lines(log, 1))
+        """Also prints what the member did meanwhile."""
+        if not self.is_member:
+            return
+        meter, figures = Meter(), []
+        _, pid = self.running() or self.fail_as_dead()
+        with ThreadPoolExecutor(1) as pool:
+            if self.is_node:
+                flags = ["--players", str(self.options.players)]
+                loading = pool.submit(self.bench, "load", self.place, self.options.beside, flags)
+            else:
+                loading = pool.submit(self.await_loaded)
+            while True:
+                meter.sample(pid)
+                figures += [info(self.port, PASSWORD)] if self.is_node and not self.lone else []
+                if loading.done():
+                    break
+                wait([loading], LOAD_PERIOD_S)
+        log, usage = loading.result(), meter.usage("")
+        print(last_lines(log, 1) if log else self.role(), str(usage).strip(), f"{usage.stolen:.0%} stolen", sep="; ")
+        if figures:
+            print(describe_applying(figures))
+
+    def await_loaded(self) -> None:
+        await_reply(self.addresses[0], "GET bench:dataset", "\ngame", lambda: None, self.password)
 
     def check(self) -> None:
         """Compares the digests of all nodes, which reads all their data."""
@@ -166,15 +208,21 @@ class Machine:
         if self.lone:
             flags += ["--rate", str(options.rate)]
             time.sleep(MEETING_S / 2)
+        elif options.one_of:
+            flags += ["--rate", str(options.rate), "--one-of", str(options.one_of)]
+            time.sleep(MEETING_S / 2)
         else:
             flags += ["--rate", str(options.rate * options.nodes), "--home", str(place)]
-        log = self.bench("run", place, [] if options.multiplexed else options.beside, flags)
+        cores = options.beside if options.one_of or not options.remote else []
+        log = self.bench("run", place, cores, flags, alone=options.one_of > 0)
         result = json.loads(report.read_text())["result"]
         text = f"#{place} {lines.latency(result['nodes'][self.addresses[place]])}"
         text += "" if result["generator_kept_up"] else f", generator {result['generator_lag']['p99_ms']:.0f} ms late"
         if place > 0 or self.lone:
             return text
         within = sum(not node["misses"] for node in result["nodes"].values())
+        if options.one_of:
+            return f"{text}; {last_lines(log, 1)}"
         return f"ALL: {within} of {options.nodes} nodes within the limits; {last_lines(log, 2)}\n{text}"
 
     def echo_address(self, replica: int) -> tuple[str, int]:
@@ -214,6 +262,19 @@ class Machine:
         cost = f"{usage.cores:.2f} cores, {usage.written_mb_s:.0f} MB/s to disk, {usage.stolen:.1%} stolen"
         return f"{self.role()} {cost}; fsync {times}"
 
+    def absent(self) -> str:
+        """Kills the node as the measured period begins, and starts it again."""
+        time.sleep(MEETING_S + self.options.warm_up)
+        _, pid = self.running() or self.fail_as_dead()
+        os.kill(pid, signal.SIGKILL)
+        killed = time.monotonic()
+        self.stop()
+        time.sleep(max(0, killed + self.options.absence - time.monotonic()))
+        began = time.monotonic()
+        self.start()
+        took = time.monotonic() - began
+        return f"served {took:.1f} s after its start, with {info(self.port, PASSWORD)['snapshots_installed']} copies of a peer"
+
     def fail_as_dead(self) -> NoReturn:
         raise RigError(f"the member is not running: {last_lines(self.pids.with_suffix('.log'), 6)}")
 
@@ -227,17 +288,34 @@ class Machine:
 
     def run(self) -> None:
         options = self.options
-        if not options.multiplexed:
-            places = [self.place] if self.is_node else []
+        loaded = range(1 if options.one_of else options.nodes)
+        if not options.remote:
+            places = [self.place] if self.place in loaded else []
         else:
             generators = len(options.hosts) - options.replicas - options.nodes
-            places = [place for place in range(options.nodes) if place % generators == self.place - options.nodes]
+            places = [place for place in loaded if place % generators == self.place - options.nodes]
         with ThreadPoolExecutor(len(places) + 1) as pool:
             parts = [pool.submit(self.generate, place) for place in places]
-            watched = [pool.submit(self.watch)] if self.is_member else []
+            is_killed = options.absence and self.place == 0
+            watched = [pool.submit(self.absent if is_killed else self.watch)] if self.is_member else []
             results = [each.result() for each in parts + watched]
         if results:
             print(*results, sep="; " if watched else "\n")
+
+
+def describe_applying(figures: list[dict[str, str]]) -> str:
+    """`figures` are a node's, from the start of each period and from the end."""
+
+    def rises(name: str, unit: float) -> str:
+        counts = [int(each.get(name, 0)) for each in figures]  # it has few while it copies a peer
+        return " ".join(f"{max(after - before, 0) / unit:.0f}" for before, after in pairwise(counts))
+
+    percent = LOAD_PERIOD_S * 1e4
+    return (
+        f"{figures[-1]['leases_lost']} leases lost, {figures[-1]['snapshots_installed']} copies of a peer. "
+        f"Each {LOAD_PERIOD_S} s, thousands of writes a second: {rises('applied_operations', LOAD_PERIOD_S * 1e3)}; "
+        f"% applying: {rises('apply_busy_us', percent)}; % waiting for records: {rises('apply_wait_us', percent)}"
+    )
 
 
 def last_lines(path: Path, count: int) -> str:

@@ -67,9 +67,12 @@ def send(port: int, command: str, timeout_s: float = 5, host: str = HOST, passwo
         return connection.recv(1 << 16).decode(errors="replace")
 
 
-def info(port: int) -> dict[str, str]:
+def info(port: int, password: str = "") -> dict[str, str]:
     """The fields of `INFO lockstep`, from a node on this machine."""
     with socket.create_connection((HOST, port), 30) as connection, connection.makefile("rb") as replies:
+        if password:
+            connection.sendall(f"AUTH {password}\r\n".encode())
+            replies.readline()
         connection.sendall(b"INFO lockstep\r\n")
         text = replies.read(int(replies.readline()[1:])).decode()
     return dict(line.split(":", 1) for line in text.splitlines() if ":" in line)
