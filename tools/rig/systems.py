@@ -17,6 +17,7 @@ from .member import Member
 
 TOOLS = Path(__file__).resolve().parent.parent
 HOST = "127.0.0.1"
+OTHER_HOST = "[::1]"
 START_LIMIT_S = 600
 BACKGROUND_MEMORY_MB = 4096
 SYSTEMS = ("lockstep", "kvrocks", "valkey", "valkey-aof")
@@ -84,7 +85,7 @@ def await_reply(address: str, command: str, wanted: str, check_alive: Callable[[
     while time.monotonic() < deadline:
         check_alive()
         try:
-            if wanted in send(int(port), command, host=host, password=password):
+            if wanted in send(int(port), command, host=host.strip("[]"), password=password):
                 return
         except OSError:
             pass  # not listening yet
@@ -156,7 +157,13 @@ class Deployment:
 
     @property
     def endpoints(self) -> str:
-        return ",".join(f"{HOST}:{port}" for port in self.ports)
+        return ",".join(map(self._address_at, self.ports))
+
+    def _address_at(self, port: int) -> str:
+        """A Sentinel names one node to each client address, so the clients of a second node come from another one.
+        From one address, their transactions would keep meeting the first node's watches (journal/local-reads.md)."""
+        is_second = self.setup.local_reads and port == self.setup.port + 1
+        return f"{OTHER_HOST if is_second else HOST}:{port}"
 
     @property
     def login_flags(self) -> list[str]:
@@ -215,7 +222,7 @@ class Deployment:
         form_once(setup.binary, self.directory, replicas, [])
         for i, (cores, memory_mb) in enumerate(nodes):
             self.ports.append(setup.port + i)
-            listen, peer = f"{HOST}:{setup.port + i}", f"{HOST}:{setup.port + setup.nodes + i}"
+            listen, peer = self._address_at(setup.port + i), f"{HOST}:{setup.port + setup.nodes + i}"
             flags = setup.server_args
             if setup.local_reads:
                 (self.directory / "users").write_text(f"user default on >{self.password} ~* &* +@all local-reads\n")
@@ -259,7 +266,7 @@ class Deployment:
             self._await(setup.port + i, "INFO replication", "master_link_status:up")
 
     def _await(self, port: int, command: str, wanted: str) -> None:
-        await_reply(f"{HOST}:{port}", command, wanted, self.check_alive, self.password)
+        await_reply(self._address_at(port), command, wanted, self.check_alive, self.password)
 
     def await_serving(self) -> None:
         for port in self.ports:
