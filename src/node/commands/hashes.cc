@@ -21,10 +21,7 @@ int64_t set_fields(Call& call, View name) {
   if (call.args.size() % 2 != 0) refuse(wrong_arity(name));
   check_element_sizes(call.args.subspan(2));
   Hash hash(call.db, call.args[1]);
-  int64_t added = 0;
-  for (size_t index = 2; index < call.args.size(); index += 2) {
-    added += hash.set(call.args[index], call.args[index + 1]) ? 1 : 0;
-  }
+  const auto added = static_cast<int64_t>(hash.set_all(call.args.subspan(2)));
   hash.changed("hset");
   return added;
 }

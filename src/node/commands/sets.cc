@@ -18,8 +18,7 @@ using Members = std::deque<Bytes>;  // they stay where they are as it grows
 void sadd(Call& call) {
   check_element_sizes(call.args.subspan(2));
   Set set(call.db, call.args[1]);
-  uint64_t added = 0;
-  for (const View member : call.args.subspan(2)) added += set.add(member) ? 1 : 0;
+  const uint64_t added = set.add_all(call.args.subspan(2));
   if (added > 0) set.changed("sadd");
   reply_count(call, added);
 }

@@ -101,6 +101,37 @@ void Entries<kValued>::move_to_table() {
   });
 }
 
+template <bool kValued>
+bool Entries<kValued>::can_create_packed(std::span<const View> strings) const {
+  if (object_ || db_.context().catalog.behaviour < 6) return false;
+  constexpr size_t kStep = kValued ? 2 : 1;
+  constexpr size_t kLengthBytesMax = 3;
+  size_t bytes = kPackedOffset;
+  size_t longest = 0;
+  for (const View string : strings) {
+    bytes += kLengthBytesMax + string.size();
+    longest = std::max(longest, string.size());
+  }
+  if (!fits_packed(strings.size() / kStep, bytes, longest)) return false;
+  for (size_t index = 0; index < strings.size(); index += kStep) {
+    txn().charge(1);
+    charge_search(txn(), index / kStep);
+    for (size_t earlier = 0; earlier < index; earlier += kStep) {
+      if (same(strings[earlier], strings[index])) return false;
+    }
+  }
+  return true;
+}
+
+template <bool kValued>
+void Entries<kValued>::create_packed(Layout layout, std::span<const View> strings) {
+  const auto entries = static_cast<uint16_t>(strings.size() / (kValued ? 2 : 1));
+  tree::Scratch packed;
+  packed.raw(bytes_of(layout)).raw(bytes_of(entries));
+  for (const View string : strings) packed.string(string);
+  create_if_absent(packed.view());
+}
+
 template class Entries<false>;
 template class Entries<true>;
 

@@ -2,6 +2,7 @@
 // set's entries have no values, which read as empty.
 #pragma once
 
+#include "node/data/keyspace/body.h"
 #include "node/data/types/collection.h"
 
 namespace lockstep::types {
@@ -30,6 +31,10 @@ class Entries : public Collection {
 
   std::optional<Found> find_packed(View body, View name) const;
   void move_to_table();
+
+  // A new key's entries take one edit in all, and not two each. `strings` are their names, each before its value.
+  bool can_create_packed(std::span<const View> strings) const;
+  void create_packed(keyspace::Layout layout, std::span<const View> strings);
 };
 
 }  // namespace lockstep::types

@@ -22,6 +22,19 @@ bool Hash::set(View field, View value) {
   return is_new || expired;
 }
 
+uint64_t Hash::set_all(std::span<const View> fields_and_values) {
+  const bool is_created = can_create_packed(fields_and_values);
+  if (is_created) create_packed(Layout::kPacked, fields_and_values);
+  uint64_t added = 0;
+  for (size_t index = 0; index < fields_and_values.size(); index += 2) {
+    const View field = fields_and_values[index];
+    const View value = fields_and_values[index + 1];
+    if (is_created) object_.record({"HSET", key(), field, value});
+    added += is_created || set(field, value) ? 1 : 0;
+  }
+  return added;
+}
+
 bool Hash::update(View field, View value) {
   if (!has_deadlines() || has_expired(field)) return set(field, value);
   // Looking up the field's own deadline would be charged.

@@ -22,6 +22,7 @@ class Hash : public Entries<true> {
   bool set(View field, View value);     // without a deadline
   bool update(View field, View value);  // with the deadline that it has
   bool erase(View field);
+  uint64_t set_all(std::span<const View> fields_and_values);  // returns how many are new
 
   bool has_deadlines() const { return keyspace::layout_of(body()) == keyspace::Layout::kTimed; }
   bool has_overdue() const { return has_deadlines() && count_expired() > 0; }  // fields that await their sweep

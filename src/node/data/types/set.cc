@@ -8,11 +8,12 @@
 namespace lockstep::types {
 namespace {
 
-// For two different integers as they are printed.
+// For integers as they are printed.
 bool less_integer(View left, View right) {
   const bool negative = left[0] == '-';
   if (negative != (right[0] == '-')) return negative;
-  return (left.size() != right.size() ? left.size() < right.size() : left < right) != negative;
+  if (negative) std::swap(left, right);
+  return left.size() != right.size() ? left.size() < right.size() : left < right;
 }
 
 size_t offset_for_integer(View body, View member) {
@@ -29,6 +30,16 @@ bool Set::add(View member) {
   const bool is_new = insert(member);
   if (is_new) object_.record({"SADD", key(), member});
   return is_new;
+}
+
+uint64_t Set::add_all(std::span<const View> members) {
+  if (!can_create_packed(members)) return std::ranges::count_if(members, [&](View member) { return add(member); });
+  std::vector<View> ordered(members.begin(), members.end());
+  const auto integers_end = std::ranges::find_if(ordered, [](View member) { return !parse_integer(member); });
+  std::sort(ordered.begin(), integers_end, less_integer);
+  create_packed(integers_end == ordered.end() ? Layout::kIntegers : Layout::kPacked, ordered);
+  for (const View member : members) object_.record({"SADD", key(), member});
+  return members.size();
 }
 
 bool Set::insert(View member) {

@@ -20,7 +20,8 @@ class Set : public Entries<false> {
     return Entries::scan(cursor, count, [&](View member, View) { visit(member); });
   }
 
-  bool add(View member);  // whether it is new
+  bool add(View member);                            // whether it is new
+  uint64_t add_all(std::span<const View> members);  // how many are
   void fill(size_t count,
             Visitor<void(Visitor<void(View member)> add)> source);  // of an absent set, with members that differ
 
