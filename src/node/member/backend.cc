@@ -14,7 +14,6 @@ constexpr size_t kOutboxBytesMax = 4 * kMiB;
 // behind in applying gains nothing by logging more, so it is crowded sooner.
 constexpr size_t kOutboxBytesMaxIfBehind = 256 * kKiB;
 constexpr Duration kLagIfBehind = 150ms;
-constexpr size_t kBacklogBytesIfBehind = kMiB;
 constexpr size_t kOutgoingBytesMax = 16 * kMiB;  // past this even small writes wait, and are then refused
 
 // What FLUSHALL and FUNCTION FLUSH would leave.
@@ -180,10 +179,7 @@ size_t Node::log_room() {
   const size_t operations_max = outbox_->window().operations_max(now_, machine.state().roster.seats().size());
   const size_t operations = outbox_->operations() + machine.admission().waiting_operations();
   const size_t bytes = outgoing_bytes();
-  const size_t backlog = machine.applier().backlog_bytes();
-  if (bytes > kOutboxBytesMaxIfBehind &&
-      (backlog > kBacklogBytesIfBehind || (backlog > 0 && copy_->lag() > kLagIfBehind)))
-    return 0;
+  if (bytes > kOutboxBytesMaxIfBehind && machine.applier().backlog_bytes() > 0 && copy_->lag() > kLagIfBehind) return 0;
   return std::min(kOutboxBytesMax - std::min(kOutboxBytesMax, bytes),
                   (operations_max - std::min(operations_max, operations)) * kBytesPerRequest);
 }
