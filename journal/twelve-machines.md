@@ -8,3 +8,5 @@
 3. How soon does a node serve that was killed at 50,000 writes a second, and started 8 s later?
 4. What does a pooled operation cost a node of two cores when its clients are on another machine? Much of the gain from ordered sends needs them on its own.
 5. Do the ports that a Sentinel names, with `local-reads`, keep up with the plain port there?
+
+For a second sitting: how much sooner is the load over if new hashes and sets take one edit, and if a node with a backlog logs less?
