@@ -45,6 +45,7 @@ TEST(Format, OfAKeyMadeInOneEditIsThatOfOneMadeEntryByEntry) {
     testing::Session by_entry;
     testing::Session at_once;
     by_entry.catalog.behaviour = 5;
+    at_once.catalog.behaviour = 6;
     ASSERT_EQ(at_once(command), by_entry(command));
     made_in_one_edit += at_once.fingerprint() != by_entry.fingerprint() ? 1 : 0;
     ASSERT_EQ(body_of_key(at_once), body_of_key(by_entry)) << round;
