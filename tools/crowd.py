@@ -155,7 +155,7 @@ class Crowd:
 
     @contextmanager
     def writing(self, ports: list[int]) -> Iterator[subprocess.Popen[bytes]]:
-        """Writes through `ports`, whose nodes should stay healthy. The body runs from the start of the measured time."""
+        """The nodes at `ports` take the writes, and should stay healthy. The body runs once the warm-up is over."""
         lost_before = self.lease_losses(ports)
         options, report = self.options, self.directory / "report.json"
         command = [str(options.generator or options.binary), "bench", "run", "--threads", "1", "--only", "custom"]

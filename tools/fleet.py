@@ -63,7 +63,7 @@ def parse_step() -> argparse.Namespace:
     # Gains the traffic of clients that share connections: 301,000 a second on two cores, against 118,000 pooled
     # (journal/cost-of-the-fixes.md). Off, as pooled clients are the harder case. Turn it on if yours multiplex.
     add("--multiplexed", action="store_true")
-    # These two choose what is measured (journal/twelve-machines.md). Off, as the main job's goals were set without them.
+    # These two choose what is measured (journal/twelve-machines.md). Off, as the goals are set without them.
     add("--remote", action="store_true", help="pooled clients too run on the machines after the last node")
     add("--local-reads", action="store_true", help="use the ports that a Sentinel names, as a user with that rule")
     add("--one-of", type=int, default=0, metavar="N", help="load only the first node, beside the writes of N in all")
@@ -175,24 +175,25 @@ class Machine:
         meter, figures = Meter(), []
         _, pid = self.running() or self.fail_as_dead()
         with ThreadPoolExecutor(1) as pool:
-            if self.is_node:
-                flags = ["--players", str(self.options.players)]
-                loading = pool.submit(self.bench, "load", self.place, self.options.beside, flags)
-            else:
-                loading = pool.submit(self.await_loaded)
+            loading = pool.submit(self.load_share)
             while True:
                 meter.sample(pid)
                 figures += [info(self.port, PASSWORD)] if self.is_node and not self.lone else []
                 if loading.done():
                     break
                 wait([loading], LOAD_PERIOD_S)
-        log, usage = loading.result(), meter.usage("")
-        print(last_lines(log, 1) if log else self.role(), str(usage).strip(), f"{usage.stolen:.0%} stolen", sep="; ")
+        usage = meter.usage("")
+        print(loading.result(), str(usage).strip(), f"{usage.stolen:.0%} stolen", sep="; ")
         if figures:
             print(describe_applying(figures))
 
-    def await_loaded(self) -> None:
+    def load_share(self) -> str:
+        """A replica's machine has none, and waits for the others."""
+        options = self.options
+        if self.is_node:
+            return last_lines(self.bench("load", self.place, options.beside, ["--players", str(options.players)]), 1)
         await_reply(self.addresses[0], "GET bench:dataset", "\ngame", lambda: None, self.password)
+        return self.role()
 
     def check(self) -> None:
         """Compares the digests of all nodes, which reads all their data."""
@@ -273,7 +274,8 @@ class Machine:
         began = time.monotonic()
         self.start()
         took = time.monotonic() - began
-        return f"served {took:.1f} s after its start, with {info(self.port, PASSWORD)['snapshots_installed']} copies of a peer"
+        copies = info(self.port, PASSWORD)["snapshots_installed"]
+        return f"served {took:.1f} s after its start, with {copies} copies of a peer"
 
     def fail_as_dead(self) -> NoReturn:
         raise RigError(f"the member is not running: {last_lines(self.pids.with_suffix('.log'), 6)}")
