@@ -46,10 +46,22 @@ One node of twelve on two cores, one run each. The host took 1 to 7% of the time
 | | strict, with it | 19.5, 21.0 and 20.6 | 0.81, 0.86 and 0.75 | 0.50, 0.44 and 0.53 |
 
 So pooled clients lose nothing. Multiplexed ones get 88 to 95% of the plain port's work from a core, and the loop has up to a third more to do. **At 70,000 every run on the strict port had a longer tail:** a p99 of 69 ms to 5.6 s, against 15 to 35.
-We did not search for the highest rate that holds, which may be under nine tenths.
 
-In one such run the node applied a fifth more operations, and 195 writes bounced in ten seconds. A `WATCH` there is a logged operation, and so is its end. The bounces are probably contested transactions, since the rig sends to both nodes from one address, which a Sentinel would not have
-it do. The store also wrote twice as much in all those runs, and we do not know why.
+## The tail was the rig's
+
+In one such run the node applied a fifth more operations, and the store wrote twice as much. The rig sent to both nodes from one address. So a trade without a watch met that address's watches at the other node,
+and bounced until that node had answered. A bounce voids all later writes of its connection, which for a multiplexing client are hundreds. A Sentinel names one node to each address, so its clients never meet this.
+The second node's clients now come from another address. One run each, multiplexed at 60,000 a second, with under 3% stolen:
+
+| | bounces a second | operations applied | the loop's cores | read p99, ms | MB/s written |
+| --- | --- | --- | --- | --- | --- |
+| the plain port | 0 | 61,900 | 0.52 | 19 | 33 |
+| strict with local reads, from one address | 59 | 79,500 | 0.60 | 582 | 32 |
+| the same, from an address for each node | 0 | 63,000 | 0.52 | 24 | 18 |
+
+What is left is the logged `WATCH` and its end, 2% more operations. The store's writes tell only whether a merge fell into the run.
+We changed nothing in the node. A machine that does multiplex to several strict ports, and both watches hot keys and writes them in transactions without a watch, still has that tail.
+
 Checking the user's rules takes 0.4% of the client thread. `tools/headline.py --local-reads` measures this.
 
 ## What it does not give
