@@ -22,6 +22,8 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [From 12 nodes to 1,000](scale.md)
 - [Hundreds of nodes](hundreds-of-nodes.md)
 - [Hundreds of machines](hundreds-of-machines.md)
+- [Twelve machines](twelve-machines.md)
+- [A thousand nodes](a-thousand-nodes.md)
 - [Defaults at 256 GB and 3 TB](default-sizes.md)
 - [Ten minutes of one node of twelve](ten-minutes.md)
 - [Edits in place beside readers on other threads](edits-in-place.md)
