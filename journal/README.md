@@ -36,6 +36,7 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [Local reads that fail over](local-reads.md)
 - [The follower's reading](the-followers-reading.md)
 - [What the kernel costs a serving thread](cost-of-a-turn.md)
+- [Why a node misses below what it can do, and loans of cores](lending-cores.md)
 - [Less background work, and more even](less-and-even-background.md)
 - [A plain read from socket to reply](way-of-a-read.md)
 - [What a command itself costs](cheaper-commands.md)
