@@ -2,6 +2,7 @@
 
 #include <absl/time/time.h>
 #include <sys/eventfd.h>
+#include <sys/prctl.h>
 #include <sys/random.h>
 #include <sys/timerfd.h>
 
@@ -10,6 +11,7 @@
 #include "common/base/check.h"
 #include "common/io/linux/thread_pool.h"
 #include "common/io/linux/time_slice.h"
+#include "common/io/lab.h"
 
 namespace lockstep::io {
 namespace {
@@ -17,7 +19,7 @@ namespace {
 constexpr Duration kTimeSlice = 300us;  // about one turn
 // A send costs less in a large batch, and a write is quicker with short turns. So while every core is busy, replies to
 // clients gather over turns, for at most so long. They leave after the first turn that has no events.
-constexpr Duration kGatheringMax = 800us;
+#define kGatheringMax Duration(lab::knob(lab::gather))
 
 std::atomic<Duration> clock_steps_back;  // in all
 
@@ -97,6 +99,7 @@ void EventLoop::free_new_thread() {
 
 int EventLoop::run() {
   ask_for_time_slice(kTimeSlice);
+  if (lab::setup().is_node) prctl(PR_SET_TIMERSLACK, 1000);
   while (!exit_status_) turn();
   return *std::exchange(exit_status_, std::nullopt);
 }
@@ -159,7 +162,12 @@ bool EventLoop::leave_turn(std::optional<Instant> asleep_since) {
 bool EventLoop::enter_turn() {
   std::unique_lock lock(mutex_);
   needs_doorbell_ = false;
-  if (asleep_since_) idle_ += now() - *std::exchange(asleep_since_, std::nullopt);
+  if (asleep_since_) {
+    const Duration slept = now() - *std::exchange(asleep_since_, std::nullopt);
+    idle_ += slept;
+    lab::add(lab::idle, slept.count());
+    lab::add(lab::sleeps, slept > 8us);
+  }
   turning_changed_.wait(lock, [this] { return turning_ || !held_; });
   turning_ = true;
   return std::exchange(was_held_, false);
@@ -189,9 +197,31 @@ void EventLoop::arm_timer() {
 
 int EventLoop::look_for_events() {
   const bool free = !schedule_.busy() && senders_.empty() && crowd_of_senders_.empty();
-  if (free) arm_timer();
-  const Instant began = now();
+  if (free && !lab::knob(lab::lazy)) arm_timer();
+  Instant began = now();
   weigh_load(began);
+  const bool lends = is_short_of_cores(began) && (lab::knob(lab::nap) > 0 || (lab::knob(lab::bg) % 2 == 1 && has_resting_job()));
+  if (free && (lends || lab::knob(lab::lazy))) {
+    leave_turn(std::nullopt);
+    const int found = ask_epoll(false);
+    if (enter_turn()) {
+      armed_for_ = Instant::max();
+      return -1;
+    }
+    if (found != 0) return found == kEventsPerTurn ? add_prompt_events() : found;
+    std::unique_lock lock(mutex_);
+    if (!posted_.empty()) return 0;
+    lock.unlock();
+    if (schedule_.first_deadline().value_or(Instant::max()) <= began) return 0;
+    if (lends && (lab::knob(lab::bg) % 2 == 1 && lend_core() ? (lab::add(lab::lent), true) : lab::knob(lab::nap) > 0 && (std::this_thread::sleep_for(Duration(lab::knob(lab::nap))), true))) {
+      lock.lock();
+      idle_ += now() - began;
+      lab::add(lab::idle, (now() - began).count());
+      return -1;
+    }
+    arm_timer();
+    began = now();
+  }
   const bool may_sleep = leave_turn(free && !group_->sends.wants_help() ? std::optional(began) : std::nullopt);
   int count = may_sleep ? await_events(began) : ask_epoll(false);
   if (enter_turn()) {  // the holder may have destroyed watches, so those events are void, the timer's too
@@ -249,23 +279,37 @@ int EventLoop::add_prompt_events() {
 
 void EventLoop::turn() {
   const int count = look_for_events();
+  lab::lap(lab::t_poll);
+  lab::tick(lab::lap_at);
+  const int64_t turn_began = lab::lap_at;
   if (count < 0) return;  // interrupted, as after a pause, and then the sockets must be seen before the timers
 
   if (crowd_of_senders_.empty()) gathering_until_ = is_short_of_cores(weighed_at_) ? now() + kGatheringMax : Instant();
   schedule_.begin_turn();
+  lab::add(lab::turns);
+  lab::add(lab::events, count);
   for (events_ = std::span(event_space_).first(count); !events_.empty();) {
     const epoll_event event = events_.front();
     events_ = events_.subspan(1);
     if (event.data.ptr != nullptr) static_cast<Watch*>(event.data.ptr)->ready_(event.events);
   }
+  if (lab::knob(lab::peek))
+    for (auto& poller : pollers) poller.second();
+  lab::lap(lab::t_events);
   run_posted();
+  lab::lap(lab::t_posted);
   schedule_.run_timers();
   schedule_.run_deferred();
+  lab::lap(lab::t_alarms);
   send(senders_, SIZE_MAX);
-  if (count > 0 && gathering_until_ != Instant() && now() < gathering_until_) return;
+  lab::lap(lab::t_prompt);
+  lab::top(lab::turn_max, lab::lap_at - turn_began);
+  if ((count > 0 || (lab::knob(lab::early) && schedule_.busy())) && gathering_until_ != Instant() && now() < gathering_until_) return;
   gathering_until_ = {};
   send_in_batch();
   send(crowd_of_senders_, kCrowdSendsPerTurn);
+  lab::lap(lab::t_send);
+  lab::top(lab::turn_max, lab::lap_at - turn_began);
 }
 
 // Waking a client on this machine costs as much as the rest of a send. So the replies for one core leave in a row, and
@@ -276,6 +320,13 @@ void EventLoop::send_in_batch() {
     if (const std::optional<Send> due = sender.due_send()) sends_.emplace_back(*due).owner = &sender;
   }
   std::ranges::sort(sends_, {}, [](const Send& send) { return static_cast<Sender*>(send.owner)->peer_core_; });
+  for (int last = -1; const Send& send : sends_) {
+    const auto* sender = static_cast<Sender*>(send.owner);
+    lab::add(lab::sends);
+    lab::add(lab::wakes, std::exchange(last, sender->peer_core_) != sender->peer_core_);
+    lab::add(lab::reply_wait, lab::lap_at - sender->lab_since_);
+  }
+  lab::add(lab::batches, !sends_.empty());
   // A thread that helps may lose its core in the middle of a send, so it takes a spare core to be worth that.
   is_short_of_cores(weighed_at_) ? send_ring_.make_all(sends_) : group_->sends.make_all(sends_, send_ring_);
   for (const Send& send : sends_) static_cast<Sender*>(send.owner)->on_sent(send);

@@ -6,6 +6,7 @@
 #include <array>
 #include <atomic>
 #include <condition_variable>
+#include <functional>
 #include <mutex>
 #include <span>
 #include <vector>
@@ -14,6 +15,7 @@
 #include "common/io/linux/descriptor.h"
 #include "common/io/linux/shared_sends.h"
 #include "common/io/schedule.h"
+#include "common/io/lab.h"
 
 namespace lockstep::io {
 
@@ -58,6 +60,7 @@ class EventLoop final : public Loop, SharedSends::Helper {
    private:
     friend EventLoop;
     int peer_core_ = 0;
+    int64_t lab_since_ = 0;
   };
 
   // What a loop shares with those of the threads that it starts.
@@ -89,7 +92,9 @@ class EventLoop final : public Loop, SharedSends::Helper {
   void release();
 
   int run();
+  std::vector<std::pair<void*, std::function<void()>>> pollers;
   void send_later(Sender& sender, Watch::Rank rank = Watch::Rank::kPrompt) {
+    if (!sender.is_linked()) sender.lab_since_ = lab::clock_us();
     if (!sender.is_linked()) (rank == Watch::Rank::kPrompt ? senders_ : crowd_of_senders_).push_back(sender);
   }
   std::span<char> input_space(size_t bytes) {  // which all its sockets share

@@ -1,6 +1,9 @@
 #include "common/io/linux/thread_pool.h"
 
+#include <sched.h>
 #include <sys/resource.h>
+#include <sys/syscall.h>
+#include "common/io/lab.h"
 
 namespace lockstep::io {
 namespace {
@@ -31,17 +34,84 @@ Instant book_stint(Instant now, size_t cores) {
   return last_booked = std::clamp(last_booked + spacing, now + kRestWhenShortOfCores, now + kRestMax);
 }
 
+struct Resting {
+  pid_t thread = gettid();
+  int pinned = -1;
+  bool lent = false;
+  bool idle_class = false;
+  std::condition_variable wake;
+};
+thread_local Resting resting;
+std::mutex lending_mutex;
+std::deque<Resting*> queue;
+std::atomic<size_t> queued;
+
+void set_idle_class(bool idle) {
+  if (std::exchange(resting.idle_class, idle) == idle) return;
+  const sched_param none{};
+  sched_setscheduler(0, idle ? SCHED_IDLE : SCHED_OTHER, &none);
+  syscall(SYS_ioprio_set, 1, 0, 2 << 13 | 4);
+}
+
+void unpin(EventLoop& loop) {
+  if (std::exchange(resting.pinned, -1) >= 0) loop.free_new_thread();
+}
+
 }  // namespace
+
+bool has_resting_job() { return queued.load(std::memory_order_relaxed) > 0; }
+
+bool lend_core() {
+  std::unique_lock lock(lending_mutex);
+  if (queue.empty()) return false;
+  Resting& job = *queue.front();
+  queue.pop_front();
+  --queued;
+  if (const int core = sched_getcpu(); std::exchange(job.pinned, core) != core) {
+    cpu_set_t one{};
+    CPU_SET(core, &one);
+    sched_setaffinity(job.thread, sizeof one, &one);
+  }
+  job.lent = true;
+  lock.unlock();
+  job.wake.notify_one();
+  std::this_thread::sleep_for(Duration(lab::knob(lab::stint) + 15));
+  return true;
+}
 
 // The rests shorten evenly as the job gets late, so its pace settles where it just keeps up.
 void give_way() {
   const ThreadPool* pool = running.pool;
   if (pool == nullptr) return;
   const double patience = running.job < pool->hurried_jobs_ ? 1 - pool->lateness_ : 1;
-  if (patience <= 0) return;
+  if (const auto percent = static_cast<uint32_t>(100 - 100 * patience); percent > lab::worst_lateness) lab::worst_lateness = percent;
+  const int policy = lab::knob(lab::bg);
+  set_idle_class(policy == 4 && patience > 0.3);
+  if (policy != 1 || patience <= 0) unpin(pool->loop_);
+  if (patience <= 0 || resting.idle_class) return;
   EventLoop& loop = pool->loop_;
   const Instant now = loop.now();
-  if (now - running.rested_at < kStint || !loop.any_busy(now)) return;
+  if (now - running.rested_at < Duration(lab::knob(lab::stint))) return;
+  if (!loop.is_short_of_cores(now)) unpin(loop);
+  if (!loop.any_busy(now)) return;
+  if (policy == 2) {  // none at all, in this setting's turn
+    while (lab::knob(lab::bg) == 2 && pool->lateness_ < 1 && loop.is_short_of_cores(loop.now())) std::this_thread::sleep_for(3ms);
+    running.rested_at = loop.now();
+    return;
+  }
+  if (policy == 1 && loop.is_short_of_cores(now)) {
+    std::unique_lock lock(lending_mutex);
+    resting.lent = false;
+    queue.push_back(&resting);
+    ++queued;
+    if (!resting.wake.wait_for(lock, patience * patience * patience * Duration(lab::knob(lab::rest)), [] { return resting.lent; })) {
+      std::erase(queue, &resting);
+      --queued;
+      ++lab::forced_stints;
+    }
+    running.rested_at = loop.now();
+    return;
+  }
   std::this_thread::sleep_for(patience * (loop.is_short_of_cores(now) ? book_stint(now, loop.cores()) - now : kRest));
   running.rested_at = loop.now();
 }

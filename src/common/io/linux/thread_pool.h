@@ -9,6 +9,9 @@
 
 namespace lockstep::io {
 
+bool has_resting_job();
+bool lend_core();
+
 class ThreadPool final : public Worker {
  public:
   // Threads start as they are needed. Callers bound the queue.
