@@ -70,6 +70,7 @@ inline const Setup& setup() {
 inline constexpr Knobs kDefaults = {800, 1000, 0, 0, 250, 20000, 0, 100000, 100, 100, 0, 20, 0, 4000, 0, 0, 0, 0};
 inline std::atomic<const Knobs*> current = &kDefaults;
 inline int knob(Knob k) { return (*current.load(std::memory_order_relaxed))[k]; }
+inline void (*foresee)(void* handler, std::string_view bytes, bool is_last);
 inline std::atomic<uint32_t> worst_lateness, forced_stints;
 
 inline thread_local Record mine{};

@@ -9,6 +9,7 @@
 #include <algorithm>
 
 #include "common/base/check.h"
+#include "common/io/linux/polled_socket.h"
 #include "common/io/linux/thread_pool.h"
 #include "common/io/linux/time_slice.h"
 #include "common/io/lab.h"
@@ -277,6 +278,30 @@ int EventLoop::add_prompt_events() {
   return static_cast<int>(found.size() + more.size());
 }
 
+void EventLoop::receive_early(int count) {
+  const std::span events = std::span(event_space_).first(count);
+  const auto fetch = [](const void* at, int bytes) {
+    for (int line = 0; line < bytes; line += 64) __builtin_prefetch(static_cast<const char*>(at) + line);
+  };
+  for (const epoll_event& event : events) {
+    if (event.data.ptr != nullptr) fetch(static_cast<char*>(event.data.ptr) - 128, 384);
+  }
+  for (const epoll_event& event : events) {
+    PolledSocket* socket = event.data.ptr != nullptr && event.events == EPOLLIN ? static_cast<Watch*>(event.data.ptr)->socket : nullptr;
+    if (socket == nullptr) continue;
+    Send send{.bytes = View(early_).substr(sends_.size() * 2112, 2048), .receives = true, .owner = socket};
+    if (socket->lab_wants(send)) sends_.push_back(send);
+  }
+  if (lab::knob(lab::x1) == 2) send_ring_.make_all(sends_);
+  else for (Send& send : sends_) send.make();
+  for (Send& send : sends_) {
+    auto* socket = static_cast<PolledSocket*>(send.owner);
+    socket->early = send.bytes.substr(0, send.sent);
+    if (lab::knob(lab::x2)) lab::foresee(socket->lab_handler(), socket->early, &send == &sends_.back());
+  }
+  sends_.clear();
+}
+
 void EventLoop::turn() {
   const int count = look_for_events();
   lab::lap(lab::t_poll);
@@ -288,6 +313,7 @@ void EventLoop::turn() {
   schedule_.begin_turn();
   lab::add(lab::turns);
   lab::add(lab::events, count);
+  if (lab::knob(lab::x1) > 0 && count > 1) receive_early(count);
   for (events_ = std::span(event_space_).first(count); !events_.empty();) {
     const epoll_event event = events_.front();
     events_ = events_.subspan(1);

@@ -19,12 +19,15 @@
 
 namespace lockstep::io {
 
+class PolledSocket;
+
 class EventLoop final : public Loop, SharedSends::Helper {
  public:
   // Calls `ready` with epoll's event bits in every turn in which the descriptor is ready. It may be destroyed there,
   // and must be destroyed before the descriptor is closed.
   class Watch {
    public:
+    PolledSocket* socket = nullptr;
     // One of a crowd may have to wait some turns, while the others that are ready have theirs.
     enum class Rank : uint8_t { kPrompt, kCrowd };
     Watch(EventLoop& loop, int descriptor, Callback<void(uint32_t)> ready, Rank rank = Rank::kPrompt)
@@ -115,6 +118,8 @@ class EventLoop final : public Loop, SharedSends::Helper {
   static constexpr size_t kCrowdSendsPerTurn = SendRing::kBatchMax;
 
   void turn();
+  void receive_early(int count);
+  Bytes early_ = Bytes(128 * 2112, 0);
   static void send(Chain<Sender>& senders, size_t count_max);
   void send_in_batch();
   void help_with_sends();

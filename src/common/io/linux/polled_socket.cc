@@ -3,6 +3,7 @@
 #include <linux/sockios.h>
 #include <poll.h>
 #include <sys/ioctl.h>
+#include "common/io/lab.h"
 
 namespace lockstep::io {
 namespace {
@@ -149,11 +150,17 @@ void PolledSocket::on_ready(uint32_t events) {
 }
 
 void PolledSocket::receive() {
+  if (!early.empty()) {
+    if (receives_++ % kReceivesPerCoreCheck == 0) set_peer_core(incoming_core(*descriptor_));
+    small_ = early.size() < 1024;
+    return handler_->on_data(std::exchange(early, {}));
+  }
   const size_t appetite = handler_->appetite();
   const bool has_usual_share = traffic_ == Traffic::kClients && (appetite <= kClientReadBytes || appetite == SIZE_MAX);
   const std::span<char> space = loop_->input_space(has_usual_share ? kClientReadBytes : kMemberReadBytes);
   const ssize_t result = recv(*descriptor_, space.data(), std::min(space.size(), appetite), 0);
   if (result > 0 && meter_ && receives_++ % kReceivesPerCoreCheck == 0) set_peer_core(incoming_core(*descriptor_));
+  small_ = result > 0 && result < 1024;
   if (result > 0) return handler_->on_data({space.data(), static_cast<size_t>(result)});
   if (result < 0 && errno == EAGAIN) return;
   if (result < 0) return fail(connection_error(peer_, errno));
@@ -179,6 +186,7 @@ void PolledSocket::update_watch() {
   if (handler_ == nullptr || !descriptor_ || failed_) return;
   if (!watch_) {
     watch_.emplace(*loop_, *descriptor_, [this](uint32_t events) { on_ready(events); }, rank());
+    if (traffic_ == Traffic::kClients) watch_->socket = this;
   }
   watch_->set((reading() ? EPOLLIN : 0U) | (blocked_ ? EPOLLOUT : 0U));
 }

@@ -17,6 +17,15 @@ class PolledSocket final : public Socket, EventLoop::Sender {
   // Gives it its connection, which may still be forming, or the reason that there is none.
   void attach(Result<Descriptor> connection);
   std::weak_ptr<PolledSocket*> weak();
+  bool lab_wants(Send& send) {
+    if (!small_ || !reading() || failed_) return false;
+    send.descriptor = *descriptor_;
+    send.bytes = send.bytes.substr(0, handler_->appetite());
+    return true;
+  }
+  Handler* lab_handler() { return handler_; }
+  View early;
+  bool small_ = false;
 
   void start(Handler& handler) override;
   void leave_loop() override;

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "common/base/check.h"
+#include "common/io/lab.h"
 
 namespace lockstep::io {
 namespace {
@@ -23,6 +24,7 @@ void note_outcome(Send& send, ssize_t returned) {
 }  // namespace
 
 void Send::make() {
+  if (receives) return note_outcome(*this, recv(descriptor, const_cast<char*>(bytes.data()), bytes.size(), 0));
   const ssize_t returned = send(descriptor, bytes.data(), bytes.size(), flags | kFlags);
   note_outcome(*this, returned < 0 ? -errno : returned);
 }
@@ -56,7 +58,8 @@ size_t SendRing::submit(std::span<Send> sends) {
   for (Send& send : sends) {
     io_uring_sqe* request = io_uring_get_sqe(ring_.get());
     const View bytes = send.bytes.substr(0, kSendBytesMax);
-    io_uring_prep_send(request, send.descriptor, bytes.data(), bytes.size(), send.flags | kFlags);
+    if (send.receives) io_uring_prep_recv(request, send.descriptor, const_cast<char*>(bytes.data()), bytes.size(), MSG_DONTWAIT);
+    else io_uring_prep_send(request, send.descriptor, bytes.data(), bytes.size(), send.flags | kFlags);
     io_uring_sqe_set_data(request, &send);
   }
   const size_t taken = std::max(io_uring_submit(ring_.get()), 0);

@@ -14,6 +14,7 @@ struct Send {
   int descriptor = -1;
   View bytes;
   int flags = 0;
+  bool receives = false;
   void* owner = nullptr;  // for the caller
   // The outcome.
   size_t sent = 0;

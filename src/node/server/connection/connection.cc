@@ -1,6 +1,9 @@
 #include "node/server/connection/connection.h"
 
+#include "common/base/hash.h"
+#include "common/base/prefetch.h"
 #include "node/server/clients.h"
+#include "common/io/lab.h"
 
 namespace lockstep::server {
 namespace {
@@ -34,6 +37,20 @@ Connection::Connection(Clients& clients, std::unique_ptr<io::Socket> socket)
       replies_(*this, *socket_, clients.memory, unanswered()),
       account_(clients.memory) {
   socket_->start(*this);
+  lab::foresee = [](void* handler, View bytes, bool is_last) { static_cast<Connection*>(static_cast<Handler*>(handler))->foresee(bytes, is_last); };
+}
+
+void Connection::foresee(View bytes, bool is_last) {
+  thread_local std::vector<uint64_t> hashes;
+  std::vector<View>& args = home().arguments.views;
+  if (lab::knob(lab::x2) == 2) prefetch_bytes(this, sizeof *this);
+  if (resp::parse_short_request(bytes, clients().options.request_limits, args) > 0 && args.size() > 1) {
+    hashes.push_back(hash64(args[1]));
+    for (size_t key = 2; key < args.size() && args[0] == "MGET"; ++key) hashes.push_back(hash64(args[key]));
+  }
+  if (!is_last) return;
+  clients().backend.expect_keys(session().database, hashes, home().number);
+  hashes.clear();
 }
 
 void Connection::on_data(View bytes) {

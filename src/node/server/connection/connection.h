@@ -81,6 +81,7 @@ class Connection final : public WaitHook,
   enum class Phase : uint8_t { kOpen, kClosing, kDead };
 
   void on_data(View bytes) override;
+  void foresee(View bytes, bool is_last);
   void on_drained() override { advance(); }
   void on_closed(const Status& cause) override;
   size_t appetite() const override;
