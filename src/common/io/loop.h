@@ -23,8 +23,7 @@ enum class Urgency : uint8_t {
 };
 
 // A long job calls this every few microseconds. While the loop or one of its threads is busy, it makes a worker that is
-// not prompt rest for most of the time, in short turns: a burst of work that takes a whole core would make clients
-// queue.
+// not prompt work in short stints, and at the moments when no client waits for the core.
 void give_way();
 
 // A task that can be scheduled again and again. Destroying it cancels it, also from inside its own task.

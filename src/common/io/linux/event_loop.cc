@@ -91,7 +91,7 @@ void EventLoop::stop(int status) {
 }
 
 void EventLoop::free_new_thread() {
-  group_->cores.allow_all();
+  allow_all_cores();
   ask_for_time_slice(0us);
 }
 
@@ -205,12 +205,19 @@ int EventLoop::look_for_events() {
 // Sleeping and being woken take about as long as `kPollMax`, so that is spent only while waits are that short anyway.
 int EventLoop::await_events(Instant began) {
   constexpr Duration kPollMax = 40us;
+  if (group_->loans.borrowers() > 0) return lend_core_if_idle();
   if (!group_->polls.load(std::memory_order_relaxed)) return ask_epoll(true);
   int count = 0;
   while (usual_wait_ < 2 * kPollMax && count == 0 && now() < began + kPollMax) count = ask_epoll(false);
   if (count == 0) count = ask_epoll(true);
   usual_wait_ += (std::min(now() - began, 8 * kPollMax) - usual_wait_) / 4;
   return count;
+}
+
+int EventLoop::lend_core_if_idle() {
+  if (const int count = ask_epoll(false); count != 0) return count;
+  group_->loans.lend();
+  return ask_epoll(false);
 }
 
 int EventLoop::ask_epoll(bool may_sleep) {

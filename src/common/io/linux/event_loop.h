@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "common/io/linux/core_claims.h"
+#include "common/io/linux/core_loans.h"
 #include "common/io/linux/descriptor.h"
 #include "common/io/linux/shared_sends.h"
 #include "common/io/schedule.h"
@@ -64,6 +65,7 @@ class EventLoop final : public Loop, SharedSends::Helper {
   struct Group {
     SharedSends sends;
     CoreClaims cores;
+    CoreLoans loans;
     std::atomic<Instant> busy_until;  // any of them
     std::atomic<Instant> short_of_cores_until;
     std::atomic<bool> polls = false;  // for a moment, before each sleep
@@ -102,6 +104,8 @@ class EventLoop final : public Loop, SharedSends::Helper {
   bool is_short_of_cores(Instant now) const {
     return now < group_->short_of_cores_until.load(std::memory_order_relaxed);
   }
+  CoreLoans& core_loans() const { return group_->loans; }
+  void allow_all_cores() const { group_->cores.allow_all(); }  // to the calling thread
   void free_new_thread();  // on one that this loop has started, from what it has inherited of the loop's scheduling
 
  private:
@@ -119,6 +123,7 @@ class EventLoop final : public Loop, SharedSends::Helper {
   void weigh_load(Instant now);
   int add_prompt_events();
   int await_events(Instant began);
+  int lend_core_if_idle();
   int ask_epoll(bool may_sleep);
   bool leave_turn(std::optional<Instant> asleep_since);
   bool enter_turn();

@@ -2,48 +2,27 @@
 
 #include <sys/resource.h>
 
+#include "common/io/linux/pacer.h"
+
 namespace lockstep::io {
 namespace {
 
 constexpr size_t kThreadNameBytesMax = 15;
 constexpr int kBackgroundNiceness = 4;
-constexpr Duration kStint = 250us;
-constexpr Duration kRest = 500us;
-constexpr Duration kRestWhenShortOfCores = 1500us;
-constexpr Duration kRestMax = 5ms;
 
 // What the job on this thread needs in order to give way.
 struct Running {
   const ThreadPool* pool = nullptr;
   uint64_t job = 0;
-  Instant rested_at;
+  Pacer* pacer = nullptr;
 };
 thread_local Running running;
 
-// While every core has a busy loop, clients queue as soon as the sum of all jobs takes more than those leave. So the
-// process's jobs take turns, at the pace of one job for every two cores. Returns when the caller's next stint begins.
-Instant book_stint(Instant now, size_t cores) {
-  static std::mutex mutex;
-  static Instant last_booked;
-  const Duration spacing = (kStint + kRestWhenShortOfCores) / std::max(static_cast<int>(cores / 2), 1);
-  const std::lock_guard lock(mutex);
-  // Late jobs do not wait for their turns, and so could book without end.
-  return last_booked = std::clamp(last_booked + spacing, now + kRestWhenShortOfCores, now + kRestMax);
-}
-
 }  // namespace
 
-// The rests shorten evenly as the job gets late, so its pace settles where it just keeps up.
 void give_way() {
-  const ThreadPool* pool = running.pool;
-  if (pool == nullptr) return;
-  const double patience = running.job < pool->hurried_jobs_ ? 1 - pool->lateness_ : 1;
-  if (patience <= 0) return;
-  EventLoop& loop = pool->loop_;
-  const Instant now = loop.now();
-  if (now - running.rested_at < kStint || !loop.any_busy(now)) return;
-  std::this_thread::sleep_for(patience * (loop.is_short_of_cores(now) ? book_stint(now, loop.cores()) - now : kRest));
-  running.rested_at = loop.now();
+  if (running.pool == nullptr) return;
+  running.pacer->give_way([] { return running.job < running.pool->hurried_jobs_ ? 1 - running.pool->lateness_ : 1; });
 }
 
 ThreadPool::ThreadPool(EventLoop& loop, View name, Urgency urgency, size_t threads_max)
@@ -79,6 +58,7 @@ void ThreadPool::serve() {
   if (urgency_ == Urgency::kBackground) {
     setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, gettid()) + kBackgroundNiceness);
   }
+  Pacer pacer(loop_);
   std::unique_lock lock(mutex_);
   while (true) {
     wake_.wait(lock, [this] { return closing_ || !waiting_.empty(); });
@@ -86,8 +66,10 @@ void ThreadPool::serve() {
     Job job = std::move(waiting_.front());
     waiting_.pop_front();
     lock.unlock();
-    if (urgency_ != Urgency::kPrompt) running = {this, job.number, loop_.now()};
+    if (urgency_ != Urgency::kPrompt) running = {this, job.number, &pacer};
+    pacer.begin_job();
     if (job.work) job.work();
+    pacer.end_job();
     lock.lock();
     finished_.push_back(std::move(job));
     lock.unlock();
