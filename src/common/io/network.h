@@ -16,6 +16,9 @@ class Socket {
    public:
     virtual ~Handler() = default;
     virtual void on_data(View bytes) = 0;  // the view ends with the call
+    // May come before `on_data`, with its bytes, if other sockets of this thread have input too. It is only a hint, so
+    // that what they all need can be fetched from memory side by side. It must leave every socket as it is.
+    virtual void on_data_coming(View /*bytes*/) {}
     // How much the next `on_data` should bring at most; never 0. What was already received may exceed it.
     virtual size_t appetite() const { return SIZE_MAX; }
     virtual void on_drained() {}  // `unsent` is zero: once for each `watch_drain`

@@ -4,6 +4,7 @@
 
 #include "node/machine/operation.h"
 #include "node/server/commands/hot_keys.h"
+#include "node/server/connection/coming_reads.h"
 #include "node/server/connection/connection.h"
 #include "node/server/connection/rerun_budget.h"
 #include "node/server/counters.h"
@@ -67,6 +68,7 @@ class Home {
   machine::Step rerun_step;
 
   RerunBudget rerun_budget;
+  ComingReads coming_reads;
 
   // Requests run for only so long in one turn, however many connections have some.
   bool turn_is_over() const { return turn_spent_ >= kTurnMax; }

@@ -188,7 +188,7 @@ void EventLoop::arm_timer() {
 }
 
 int EventLoop::look_for_events() {
-  const bool free = !schedule_.busy() && senders_.empty() && crowd_of_senders_.empty();
+  const bool free = !schedule_.busy() && receivers_.empty() && senders_.empty() && crowd_of_senders_.empty();
   if (free) arm_timer();
   const Instant began = now();
   weigh_load(began);
@@ -265,6 +265,7 @@ void EventLoop::turn() {
     events_ = events_.subspan(1);
     if (event.data.ptr != nullptr) static_cast<Watch*>(event.data.ptr)->ready_(event.events);
   }
+  deliver_input();
   run_posted();
   schedule_.run_timers();
   schedule_.run_deferred();
@@ -273,6 +274,14 @@ void EventLoop::turn() {
   gathering_until_ = {};
   send_in_batch();
   send(crowd_of_senders_, kCrowdSendsPerTurn);
+}
+
+void EventLoop::deliver_input() {
+  while (!receivers_.empty()) {
+    Receiver& receiver = receivers_.front();
+    receivers_.pop_front();
+    receiver.deliver_kept();
+  }
 }
 
 // Waking a client on this machine costs as much as the rest of a send. So the replies for one core leave in a row, and

@@ -61,6 +61,14 @@ class EventLoop final : public Loop, SharedSends::Helper {
     int peer_core_ = 0;
   };
 
+  // Input that is kept until all of a turn's events have been seen. The system calls then come in a row, and so do the
+  // requests, which find their code and their records in the processor's cache.
+  class Receiver : public ChainLink {
+   public:
+    virtual ~Receiver() = default;
+    virtual void deliver_kept() = 0;
+  };
+
   // What a loop shares with those of the threads that it starts.
   struct Group {
     SharedSends sends;
@@ -94,6 +102,10 @@ class EventLoop final : public Loop, SharedSends::Helper {
   void send_later(Sender& sender, Watch::Rank rank = Watch::Rank::kPrompt) {
     if (!sender.is_linked()) (rank == Watch::Rank::kPrompt ? senders_ : crowd_of_senders_).push_back(sender);
   }
+  bool has_more_input() const { return !events_.empty() || !receivers_.empty(); }  // in this turn
+  void deliver_later(Receiver& receiver) {
+    if (!receiver.is_linked()) receivers_.push_back(receiver);
+  }
   std::span<char> input_space(size_t bytes) {  // which all its sockets share
     if (input_.size() < bytes) input_.resize(bytes);
     return {input_.data(), bytes};
@@ -114,6 +126,7 @@ class EventLoop final : public Loop, SharedSends::Helper {
   static constexpr size_t kCrowdSendsPerTurn = SendRing::kBatchMax;
 
   void turn();
+  void deliver_input();
   static void send(Chain<Sender>& senders, size_t count_max);
   void send_in_batch();
   void help_with_sends();
@@ -141,6 +154,7 @@ class EventLoop final : public Loop, SharedSends::Helper {
   Watch doorbell_watch_;
   Schedule schedule_{*this};
   Instant armed_for_ = Instant::max();
+  Chain<Receiver> receivers_;
   Chain<Sender> senders_;
   Chain<Sender> crowd_of_senders_;
   Instant gathering_until_;  // of the crowd's output

@@ -9,6 +9,7 @@ namespace {
 
 constexpr size_t kClientReadBytes = 64 * kKiB;  // one connection's share of a turn, unless it asks for more
 constexpr size_t kMemberReadBytes = 256 * kKiB;
+constexpr size_t kKeptBytesMax = kKiB;    // longer input is a batch of its own
 constexpr int kReceivesPerCoreCheck = 32;  // a client's thread seldom moves
 
 }  // namespace
@@ -39,7 +40,7 @@ std::weak_ptr<PolledSocket*> PolledSocket::weak() {
 
 void PolledSocket::start(Handler& handler) {
   handler_ = &handler;
-  update_watch();
+  resume_input();
   send_later();
 }
 
@@ -47,6 +48,7 @@ void PolledSocket::leave_loop() {
   watch_.reset();
   if (meter_) meter_->leave_loop();
   Sender::unlink();
+  Receiver::unlink();
   loop_ = nullptr;
 }
 
@@ -68,13 +70,18 @@ void PolledSocket::watch_drain() {
 
 void PolledSocket::pause_reading(bool paused) {
   paused_ = paused;
-  if (!paused) update_watch();  // a pause mostly ends before more arrives, so epoll hears of it only then
+  if (!paused) resume_input();  // a pause mostly ends before more arrives, so epoll hears of it only then
+}
+
+void PolledSocket::resume_input() {
+  update_watch();
+  if (!kept_input_.empty()) loop_->deliver_later(*this);
 }
 
 size_t PolledSocket::unread() const {
   int bytes = 0;
   ioctl(*descriptor_, FIONREAD, &bytes);  // NOLINT(cppcoreguidelines-pro-type-vararg)
-  return bytes;
+  return kept_input_.size() + bytes;
 }
 
 bool PolledSocket::peer_has_finished() const {
@@ -149,18 +156,32 @@ void PolledSocket::on_ready(uint32_t events) {
 }
 
 void PolledSocket::receive() {
+  if (!kept_input_.empty()) return;  // which comes first, and in this turn
   const size_t appetite = handler_->appetite();
   const bool has_usual_share = traffic_ == Traffic::kClients && (appetite <= kClientReadBytes || appetite == SIZE_MAX);
   const std::span<char> space = loop_->input_space(has_usual_share ? kClientReadBytes : kMemberReadBytes);
   const ssize_t result = recv(*descriptor_, space.data(), std::min(space.size(), appetite), 0);
   if (result > 0 && meter_ && receives_++ % kReceivesPerCoreCheck == 0) set_peer_core(incoming_core(*descriptor_));
-  if (result > 0) return handler_->on_data({space.data(), static_cast<size_t>(result)});
+  if (result > 0) return take({space.data(), static_cast<size_t>(result)});
   if (result < 0 && errno == EAGAIN) return;
   if (result < 0) return fail(connection_error(peer_, errno));
   if (error_ != 0) return fail(connection_error(peer_, error_));
   peer_finished_ = true;
   update_watch();
   handler_->on_closed(absl::OkStatus());
+}
+
+void PolledSocket::take(View input) {
+  if (traffic_ != Traffic::kClients || input.size() > kKeptBytesMax || !loop_->has_more_input())
+    return handler_->on_data(input);
+  kept_input_ = input;
+  loop_->deliver_later(*this);
+  handler_->on_data_coming(input);
+}
+
+// The handler may destroy the socket, or give it to another thread.
+void PolledSocket::deliver_kept() {
+  if (!paused_ && !failed_) handler_->on_data(std::exchange(kept_input_, {}));
 }
 
 void PolledSocket::fail(const Status& cause) {

@@ -9,7 +9,7 @@
 
 namespace lockstep::io {
 
-class PolledSocket final : public Socket, EventLoop::Sender {
+class PolledSocket final : public Socket, EventLoop::Sender, EventLoop::Receiver {
  public:
   PolledSocket(EventLoop& loop, Traffic traffic, Bytes peer);
   ~PolledSocket() override;
@@ -47,6 +47,9 @@ class PolledSocket final : public Socket, EventLoop::Sender {
   bool can_send() const { return unsent() > 0 && !is_broken() && !blocked_ && descriptor_; }
   void on_ready(uint32_t events);
   void receive();
+  void take(View input);
+  void deliver_kept() override;
+  void resume_input();
   void fail(const Status& cause);
   void update_watch();
   bool is_broken() const { return failed_ || error_ != 0; }
@@ -60,6 +63,7 @@ class PolledSocket final : public Socket, EventLoop::Sender {
   std::optional<EventLoop::Watch> watch_;
   std::shared_ptr<PolledSocket*> self_;
   Handler* handler_ = nullptr;
+  Bytes kept_input_;  // received, and yet to be given to the handler
   OutputBuffer output_;
   Status unreported_;  // why it could not connect
   uint64_t sent_ = 0;

@@ -1,5 +1,6 @@
 #include "node/server/connection/connection.h"
 
+#include "common/base/prefetch.h"
 #include "node/server/clients.h"
 
 namespace lockstep::server {
@@ -36,7 +37,13 @@ Connection::Connection(Clients& clients, std::unique_ptr<io::Socket> socket)
   socket_->start(*this);
 }
 
+void Connection::on_data_coming(View bytes) {
+  prefetch_bytes(this, sizeof *this);
+  home().coming_reads.note(bytes, session().database);
+}
+
 void Connection::on_data(View bytes) {
+  home().coming_reads.warm(clients().backend, home().number);
   if (phase_ != Phase::kOpen) return;
   if (is_idle_ && bytes.size() < kLeastAppetite && !WaitHook::is_linked() && !home().turn_is_over() &&
       !clients().runs_late()) {

@@ -80,6 +80,7 @@ class Connection final : public WaitHook,
  private:
   enum class Phase : uint8_t { kOpen, kClosing, kDead };
 
+  void on_data_coming(View bytes) override;
   void on_data(View bytes) override;
   void on_drained() override { advance(); }
   void on_closed(const Status& cause) override;

@@ -4,6 +4,7 @@
 #include "common/base/prefetch.h"
 #include "node/machine/plain_runner.h"
 #include "node/server/buffers/budget.h"
+#include "node/server/connection/coming_reads.h"
 #include "node/server/limits.h"
 
 namespace lockstep::server {
@@ -124,7 +125,7 @@ void Preview::visit_keys_from(size_t place, Warm visit) {
   for (size_t left = kWarmedTogether; left > 0 && (queue.first_unwarmed < queue.parsed.size() || parse_one()); --left) {
     const Parsed& parsed = queue.parsed[queue.first_unwarmed++];
     if (!can_be_tried(parsed.command) || parsed.trial) continue;
-    const size_t end = std::min<size_t>(parsed.places.size(), parsed.command->keys.last < 0 ? SIZE_MAX : 2);
+    const size_t end = end_of_likely_keys(*parsed.command, parsed.places.size());
     for (size_t key = 1; key < end; ++key) hashes.push_back(hash64(parsed.places.at(key, input_at(parsed.offset))));
   }
   if (hashes.size() > 1) visit(hashes);
