@@ -2,10 +2,12 @@
 
 #include "common/base/codec.h"
 #include "node/machine/request_parts.h"
+#include "common/io/lab.h"
 
 namespace lockstep::machine {
 namespace {
 
+int64_t sealed_at[4096], received_at[4096];
 constexpr size_t kBatchBytes = 256 * kKiB;
 constexpr size_t kExpectedBytesMax = 64 * kKiB;
 constexpr size_t kWholeBytesMax = kRequestBytesMax + (3 * kMiB);  // with all that goes with it, before behaviour 4
@@ -69,11 +71,13 @@ void Outbox::seal() {
   open_.sequence = log_.propose(std::exchange(payload_, {}));
   payload_.reserve(
       std::min(payload_bytes + (payload_bytes / 2), kExpectedBytesMax));  // or it would be copied as it grows
+  sealed_at[open_.sequence % 4096] = lab::clock_us();
   sent_.push_back(std::exchange(open_, {}));
 }
 
 std::span<Submission> Outbox::of(const feed::Proposal& proposal) {
   if (proposal.origin != incarnation_ || sent_.empty()) return {};
+  received_at[proposal.sequence % 4096] = lab::clock_us();
   const uint64_t index = proposal.sequence - sent_.front().sequence;
   return index < sent_.size() ? sent_[index].submissions : std::span<Submission>();
 }
@@ -89,6 +93,10 @@ void Outbox::visit_unanswered(Visitor<void(Submission&)> visit) {
 }
 
 void Outbox::forget(const Batch& batch, Visitor<void(uint64_t ticket)> lost) {
+  const int64_t n = batch.submissions.size(), at = batch.sequence % 4096;
+  lab::add(lab::writes, n);
+  lab::add(lab::write_log, n * (received_at[at] - sealed_at[at]));
+  lab::add(lab::write_apply, n * (lab::clock_us() - received_at[at]));
   bytes_ -= batch.bytes;
   operations_ -= batch.submissions.size();
   for (const Submission& submission : batch.submissions) {

@@ -73,6 +73,7 @@ class Connection final : io::Socket::Handler {
 
   // For the owner.
   bool listed = false;
+  int number = 0;
   bool for_watching = false;
 
  private:

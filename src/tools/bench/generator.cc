@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "tools/bench/reads.h"
+#include "common/io/lab.h"
 
 namespace lockstep::bench {
 namespace {
@@ -58,6 +59,7 @@ void Generator::connect(uint32_t node, uint64_t count) {
     for (uint64_t i = 0; i < std::max<uint64_t>(wanted, 1); ++i) {
       connections_.emplace_back(env_, parts_.target, node, depth, static_cast<Owner&>(*this));
       connections_.back().for_watching = for_watching;
+      if (node == 0) connections_.back().number = i * parts_.share.count + parts_.share.index;
     }
   };
   add(turn.size(count), is_background(node) ? Traffic::kMultiplexedPipeline : parts_.traffic.pipeline, false);
@@ -78,6 +80,14 @@ void Generator::tick() {
   if (!std::exchange(started_, true)) {
     for (Connection& connection : connections_) on_room(connection);
   }
+  if (thread_local int last_pool = 0; std::exchange(last_pool, lab::knob(lab::pool)) != lab::knob(lab::pool)) {
+    for (Connection& connection : connections_) on_room(connection);
+  }
+  for (auto& waiting = nodes_[0].common.waiting; lab::knob(lab::drop) > 0 && !waiting.empty() && now - waiting.front().due > Duration(lab::knob(lab::drop)); waiting.pop_front()) {
+    --waiting_;
+    --open_;
+    lab::add(lab::g_drop);
+  }
   arrive(now);
   log_in(now);
   probe(now);
@@ -96,13 +106,15 @@ Instant Generator::next_arrival(Instant last, double rate, double& carry_us) {
 
 void Generator::arrive(Instant now) {
   const uint32_t one_of = parts_.traffic.one_of;
-  const double rate = phase_.rate * one_of * parts_.chooser.draws_per_op();
+  const double rate = phase_.rate * lab::knob(lab::rate) / 100 * one_of * parts_.chooser.draws_per_op();
   for (; next_draw_ <= now && may_start(next_draw_); next_draw_ = next_arrival(next_draw_, rate, draw_carry_us_)) {
     Op op{.due = next_draw_};
     if (!parts_.chooser.draw(op.due - parts_.clock.origin, op)) continue;
-    const bool elsewhere = one_of > 1 && parts_.chooser.rng().below(one_of) != 0;
+    const bool elsewhere = one_of > 1 && parts_.chooser.rng().below(one_of * 100) >= static_cast<uint64_t>(lab::knob(lab::own));
     if (elsewhere && !parts_.mix.of(op.kind).writes) continue;
     if (op.due >= phase_.measured_from()) stats_.lag.add(now - op.due);
+    if (!elsewhere) lab::add(lab::g_due);
+    lab::top(lab::g_lag, (now - op.due).count());
     --left_;
     ++open_;
     dispatch(op, elsewhere ? pick_node(0) : pick_node(), now);
@@ -176,9 +188,9 @@ void Generator::dispatch(Op& op, uint32_t node, Instant now) {
   std::deque<Connection*>& roomy = pool.roomy;
   while (!roomy.empty()) {
     Connection& connection = *roomy.front();
-    const bool had_room = connection.has_room();
+    const bool had_room = connection.has_room() && connection.number < lab::knob(lab::pool);
     if (had_room) send(connection, op, now);
-    if (!connection.has_room()) {
+    if (!had_room || !connection.has_room()) {
       connection.listed = false;
       roomy.pop_front();
     } else if (parts_.traffic.multiplexed) {
@@ -189,6 +201,7 @@ void Generator::dispatch(Op& op, uint32_t node, Instant now) {
   }
   if (waiting_ >= kWaitingMax) return fail_unsent(op, node, now);
   ++waiting_;
+  if (node == 0) lab::add(lab::g_full);
   pool.waiting.push_back(op);
 }
 
@@ -207,6 +220,7 @@ void Generator::keep_busy(uint32_t node) {
 
 void Generator::send(Connection& connection, Op& op, Instant now) {
   const Stamp stamp = parts_.clock.stamp(now);
+  if (op.sent == Instant()) op.sent = now;
   connection.send(op, now, [&](Request& request) {
     if (!is_probe(op.kind)) return parts_.game.write(op, stamp, request);
     op.stamp = stamp;
@@ -217,7 +231,7 @@ void Generator::send(Connection& connection, Op& op, Instant now) {
 }
 
 void Generator::on_room(Connection& connection) {
-  if (!connection.has_room()) return;
+  if (!connection.has_room() || connection.number >= lab::knob(lab::pool)) return;
   Node& node = nodes_[connection.node()];
   if (!std::exchange(node.up, true)) up_.push_back(connection.node());
   Pool& pool = connection.for_watching ? node.watching : node.common;
@@ -271,6 +285,12 @@ void Generator::finish(const Op& op, uint32_t node, Outcome outcome, Instant now
   if (is_probe(op.kind)) return;
   const bool write = parts_.mix.of(op.kind).writes;
   const Duration latency = now - op.due;
+  if (node == 0 && succeeded(outcome)) {
+    lab::add(write ? lab::g_writes : lab::g_reads);
+    lab::add(write ? lab::g_write_us : lab::g_read_us, (now - op.sent).count());
+    lab::add(lab::g_queue_us, (op.sent - op.due).count());
+    lab::add(lab::g_late, latency > (write ? 20ms : 5ms));
+  }
   if (op.due >= phase_.measured_from()) stats_.nodes[node].add(write, outcome, latency);
   if (is_background(node) && succeeded(outcome)) return;
   second_.add(write, outcome, latency);

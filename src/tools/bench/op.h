@@ -106,6 +106,7 @@ struct Op {
   Player other = 0;     // the second player of a trade, or the item by which a read of an inventory is judged
   Kind kind = Kind::kGetSession;
   uint8_t step = 0;  // round trips so far
+  Instant sent{};
 };
 
 }  // namespace lockstep::bench

@@ -10,6 +10,7 @@
 #include "common/base/check.h"
 #include "common/io/linux/thread_pool.h"
 #include "common/io/linux/time_slice.h"
+#include "common/io/lab.h"
 
 namespace lockstep::io {
 namespace {
@@ -17,7 +18,7 @@ namespace {
 constexpr Duration kTimeSlice = 300us;  // about one turn
 // A send costs less in a large batch, and a write is quicker with short turns. So while every core is busy, replies to
 // clients gather over turns, for at most so long. They leave after the first turn that has no events.
-constexpr Duration kGatheringMax = 800us;
+#define kGatheringMax Duration(lab::knob(lab::gather))
 
 std::atomic<Duration> clock_steps_back;  // in all
 
@@ -159,7 +160,12 @@ bool EventLoop::leave_turn(std::optional<Instant> asleep_since) {
 bool EventLoop::enter_turn() {
   std::unique_lock lock(mutex_);
   needs_doorbell_ = false;
-  if (asleep_since_) idle_ += now() - *std::exchange(asleep_since_, std::nullopt);
+  if (asleep_since_) {
+    const Duration slept = now() - *std::exchange(asleep_since_, std::nullopt);
+    idle_ += slept;
+    lab::add(lab::idle, slept.count());
+    lab::add(lab::sleeps, slept > 8us);
+  }
   turning_changed_.wait(lock, [this] { return turning_ || !held_; });
   turning_ = true;
   return std::exchange(was_held_, false);
@@ -206,6 +212,11 @@ int EventLoop::look_for_events() {
 int EventLoop::await_events(Instant began) {
   constexpr Duration kPollMax = 40us;
   if (group_->loans.borrowers() > 0) return lend_core_if_idle();
+  if (lab::knob(lab::nap) > 0 && is_short_of_cores(began)) {
+    if (const int count = ask_epoll(false); count != 0) return count;
+    std::this_thread::sleep_for(Duration(lab::knob(lab::nap)));
+    return ask_epoll(false);
+  }
   if (!group_->polls.load(std::memory_order_relaxed)) return ask_epoll(true);
   int count = 0;
   while (usual_wait_ < 2 * kPollMax && count == 0 && now() < began + kPollMax) count = ask_epoll(false);
@@ -216,6 +227,7 @@ int EventLoop::await_events(Instant began) {
 
 int EventLoop::lend_core_if_idle() {
   if (const int count = ask_epoll(false); count != 0) return count;
+  lab::add(lab::lent);
   group_->loans.lend();
   return ask_epoll(false);
 }
@@ -256,24 +268,38 @@ int EventLoop::add_prompt_events() {
 
 void EventLoop::turn() {
   const int count = look_for_events();
+  lab::lap(lab::t_poll);
+  lab::tick(lab::lap_at);
+  const int64_t turn_began = lab::lap_at;
   if (count < 0) return;  // interrupted, as after a pause, and then the sockets must be seen before the timers
 
   if (crowd_of_senders_.empty()) gathering_until_ = is_short_of_cores(weighed_at_) ? now() + kGatheringMax : Instant();
   schedule_.begin_turn();
+  lab::add(lab::turns);
+  lab::add(lab::events, count);
   for (events_ = std::span(event_space_).first(count); !events_.empty();) {
     const epoll_event event = events_.front();
     events_ = events_.subspan(1);
     if (event.data.ptr != nullptr) static_cast<Watch*>(event.data.ptr)->ready_(event.events);
   }
   deliver_input();
+  if (lab::knob(lab::peek))
+    for (auto& poller : pollers) poller.second();
+  lab::lap(lab::t_events);
   run_posted();
+  lab::lap(lab::t_posted);
   schedule_.run_timers();
   schedule_.run_deferred();
+  lab::lap(lab::t_alarms);
   send(senders_, SIZE_MAX);
-  if (count > 0 && gathering_until_ != Instant() && now() < gathering_until_) return;
+  lab::lap(lab::t_prompt);
+  lab::top(lab::turn_max, lab::lap_at - turn_began);
+  if ((count > 0 || (lab::knob(lab::early) && schedule_.busy())) && gathering_until_ != Instant() && now() < gathering_until_) return;
   gathering_until_ = {};
   send_in_batch();
   send(crowd_of_senders_, kCrowdSendsPerTurn);
+  lab::lap(lab::t_send);
+  lab::top(lab::turn_max, lab::lap_at - turn_began);
 }
 
 void EventLoop::deliver_input() {
@@ -292,6 +318,13 @@ void EventLoop::send_in_batch() {
     if (const std::optional<Send> due = sender.due_send()) sends_.emplace_back(*due).owner = &sender;
   }
   std::ranges::sort(sends_, {}, [](const Send& send) { return static_cast<Sender*>(send.owner)->peer_core_; });
+  for (int last = -1; const Send& send : sends_) {
+    const auto* sender = static_cast<Sender*>(send.owner);
+    lab::add(lab::sends);
+    lab::add(lab::wakes, std::exchange(last, sender->peer_core_) != sender->peer_core_);
+    lab::add(lab::reply_wait, lab::lap_at - sender->lab_since_);
+  }
+  lab::add(lab::batches, !sends_.empty());
   // A thread that helps may lose its core in the middle of a send, so it takes a spare core to be worth that.
   is_short_of_cores(weighed_at_) ? send_ring_.make_all(sends_) : group_->sends.make_all(sends_, send_ring_);
   for (const Send& send : sends_) static_cast<Sender*>(send.owner)->on_sent(send);

@@ -6,6 +6,7 @@
 #include <array>
 #include <atomic>
 #include <condition_variable>
+#include <functional>
 #include <mutex>
 #include <span>
 #include <vector>
@@ -15,6 +16,7 @@
 #include "common/io/linux/descriptor.h"
 #include "common/io/linux/shared_sends.h"
 #include "common/io/schedule.h"
+#include "common/io/lab.h"
 
 namespace lockstep::io {
 
@@ -59,6 +61,7 @@ class EventLoop final : public Loop, SharedSends::Helper {
    private:
     friend EventLoop;
     int peer_core_ = 0;
+    int64_t lab_since_ = 0;
   };
 
   // Input that is kept until all of a turn's events have been seen. The system calls then come in a row, and so do the
@@ -99,7 +102,9 @@ class EventLoop final : public Loop, SharedSends::Helper {
   void release();
 
   int run();
+  std::vector<std::pair<void*, std::function<void()>>> pollers;
   void send_later(Sender& sender, Watch::Rank rank = Watch::Rank::kPrompt) {
+    if (!sender.is_linked()) sender.lab_since_ = lab::clock_us();
     if (!sender.is_linked()) (rank == Watch::Rank::kPrompt ? senders_ : crowd_of_senders_).push_back(sender);
   }
   bool has_more_input() const { return !events_.empty() || !receivers_.empty(); }  // in this turn

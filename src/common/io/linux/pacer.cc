@@ -1,6 +1,7 @@
 #include "common/io/linux/pacer.h"
 
 #include <thread>
+#include "common/io/lab.h"
 
 namespace lockstep::io {
 namespace {
@@ -18,11 +19,22 @@ void Pacer::begin_job() {
 }
 
 void Pacer::give_way(Visitor<double()> patience) {
+  if (const auto percent = static_cast<uint32_t>(100 - 100 * patience()); percent > lab::worst_lateness) lab::worst_lateness = percent;
   if (patience() <= 0) return give_core_back();
   const Instant now = loop_.now();
   if (now - rested_at_ < kStint) return;
   slack_.on_pause(now - rested_at_ - kStint);  // mostly for the disk
-  if (loop_.is_short_of_cores(now)) {
+  if (loop_.is_short_of_cores(now) && lab::knob(lab::bg) == 0) {  // as before
+    give_core_back();
+    static std::mutex mutex;
+    static Instant last_booked;
+    std::unique_lock lock(mutex);
+    const Instant booked = last_booked = std::clamp(last_booked + 1750us, now + 1500us, now + 5ms);
+    lock.unlock();
+    std::this_thread::sleep_for(patience() * (booked - now));
+  } else if (loop_.is_short_of_cores(now) && lab::knob(lab::bg) == 2) {  // none at all, in this setting's turn
+    while (lab::knob(lab::bg) == 2 && patience() > 0 && loop_.is_short_of_cores(loop_.now())) std::this_thread::sleep_for(3ms);
+  } else if (loop_.is_short_of_cores(now)) {
     await_loan(now, patience);
   } else {
     give_core_back();
@@ -43,6 +55,7 @@ void Pacer::await_loan(Instant now, Visitor<double()> patience) {
     slack_.on_wait(now - began);
     if (has_loan) return void(has_borrowed_core_ = true);
   }
+  ++lab::forced_stints;
   give_core_back();
 }
 

@@ -3,6 +3,7 @@
 #include <linux/sockios.h>
 #include <poll.h>
 #include <sys/ioctl.h>
+#include "common/io/lab.h"
 
 namespace lockstep::io {
 namespace {
@@ -172,11 +173,11 @@ void PolledSocket::receive() {
 }
 
 void PolledSocket::take(View input) {
-  if (traffic_ != Traffic::kClients || input.size() > kKeptBytesMax || !loop_->has_more_input())
+  if (traffic_ != Traffic::kClients || input.size() > kKeptBytesMax || lab::knob(lab::x1) == 0 || !loop_->has_more_input())
     return handler_->on_data(input);
   kept_input_ = input;
   loop_->deliver_later(*this);
-  handler_->on_data_coming(input);
+  if (lab::knob(lab::x2) > 0) handler_->on_data_coming(input);
 }
 
 // The handler may destroy the socket, or give it to another thread.

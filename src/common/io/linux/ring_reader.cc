@@ -9,6 +9,7 @@
 
 #include "common/io/aligned_buffer.h"
 #include "common/io/linux/async_reader.h"
+#include "common/io/lab.h"
 
 namespace lockstep::io {
 namespace {
@@ -17,7 +18,7 @@ constexpr unsigned kBatchMax = 128;
 constexpr size_t kPinnedBuffers = 64;
 constexpr size_t kPinnedBytes = 2 * kBlockBytes;  // each
 constexpr Duration kBatchSpacing = 400us;
-constexpr Duration kBatchSpacingWhenShortOfCores = 1ms;
+#define kBatchSpacingWhenShortOfCores Duration(lab::knob(lab::spacing))
 constexpr size_t kFullBatch = 32;
 constexpr Duration kCrowdedFor = 2ms;
 
@@ -37,8 +38,10 @@ class RingReader final : public AsyncReader, EventLoop::Sender {
         batch_due_(loop.alarm([this] { loop_.send_later(*this); })),
         retry_(loop.alarm([this] { retry(); })) {
     watch_.emplace(loop, ring_.ring_fd, [this](uint32_t) { deliver(); }).set(EPOLLIN);
+    loop.pollers.emplace_back(this, [this] { if (io_uring_cq_ready(&ring_) > 0) deliver(); });
   }
   ~RingReader() override {
+    std::erase_if(loop_.pollers, [this](auto& poller) { return poller.first == this; });
     for (size_t left = under_way_ - io_uring_sq_ready(&ring_); left > 0;) {
       io_uring_cqe* completion = nullptr;
       if (io_uring_wait_cqe(&ring_, &completion) != 0) continue;
@@ -53,6 +56,7 @@ class RingReader final : public AsyncReader, EventLoop::Sender {
   void read(File& file, uint64_t offset, size_t bytes, Done done) override {
     if (free_.empty()) free_.push_back(&reads_.emplace_back());
     *free_.back() = {&static_cast<SystemFile&>(file), offset, bytes, std::move(done)};
+    free_.back()->asked = lab::clock_us();
     waiting_.push_back(free_.back());
     free_.pop_back();
     loop_.send_later(*this);
@@ -78,6 +82,7 @@ class RingReader final : public AsyncReader, EventLoop::Sender {
     int retries = 0;
     char* into = nullptr;  // a pinned buffer, unless it has its own
     AlignedBuffer own;
+    int64_t asked = 0, submitted = 0;
   };
 
   // Reads that follow one from another are never held, since nothing would join them.
@@ -114,6 +119,7 @@ class RingReader final : public AsyncReader, EventLoop::Sender {
   }
 
   void prepare(Read& read) {
+    read.submitted = lab::clock_us();
     if (read.into == nullptr) give_buffer(read);
     io_uring_sqe* request = io_uring_get_sqe(&ring_);
     if (read.into == read.own.data()) {
@@ -132,6 +138,7 @@ class RingReader final : public AsyncReader, EventLoop::Sender {
     const size_t count = std::min<size_t>(allowed, io_uring_sq_space_left(&ring_));
     for (size_t left = count; left > 0; --left, waiting_.pop_front()) prepare(*waiting_.front());
     set_under_way(under_way_ + count);
+    lab::add(lab::submits, count > 0);
     io_uring_submit(&ring_);
     // The kernel leaves some behind if it is short of memory.
     if (count < allowed || io_uring_sq_ready(&ring_) > 0) loop_.send_later(*this);
@@ -156,6 +163,11 @@ class RingReader final : public AsyncReader, EventLoop::Sender {
       if (!retry_->pending()) retry_->after(kReadRetryPause);
       return;
     }
+    const int64_t took = lab::clock_us() - read.submitted;
+    lab::add(lab::disk_n);
+    lab::add(lab::disk_held, read.submitted - read.asked);
+    lab::add(lab::disk_took, took);
+    lab::top(lab::disk_max, took);
     read.done(read.file->outcome_of_read(read.into, returned));
     if (read.into != read.own.data()) free_pinned_.push_back(read.into);
     read = {};

@@ -3,6 +3,7 @@
 #include "common/io/interleave.h"
 #include "node/machine/backdating.h"
 #include "node/machine/capacity.h"
+#include "common/io/lab.h"
 
 namespace lockstep::machine {
 namespace {
@@ -20,7 +21,7 @@ constexpr Duration kSnapshotPollPeriod = 500us;
 constexpr size_t kBehindOperations = 4096;  // then always the longest, or the node would lose its lease
 // Writes pile up behind a slow disk read, and if all were answered at once, reads would queue behind those replies.
 constexpr Duration kLongWait = 500us;
-constexpr Duration kSlicePerLateReply = 20us;
+#define kSlicePerLateReply Duration(lab::knob(lab::late))
 constexpr int kOperationsPerClockReading = 8;
 
 }  // namespace
@@ -70,12 +71,15 @@ void Applier::pump_soon() {
 void Applier::pump() {
   const Instant start = env_.loop.now();
   const bool is_behind = queue_.size() > kBehindOperations;
-  const Duration slice = is_behind ? kSliceMax : std::clamp(2 * (start - rested_at_), kSliceMin, kSliceMax);
+  const Duration slice = is_behind ? kSliceMax : std::clamp(2 * (start - rested_at_), kSliceMin, Duration(lab::knob(lab::slice)));
   executor_.set_slice_deadline(start + std::min(slice, kSliceOfLongOperation));
   late_replies_ = 0;
+  const auto before = state_.version;
   if (apply_until(start + slice, is_behind)) pump_->next_turn();
   rested_at_ = env_.loop.now();
   counters_.busy += rested_at_ - start;
+  lab::add(lab::t_apply, (rested_at_ - start).count());
+  lab::add(lab::applied, state_.version - before);
   listener_.on_rest();
 }
 
@@ -197,6 +201,8 @@ void Applier::note_wait_over() {
   if (!waiting_since_) return;
   const Duration wait = env_.loop.now() - *std::exchange(waiting_since_, std::nullopt);
   counters_.waited += wait;
+  lab::add(lab::apply_wait, wait.count());
+  lab::add(lab::apply_waits);
   if (wait > kLongWait) late_until_ = queue_.last_version();
   preparer_.on_first_ready();
 }

@@ -2,6 +2,7 @@
 
 #include "common/base/prefetch.h"
 #include "node/server/clients.h"
+#include "common/io/lab.h"
 
 namespace lockstep::server {
 namespace {
@@ -38,7 +39,7 @@ Connection::Connection(Clients& clients, std::unique_ptr<io::Socket> socket)
 }
 
 void Connection::on_data_coming(View bytes) {
-  prefetch_bytes(this, sizeof *this);
+  if (lab::knob(lab::x2) == 2) prefetch_bytes(this, sizeof *this);
   home().coming_reads.note(bytes, session().database);
 }
 

@@ -6,6 +6,7 @@
 
 #include "common/io/interleave.h"
 #include "common/io/loop.h"
+#include "common/io/lab.h"
 
 namespace lockstep::server {
 
@@ -17,6 +18,7 @@ class Mailbox {
 
   // For the sender.
   void add(Message message) {
+    if (gathered_.empty()) first_at_ = lab::clock_us();
     gathered_.push_back(std::move(message));
     send_->this_turn();
   }
@@ -36,7 +38,9 @@ class Mailbox {
     lock.unlock();
     gathered_.clear();
     if (was_empty) {
-      receiver_.post([self = std::weak_ptr(self_)] {
+      receiver_.post([self = std::weak_ptr(self_), at = first_at_] {
+        lab::add(lab::mail_n);
+        lab::add(lab::mail_wait, lab::clock_us() - at);
         if (const std::shared_ptr<Mailbox*> alive = self.lock()) (*alive)->deliver();
       });
     }
@@ -56,6 +60,7 @@ class Mailbox {
   const std::unique_ptr<io::Alarm> send_;
   const std::shared_ptr<Mailbox*> self_ = std::make_shared<Mailbox*>(this);  // lets posted tasks see that it is gone
   std::vector<Message> gathered_;
+  int64_t first_at_ = 0;
 
   alignas(64) std::mutex mutex_;
   std::vector<Message> sent_;
