@@ -1,4 +1,5 @@
 // Records coming into the cache and going to the store. eviction.cc decides what leaves.
+#include "common/base/trace.h"
 #include "node/storage/cache/cache.h"
 
 #include "common/base/check.h"
@@ -478,7 +479,9 @@ void Cache::write_first_batch() {
   stored_removals_until_ = std::max(stored_removals_until_, first.removals_until);
   for (const Space id : first.dropped) forget_dropped(id);
   first.of_dropped_spaces = {};
-  store_.write(first, [this] {
+  trace::note(trace::kRoom, trace::now() - budget_bytes_ / 1024, unsaved_bytes(), unsaved_bytes_max());
+  store_.write(first, [this, began = trace::now(), &first] {
+    trace::note(trace::kBatch, began, first.changes.total_bytes(), first.checkpoint || !first.done);
     count_store_write();
     ChangeBatch& batch = *batches_.front();
     written_ += batch.leaving;

@@ -1,4 +1,5 @@
 // Which records leave the cache.
+#include "common/base/trace.h"
 #include "common/base/planted.h"
 #include "node/storage/cache/cache.h"
 
@@ -108,7 +109,8 @@ size_t Cache::spill_bytes() const {
 }
 
 void Cache::limit_staying_changes() {
-  const auto most = static_cast<size_t>(static_cast<double>(unsaved_bytes_max()) * kUnsavedStaying);
+  static const double stay = trace::knob("LS_STAY", kUnsavedStaying);
+  const auto most = static_cast<size_t>(static_cast<double>(unsaved_bytes_max()) * stay);
   if (changed_.staying.total_bytes() > most)
     changed_.staying.shed_to(changed_.leaving, most - std::min(most / kShedShare, 4 * kBatchBytesMax));
 }
