@@ -1,4 +1,3 @@
-#include "common/base/trace.h"
 #include "node/member/copy.h"
 
 #include <fmt/ranges.h>
@@ -275,12 +274,6 @@ bool Copy::may_commit(Instant began_at) {
 }
 
 void Copy::on_rest() {
-  {
-    static int64_t since = 0; static int why = 0;
-    const Instant now = loop_.now();
-    const int is = throttle_.holds(now) ? 1 : machine_->cache().nearly_congested() ? 2 : machine_->admission().holds_writes(now) ? 3 : 0;
-    if (is != why) { if (why) trace::note(trace::kHeld, since, why); why = is; since = trace::now(); }
-  }
   const machine::Applier& applier = machine_->applier();
   // However the write has ended.
   if (commit_wait_ && commit_waits_at_ != applier.voucher().applied) commit_wait_.reset();

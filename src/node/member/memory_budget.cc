@@ -1,4 +1,3 @@
-#include "common/base/trace.h"
 #include "node/member/memory_budget.h"
 
 namespace lockstep::node {
@@ -23,7 +22,6 @@ void MemoryBudget::on_entry(size_t bytes) {
 void MemoryBudget::on_tick() { large_entry_bytes_ -= large_entry_bytes_ / kTicksOfLargeEntry; }
 
 void MemoryBudget::fit(machine::Machine* machine, size_t coming_bytes) {
-  trace::Span span{trace::kFit, 0, 0, 300};
   memory_peak_ = std::max(memory_peak_, memory_in_use_);
   bytes_since_fit_ = 0;
   if (machine == nullptr) {

@@ -1,4 +1,3 @@
-#include "common/base/trace.h"
 #include "common/io/linux/event_loop.h"
 
 #include <absl/time/time.h>
@@ -259,9 +258,6 @@ void EventLoop::turn() {
   const int count = look_for_events();
   if (count < 0) return;  // interrupted, as after a pause, and then the sockets must be seen before the timers
 
-  struct Turn { int64_t cpu = trace::clock_us(CLOCK_THREAD_CPUTIME_ID), began = trace::now(), at = began; int worst = 0; int64_t worst_us = 0;
-    void phase(int n) { const int64_t t = trace::now(); if (t - at > worst_us) { worst_us = t - at; worst = n; } at = t; }
-    ~Turn() { phase(4); if (at - began > 1500) trace::note(trace::kTurn, began, trace::clock_us(CLOCK_THREAD_CPUTIME_ID) - cpu, worst); } } traced;
   if (crowd_of_senders_.empty()) gathering_until_ = is_short_of_cores(weighed_at_) ? now() + kGatheringMax : Instant();
   schedule_.begin_turn();
   for (events_ = std::span(event_space_).first(count); !events_.empty();) {
@@ -270,13 +266,9 @@ void EventLoop::turn() {
     if (event.data.ptr != nullptr) static_cast<Watch*>(event.data.ptr)->ready_(event.events);
   }
   deliver_input();
-  traced.phase(0);
   run_posted();
-  traced.phase(1);
   schedule_.run_timers();
-  traced.phase(2);
   schedule_.run_deferred();
-  traced.phase(3);
   send(senders_, SIZE_MAX);
   if (count > 0 && gathering_until_ != Instant() && now() < gathering_until_) return;
   gathering_until_ = {};

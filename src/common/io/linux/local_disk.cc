@@ -1,4 +1,3 @@
-#include "common/base/trace.h"
 #include "common/io/linux/local_disk.h"
 
 #include <fcntl.h>
@@ -80,13 +79,11 @@ class LocalFile final : public SystemFile {
       : SystemFile(std::move(descriptor), path), alignment_(alignment) {}
 
   Result<size_t> read(uint64_t offset, std::span<char> into) override {
-    trace::Span span{trace::kFileRead, into.size()};
     const ssize_t length = read_fully(number(), offset, into);
     if (length < 0) return system_error("read", path(), static_cast<int>(-length));
     return length;
   }
   Status write(uint64_t offset, View bytes) override {
-    trace::Span span{trace::kFileWrite, bytes.size()};
     while (!bytes.empty()) {
       const ssize_t length =
           TEMP_FAILURE_RETRY(pwrite(number(), bytes.data(), bytes.size(), static_cast<off_t>(offset)));
@@ -98,7 +95,6 @@ class LocalFile final : public SystemFile {
   }
   // Linux tells only one sync of a descriptor that a cached page could not be written, whoever wrote that page.
   Status sync() override {
-    trace::Span span{trace::kSync};
     const std::lock_guard turn(sync_mutex_);
     if (sync_error_ == 0 && fdatasync(number()) != 0) sync_error_ = errno;
     return sync_error_ == 0 ? Status() : system_error("sync", path(), sync_error_);
@@ -137,7 +133,7 @@ class LocalDisk final : public Disk {
   Status rename(View from, View to) override {
     return outcome(::rename(Bytes(from).c_str(), Bytes(to).c_str()), "rename", from);
   }
-  Status remove(View path) override { trace::Span span{trace::kRemove}; return outcome(::remove(Bytes(path).c_str()), "remove", path); }
+  Status remove(View path) override { return outcome(::remove(Bytes(path).c_str()), "remove", path); }
 
   Result<std::vector<Bytes>> list(View directory) override {
     std::vector<Bytes> names;
@@ -166,7 +162,6 @@ class LocalDisk final : public Disk {
   }
 
   Status sync_directory(View path) override {
-    trace::Span span{trace::kSync, 1};
     const Descriptor directory = open_directory(path);
     return outcome(directory ? fsync(*directory) : -1, "sync", path);
   }
@@ -218,8 +213,7 @@ class LocalDisk final : public Disk {
   }
 
   void read_all(std::span<Read> reads) override {
-    static const bool threads = trace::knob("LS_THREADS", 0) != 0;
-    if (threads || reads.size() < 2 || !io_uring_ || !read_in_batch(reads)) Disk::read_all(reads);
+    if (reads.size() < 2 || !io_uring_ || !read_in_batch(reads)) Disk::read_all(reads);
   }
 
   std::unique_ptr<AsyncReader> reader(Loop& loop) override {

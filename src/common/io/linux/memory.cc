@@ -1,4 +1,3 @@
-#include "common/base/trace.h"
 #include "common/io/memory.h"
 
 #include <fcntl.h>
@@ -100,7 +99,6 @@ size_t resident_bytes(size_t wanted_bytes) {
   size_t resident = measure();
   if (resident + slack < wanted_bytes) return resident;
   if (resident > wanted_bytes + (2 * slack)) {
-    trace::Span span{trace::kFull, (resident - wanted_bytes) >> 10};
     mallctl("arena.4096.purge", nullptr, nullptr, nullptr, 0);  // MALLCTL_ARENAS_ALL
     resident = measure();
   }

@@ -1,4 +1,3 @@
-#include "common/base/trace.h"
 #include "common/io/linux/read_batch.h"
 
 #include <liburing.h>
@@ -56,8 +55,6 @@ class Ring {
 bool read_in_batch(std::span<Disk::Read> reads) {
   thread_local Ring ring;
   if (!ring.is_open()) return false;
-  trace::Span span{trace::kFileRead};
-  for (auto& read : reads) span.a += read.into.size();
   for (size_t first = 0; first < reads.size(); first += kBatchMax)
     ring.read(reads.subspan(first, std::min<size_t>(reads.size() - first, kBatchMax)));
   // An ordinary read knows which failures to try again, and where a file ends.

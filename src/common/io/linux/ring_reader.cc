@@ -7,7 +7,6 @@
 
 #include <deque>
 
-#include "common/base/trace.h"
 #include "common/io/aligned_buffer.h"
 #include "common/io/linux/async_reader.h"
 #include "common/io/read_timer.h"
@@ -81,7 +80,6 @@ class RingReader final : public AsyncReader, EventLoop::Sender {
     int retries = 0;
     char* into = nullptr;  // a pinned buffer, unless it has its own
     AlignedBuffer own;
-    int64_t began = 0;
   };
 
   // Reads that follow one from another are never held, since nothing would join them.
@@ -118,7 +116,6 @@ class RingReader final : public AsyncReader, EventLoop::Sender {
   }
 
   void prepare(Read& read) {
-    read.began = trace::now();
     if (read.into == nullptr) give_buffer(read);
     io_uring_sqe* request = io_uring_get_sqe(&ring_);
     if (read.into == read.own.data()) {
@@ -137,7 +134,7 @@ class RingReader final : public AsyncReader, EventLoop::Sender {
     const size_t count = std::min<size_t>(allowed, io_uring_sq_space_left(&ring_));
     for (size_t left = count; left > 0; --left, waiting_.pop_front()) prepare(*waiting_.front());
     set_under_way(under_way_ + count);
-    { trace::Span span{trace::kSubmit, count, 0, 500}; io_uring_submit(&ring_); }
+    io_uring_submit(&ring_);
     // The kernel leaves some behind if it is short of memory.
     if (count < allowed || io_uring_sq_ready(&ring_) > 0) loop_.send_later(*this);
   }
@@ -161,7 +158,6 @@ class RingReader final : public AsyncReader, EventLoop::Sender {
       if (!retry_->pending()) retry_->after(kReadRetryPause);
       return;
     }
-    if (const int64_t t = trace::now(); t - read.began > 1500 && t > noted_ + 200) { noted_ = t; trace::note(trace::kRead, read.began); }
     read.done(read.file->outcome_of_read(read.into, returned));
     if (read.into != read.own.data()) free_pinned_.push_back(read.into);
     read = {};
@@ -173,7 +169,6 @@ class RingReader final : public AsyncReader, EventLoop::Sender {
     loop_.send_later(*this);
   }
 
-  int64_t noted_ = 0;
   EventLoop& loop_;
   DeviceQueue& device_;
   ReadTimer timer_{loop_};

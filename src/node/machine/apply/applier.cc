@@ -1,4 +1,3 @@
-#include "common/base/trace.h"
 #include "node/machine/apply/applier.h"
 
 #include "common/io/interleave.h"
@@ -52,7 +51,6 @@ Executor::Parts Applier::parts_of_executors() {
 }
 
 void Applier::receive(feed::Entry entry, Outbox* outbox) {
-  trace::note(trace::kArrive, entry.time * 1000, entry.position);
   const keyspace::Version last = queue_.last_version();
   queue_.add(std::move(entry), outbox);
   for (; next_sampled_ <= queue_.last_version(); next_sampled_ += sample_gaps_.next()) {
@@ -74,7 +72,6 @@ void Applier::pump_soon() {
 
 void Applier::pump() {
   const Instant start = env_.loop.now();
-  trace::Span span{trace::kPump, 0, 0, 50};
   const bool is_behind = queue_.size() > kBehindOperations;
   const Duration slice = is_behind ? kSliceMax : std::clamp(2 * (start - rested_at_), kSliceMin, kSliceMax);
   executor_.set_slice_deadline(start + std::min(slice, kSliceOfLongOperation));
@@ -110,9 +107,7 @@ bool Applier::may_go_on() {
     pump_->after(kSnapshotPollPeriod);
     return false;
   }
-  static int64_t since = 0;
-  if (!suspended() && cache_.congested()) { if (!since) since = trace::now(); return false; }
-  if (since) trace::note(trace::kCongested, std::exchange(since, 0));
+  if (!suspended() && cache_.congested()) return false;
   replies_pile_up_ = replies_pile_up_ && reply_backlog() == Observer::Backlog::kSpooling;
   if (replies_pile_up_) pump_->after(kSpoolPollPeriod);
   return !replies_pile_up_ && (in_entry_ || listener_.takes_entry());
@@ -143,7 +138,6 @@ void Applier::begin_entry() {
 void Applier::end_entry() {
   const feed::Entry& entry = queue_.first_entry();
   for (const feed::Proposal& proposal : entry.proposals) state_.roster.accept(proposal);
-  trace::note(trace::kEntry, entry.time * 1000, entry.position, state_.version);
   state_.position = entry.position;
   replay_.on_entry_applied();
   if (state_.catalog.behaviour >= 4 && state_.draw_secret == 0) state_.draw_secret = entry.seed;
@@ -206,7 +200,6 @@ void Applier::note_wait_over() {
   if (!waiting_since_) return;
   const Duration wait = env_.loop.now() - *std::exchange(waiting_since_, std::nullopt);
   counters_.waited += wait;
-  if (wait > 50us) trace::note(trace::kWait, trace::now() - wait / 1us);
   if (wait > kLongWait) late_until_ = queue_.last_version();
   preparer_.on_first_ready();
 }

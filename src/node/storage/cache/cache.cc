@@ -1,5 +1,4 @@
 // Records coming into the cache and going to the store. eviction.cc decides what leaves.
-#include "common/base/trace.h"
 #include "node/storage/cache/cache.h"
 
 #include "common/base/check.h"
@@ -479,9 +478,7 @@ void Cache::write_first_batch() {
   stored_removals_until_ = std::max(stored_removals_until_, first.removals_until);
   for (const Space id : first.dropped) forget_dropped(id);
   first.of_dropped_spaces = {};
-  trace::note(trace::kRoom, trace::now() - budget_bytes_ / 1024, unsaved_bytes(), unsaved_bytes_max());
-  store_.write(first, [this, began = trace::now(), &first] {
-    trace::note(trace::kBatch, began, first.changes.total_bytes(), first.checkpoint || !first.done);
+  store_.write(first, [this] {
     count_store_write();
     ChangeBatch& batch = *batches_.front();
     written_ += batch.leaving;

@@ -1,5 +1,4 @@
 // Which records leave the cache.
-#include "common/base/trace.h"
 #include "common/base/planted.h"
 #include "node/storage/cache/cache.h"
 
@@ -109,8 +108,7 @@ size_t Cache::spill_bytes() const {
 }
 
 void Cache::limit_staying_changes() {
-  static const double stay = trace::knob("LS_STAY", kUnsavedStaying);
-  const auto most = static_cast<size_t>(static_cast<double>(unsaved_bytes_max()) * stay);
+  const auto most = static_cast<size_t>(static_cast<double>(unsaved_bytes_max()) * kUnsavedStaying);
   if (changed_.staying.total_bytes() > most)
     changed_.staying.shed_to(changed_.leaving, most - std::min(most / kShedShare, 4 * kBatchBytesMax));
 }

@@ -1,4 +1,3 @@
-#include "common/base/trace.h"
 #include "node/storage/store/merge_policy.h"
 
 #include <algorithm>
@@ -13,9 +12,9 @@ namespace {
 constexpr uint64_t kSamplesMin = 64;
 constexpr uint64_t kSamplesMax = 256;
 constexpr uint64_t kSamplesOfAll = 8192;
-const double kFanIn = trace::knob("LS_FAN", 8);
+constexpr double kFanIn = 8;
 constexpr size_t kRunsGoal = 12;
-const size_t kRoomyRunsGoal = trace::knob("LS_GOAL", 16);  // which forces fewer merges of little worth, and keeps more garbage
+constexpr size_t kRoomyRunsGoal = 16;  // which forces fewer merges of little worth, and keeps more garbage
 constexpr size_t kWideRunsGoal = 48;
 // Spills leave out the records that keep changing, so a few neighbours have little in common, and merging those would
 // only copy them. All of one checkpoint's have much in common, and are merged once it is made.
@@ -99,8 +98,7 @@ size_t merge_for_files(std::span<const RunWeight> runs, const MergeLimits& limit
 
 // Waits until a merge replaces many times the bytes of its largest input, so that no byte is copied often.
 size_t merge_for_count(std::span<const RunWeight> runs, const MergeLimits& limits) {
-  static const bool early = trace::knob("LS_EARLY", 0) != 0;
-  if (!early && limits.are_spills && limits.has_room && runs.size() <= kRoomySpillsGoal) return 0;
+  if (limits.are_spills && limits.has_room && runs.size() <= kRoomySpillsGoal) return 0;
   const uint64_t small_run_bytes = limits.small_run_bytes;
   size_t best = 0;
   double best_fan_in = 1;

@@ -1,4 +1,3 @@
-#include "common/base/trace.h"
 #include "node/storage/store/merger.h"
 
 #include <algorithm>
@@ -252,7 +251,7 @@ void Merger::consider(RunSpan side, std::span<const RunWeight> weights, uint64_t
   if (free_count == 0 || merges_.size() >= kMergesMax) return;
 
   const MergeLimits limits{.garbage_bytes = garbage_bytes_max,
-                           .newer_index_bytes = options_.memory_bytes / static_cast<uint64_t>(trace::knob("LS_INDEX", 32)),
+                           .newer_index_bytes = options_.memory_bytes / 32,
                            .small_run_bytes = small_run_bytes(options_),
                            .includes_oldest = side[free_count - 1]->id() == runs.back()->id(),
                            .tables = 4 * tables_max(options_),
@@ -455,8 +454,6 @@ void Merger::end_leg(Merge& merge) {
   if (merge.forgets) stack_.forget_erasures_of(merge.output_id);
   if (checkpointed) owner_.on_checkpointed_runs_changed();
   if (!leg->rest()) {
-    if (getenv("LS_LOG")) fprintf(stderr, "M %zu:%lu>%lu\n", merge.input_count, merge.input_bytes >> 18, (*stack_.runs())[stack_.index_of(merge.output_id)]->data_bytes() >> 18);
-    trace::note(trace::kMerge, trace::now() - stack_.runs()->size(), merge.input_bytes >> 20, (*stack_.runs())[stack_.index_of(merge.output_id)]->data_bytes() >> 20);
     std::erase_if(merges_, [&](const auto& each) { return each.get() == &merge; });
     plan();
   }

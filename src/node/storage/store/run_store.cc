@@ -1,7 +1,6 @@
 // The Store: sorted runs on io::Disk, with a few bits of index for each record. docs/formats/store.md has the files.
 #include <utility>
 
-#include "common/base/trace.h"
 #include "common/base/logging.h"
 #include "node/storage/store/lister.h"
 #include "node/storage/store/loans.h"
@@ -208,7 +207,6 @@ class RunStore final : public Store, PointReads::Owner, Merger::Owner {
       stored_bytes += table->data_bytes();
       index_bytes += table->memory_bytes();
     }
-    trace::note(trace::kPhase, trace::now(), stored_bytes, stack_.runs()->size());
     stack_.spill(std::move(tables), batch.dropped);
     const bool changed = !stack_.spilled().empty() || stack_.has_spilled_drops();
     if (batch.checkpoint) {

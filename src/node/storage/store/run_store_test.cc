@@ -1,6 +1,5 @@
 // The store on a simulated disk: crashes, damage, and the space that it takes.
 #include <gtest/gtest.h>
-#include <cmath>
 
 #include "node/storage/store/inspect.h"
 #include "node/storage/store/loans.h"
@@ -342,54 +341,6 @@ TEST(RunStore, SpreadsItsMergesEvenlyOverTheWrites) {
   }
   const uint64_t mean = (node.store().usage().bytes_written - loaded) / kSeconds;
   EXPECT_LT(busiest, 2 * mean);
-}
-
-// TEMPORARY. A quarter of a node at 100,000 writes a second, with a model of the cache's list of changes.
-TEST(RunStore, DISABLED_Steady) {
-  const bool old = std::getenv("LS_OLD") != nullptr;
-  constexpr int P = 250000, A = 12500, PG = 1300;
-  constexpr double kRoom = 80e6 / 4, kRate = 25000;
-  Node node(1, 2560 * kMiB, 64 * kMiB);
-  Rng& r = node.rng;
-  const Bytes noise = testing::random_bytes(r, 4096);
-  const int plain[] = {470, 270, 1400, 64, 1500, 1500, 1500, 1250, 300, 180};
-  const int stored[] = {290, 220, 900, 12, 1400, 1400, 1200, 700, 230, 130};
-  OwnedBatch batch;
-  uint64_t batch_bytes = 0, runs = 0, looks = 0, most = 0;
-  std::vector<int> at(10 * P, -1);  // -2: in the batch
-  std::vector<int> leaving;
-  double leaving_bytes = 0, bytes = 0;
-  const auto leave = [&](int k) { at[k] = -2; leaving.push_back(k); leaving_bytes += plain[k / P] + 40; };
-  const auto flush = [&](bool checkpoint) {
-    for (int k : leaving) { at[k] = -1; batch_bytes += stored[k / P] + 10; batch.add({Key::of(k / P >= 4 && k / P <= 5 ? 2 : 1, std::to_string(k)), View(noise).substr(k % 1000, stored[k / P])}); }
-    leaving.clear(); leaving_bytes = 0;
-    if (checkpoint) batch.checkpoint = "c";
-    node.driver().write(batch); batch = {};
-  };
-  for (int kind = 0; kind < 10; ++kind) for (int p = 0; p < (kind == 4 || kind == 5 ? PG : kind == 6 ? P / 100 : P); ++p) leave(kind * P + p);
-  flush(true);
-  std::vector<double> cdf(A); double s = 0; for (int i = 0; i < A; i++) cdf[i] = s += std::pow(i + 1, -.99);
-  std::vector<int> act(A), leaf(P); for (auto& a : act) a = r.below(P); for (auto& l : leaf) l = r.below(PG);
-  std::vector<std::pair<int, int>> L; size_t hand = 0;
-  const auto rm = [&](size_t i) { const int k = L[i].first; bytes -= plain[k / P] + 40; L[i] = L.back(); at[L[i].first] = i; L.pop_back(); leave(k); };
-  const auto ch = [&](int k, bool cold) { if (at[k] >= 0) { L[at[k]].second = std::min(L[at[k]].second + 1, 3); } else if (at[k] == -1) { if (cold) return leave(k); at[k] = L.size(); L.push_back({k, 0}); bytes += plain[k / P] + 40; } };
-  const auto began = node.world.now();
-  uint64_t written = 0; constexpr int kFrom = 100, kUntil = 700;
-  for (long i = 1; i < kRate * kUntil; ++i) {
-    if (i % 360 == 0) act[r.below(A)] = r.below(P);
-    bool cd; const auto pick = [&] { cd = r.chance(.1); return cd ? int(r.below(P)) : act[std::lower_bound(cdf.begin(), cdf.end(), r.fraction() * s) - cdf.begin()]; };
-    int p = pick(), o = r.below(100);
-    if (o < 20) ch(p, cd); else if (o < 35) ch(P + p, cd); else if (o < 50) ch(2 * P + p, cd); else if (o < 65) ch(3 * P + p, cd);
-    else if (o < 80) { ch(4 * P + p % PG, 0); ch(5 * P + leaf[p], 0); leaf[p] = std::min<int>(PG - 1, leaf[p] + r.below(20)); ch(5 * P + leaf[p], 0); }
-    else if (o < 85) ch(6 * P + p / 100, 0); else if (o < 90) ch(7 * P + p, cd); else if (o < 93) ch(8 * P + p, cd); else if (o < 95) ch(9 * P + p, cd);
-    else { ch(2 * P + p, cd); ch(3 * P + p, cd); p = pick(); ch(2 * P + p, cd); ch(3 * P + p, cd); }
-    if (old && (bytes + leaving_bytes > kRoom / 2 || leaving_bytes > 6e6 / 4)) { if (bytes > kRoom * 7 / 16 - leaving_bytes) for (size_t h = L.size() / 2; L.size() > h;) rm(L.size() - 1); flush(false); }
-    if (!old) { for (const double& b = bytes; b + hand * 0.0 > kRoom * .57; ++hand) { if (hand >= L.size()) hand = 0; L[hand].second > 0 ? void(--L[hand].second) : rm(hand); } if (leaving_bytes > 12e6 / 4) flush(false); }
-    if (i % long(10 * kRate) == 0) { const size_t n = L.size(); for (int part = 3; part >= 0; --part) { while (L.size() > n * part / 4) rm(L.size() - 1); flush(part == 0); } }
-    if (i % 2500 == 0) { const auto due = began + i / 2500 * 100ms; if (due > node.world.now()) node.world.run_for(due - node.world.now()); runs += node.store().latest_runs()->size(); ++looks; most = std::max(most, node.store().usage().disk_bytes); }
-    if (i == kRate * kFrom) { written = node.store().usage().bytes_written; batch_bytes = runs = looks = 0; }
-  }
-  fmt::print("x4: batches {:.1f} all {:.1f} MB/s, runs {:.1f}, most disk {:.2f} GB, took {} s\n", batch_bytes * 4e-6 / (kUntil - kFrom), (node.store().usage().bytes_written - written) * 4e-6 / (kUntil - kFrom), 1.0 * runs / looks, most * 4e-9, (node.world.now() - began) / 1s);
 }
 
 TEST(RunStore, PutsOffACheckpointAsFarAsItsDiskHasRoom) {
