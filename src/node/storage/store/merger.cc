@@ -251,7 +251,7 @@ void Merger::consider(RunSpan side, std::span<const RunWeight> weights, uint64_t
   if (free_count == 0 || merges_.size() >= kMergesMax) return;
 
   const MergeLimits limits{.garbage_bytes = garbage_bytes_max,
-                           .newer_index_bytes = options_.memory_bytes / 32,
+                           .newer_index_bytes = newer_index_bytes_max(),
                            .small_run_bytes = small_run_bytes(options_),
                            .includes_oldest = side[free_count - 1]->id() == runs.back()->id(),
                            .tables = 4 * tables_max(options_),
@@ -284,6 +284,10 @@ void Merger::add_merge(uint64_t output_id, std::span<const RunWeight> inputs) {
     merges_.back()->debt_bytes = std::min(debt_bytes, merges_.back()->input_bytes);
   }
 }
+
+// Past this, all is merged to free memory. That copies all the data, so it had better wait until it frees much disk
+// too.
+uint64_t Merger::newer_index_bytes_max() const { return options_.memory_bytes / (has_room_to_spare() ? 16 : 32); }
 
 uint64_t Merger::garbage_room() const {
   const uint64_t usable = options_.disk_bytes / 5 * 4;

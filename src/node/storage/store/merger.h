@@ -74,6 +74,7 @@ class Merger {
   size_t recent_count() const;
   void add_merge(uint64_t output_id, std::span<const RunWeight> inputs);
   size_t width() const { return always_wide_ ? kWidthMax : width_for(live_bytes_, options_.memory_bytes); }
+  uint64_t newer_index_bytes_max() const;
   uint64_t garbage_room() const;
   uint64_t garbage_goal() const;   // while writes go on
   uint64_t garbage_limit() const;  // past which a merge is due now
