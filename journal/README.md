@@ -38,6 +38,7 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [What the kernel costs a serving thread](cost-of-a-turn.md)
 - [Why a node misses below what it can do, and loans of cores](lending-cores.md)
 - [Less background work, and more even](less-and-even-background.md)
+- [What stalls a multiplexing node, and fewer bytes in the background](spills-and-merges.md)
 - [A plain read from socket to reply](way-of-a-read.md)
 - [What a command itself costs](cheaper-commands.md)
 - [Sharing the cache, and taking its work off the loop](sharing-the-cache.md)
