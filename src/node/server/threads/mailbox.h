@@ -20,15 +20,7 @@ class Mailbox {
     gathered_.push_back(std::move(message));
     send_->this_turn();
   }
-
-  // For one of the two threads, while it holds the other.
-  void retract(Visitor<bool(const Message&)> is_void) {
-    std::erase_if(gathered_, is_void);
-    std::erase_if(sent_, is_void);
-  }
-
- private:
-  void send() {
+  void send() {  // before the turn's end
     if (gathered_.empty()) return;
     std::unique_lock lock(mutex_);
     const bool was_empty = sent_.empty();
@@ -43,6 +35,13 @@ class Mailbox {
     io::interleave();
   }
 
+  // For one of the two threads, while it holds the other.
+  void retract(Visitor<bool(const Message&)> is_void) {
+    std::erase_if(gathered_, is_void);
+    std::erase_if(sent_, is_void);
+  }
+
+ private:
   void deliver() {
     std::unique_lock lock(mutex_);
     delivered_.swap(sent_);
