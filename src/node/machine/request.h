@@ -150,8 +150,6 @@ class Observer {
   // One of a sample of all nodes' operations (SampleGaps), as it arrives from the log.
   virtual void on_sample(View /*operation*/) {}
 
-  // A run of this node's own requests is over, and another node's are next. The observer may read, and take a snapshot.
-  virtual void on_own_run_applied() {}
   virtual bool needs_turn() const { return false; }  // of the loop, before the next operation
 
   // Of replies that their clients have not taken. Those to writes cannot be made again, so apply must not outrun them.

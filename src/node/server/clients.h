@@ -128,7 +128,6 @@ class Clients final : public Home, private machine::Submitter, private machine::
   void on_gap() override;
   void on_progress() override;
   bool wants_events() const override { return pubsub.any() || tracker.any() || waiters.any(); }
-  void on_own_run_applied() override { threads.writes.hurry_snapshots(); }
   bool needs_turn() const override { return waiters.needs_turn(); }
   Backlog reply_backlog() const override;
   void on_events(std::span<const keyspace::Event> events) override;

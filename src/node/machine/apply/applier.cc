@@ -89,7 +89,6 @@ bool Applier::apply_until(Instant deadline, bool is_behind) {
     const Progress progress = apply_next(steps);
     if (!Executor::is_done(progress)) return prepare_while_waiting(deadline);
     if (queue_.first_entry_is_applied()) end_entry();
-    end_own_run_if_over();
     if (progress == Progress::kDoneAfterLongWork || replies_pile_up_) return true;
     if (const Observer* observer = listener_.observer(); observer != nullptr && observer->needs_turn()) return true;
     if (steps % kOperationsPerClockReading != 0) continue;
@@ -205,14 +204,7 @@ void Applier::note_wait_over() {
   preparer_.on_first_ready();
 }
 
-void Applier::end_own_run_if_over() {
-  if (!is_in_own_run_ || queue_.size() == 0 || queue_.front().own != nullptr) return;
-  is_in_own_run_ = false;
-  if (Observer* observer = listener_.observer()) observer->on_own_run_applied();
-}
-
 void Applier::note_reply(size_t bytes) {
-  is_in_own_run_ = true;
   late_replies_ += state_.version <= late_until_ ? 1 : 0;
   if (bytes > kKiB && reply_backlog() != Observer::Backlog::kNone) replies_pile_up_ = true;
 }

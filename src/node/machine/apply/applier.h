@@ -68,7 +68,6 @@ class Applier {
   Executor::Progress apply_first();
   void note_wait_over();
   void note_reply(size_t bytes);
-  void end_own_run_if_over();
   Observer::Backlog reply_backlog() const;
 
   io::Env& env_;
@@ -90,7 +89,6 @@ class Applier {
   keyspace::Version next_sampled_ = state_.version + 1;
   bool in_entry_ = false;
   bool outgrown_ = false;
-  bool is_in_own_run_ = false;
   Instant rested_at_;
   bool replies_pile_up_ = false;          // as of the last large one
   std::optional<Instant> waiting_since_;  // for the disk, by the first operation

@@ -20,7 +20,15 @@ class Mailbox {
     gathered_.push_back(std::move(message));
     send_->this_turn();
   }
-  void send() {  // before the turn's end
+
+  // For one of the two threads, while it holds the other.
+  void retract(Visitor<bool(const Message&)> is_void) {
+    std::erase_if(gathered_, is_void);
+    std::erase_if(sent_, is_void);
+  }
+
+ private:
+  void send() {
     if (gathered_.empty()) return;
     std::unique_lock lock(mutex_);
     const bool was_empty = sent_.empty();
@@ -35,13 +43,6 @@ class Mailbox {
     io::interleave();
   }
 
-  // For one of the two threads, while it holds the other.
-  void retract(Visitor<bool(const Message&)> is_void) {
-    std::erase_if(gathered_, is_void);
-    std::erase_if(sent_, is_void);
-  }
-
- private:
   void deliver() {
     std::unique_lock lock(mutex_);
     delivered_.swap(sent_);

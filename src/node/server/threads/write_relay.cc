@@ -142,7 +142,6 @@ void WriteRelay::before_apply(Connection& connection, uint64_t ticket, const Tic
 void WriteRelay::announce(Connection& connection, const Tickets::Holder& request,
                           const machine::SnapshotPtr& snapshot) {
   gathered_for(connection, request.connection).emplace_back(request.number, snapshot);
-  has_announced_ = true;
 }
 
 bool WriteRelay::pass_reply(Connection& connection, const Tickets::Holder& request, View reply,
@@ -184,15 +183,6 @@ void WriteRelay::send_replies() {
     if (placement.exchange.add_replies(placement.gathered)) placement.thread->from_loop.add(ClientThread::Notice{id});
   }
   with_replies_.clear();
-  has_announced_ = false;
-}
-
-void WriteRelay::hurry_snapshots() {
-  if (!has_announced_) return;
-  absl::InlinedVector<ClientThread*, 8> threads;
-  for (const auto& [id, connection] : with_replies_) threads.push_back(connection->placement.thread);
-  send_replies();
-  for (ClientThread* thread : threads) thread->from_loop.send();
 }
 
 }  // namespace lockstep::server

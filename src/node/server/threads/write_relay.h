@@ -30,9 +30,6 @@ class WriteRelay {
   // Returns false if the connection has to take it on the loop.
   bool pass_reply(Connection& connection, const Tickets::Holder& request, View reply, const machine::Outcome& outcome);
   void send_replies();  // those that have gathered, which would otherwise leave at the end of this turn of the loop
-  // If those carry a snapshot, their threads get them at once. They are then mostly done with it a few writes later, and
-  // the rest of the turn's writes need no copies.
-  void hurry_snapshots();
   bool has_planted_bug() const { return announces_early_; }  // which also turns off the check that would hide it
 
  private:
@@ -64,7 +61,6 @@ class WriteRelay {
   Instant group_at_;
   std::deque<BehindReads> unannounced_;  // in the order of the log
   std::vector<std::pair<uint64_t, Connection*>> with_replies_;
-  bool has_announced_ = false;  // to one of those
   machine::Operation operation_;
   std::unique_ptr<io::Alarm> submit_alarm_;
   std::unique_ptr<io::Alarm> reply_alarm_;
