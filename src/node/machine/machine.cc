@@ -314,6 +314,11 @@ void Machine::on_signal(Kind kind, feed::Incarnation origin, View detail) {
   listener_.on_signal(kind, origin, detail);
 }
 
+void Machine::before_operation() {
+  lender_.end_returned();  // writes copy what they change for as long as any snapshot lasts
+  publisher_.before_operation();
+}
+
 void Machine::on_changed() {
   if (!strikes(replies_first_)) publisher_.publish();
 }

@@ -119,7 +119,7 @@ class Machine final : private Applier::Listener {
     listener_.on_own(ticket, reply, outcome);
   }
   void on_signal(Kind kind, feed::Incarnation origin, View detail) override;
-  void before_operation() override { publisher_.before_operation(); }
+  void before_operation() override;
   void on_changed() override;
   void on_entry_applied() override;
   bool may_commit(Instant began_at) override { return listener_.may_commit(began_at); }

@@ -147,6 +147,35 @@ TEST_F(Snapshots, MayOutlastTheirMachineAndEndOnAnyThread) {
   other = std::jthread([&] { late.reset(); });
 }
 
+TEST_F(Snapshots, ThatAreReturnedDuringAnEntryKeepNothingOfItsLaterWrites) {
+  constexpr int kKeys = 20;
+  const Bytes value(16 * kKiB, 'v');
+  Bytes payload;
+  for (int key = 0; key < kKeys; ++key) {
+    write(fmt::format("SET k{} {}", key, value));
+    encode_request(testing::Parsed({split(fmt::format("SETRANGE k{} 0 w", key))}).request, payload);
+  }
+  log_.propose(std::move(payload));
+
+  struct Holder final : io::Interleaver {
+    explicit Holder(Machine& lender) : machine(lender) { current = this; }
+    ~Holder() override { current = nullptr; }
+    void interleave() override {
+      if (machine.state().version >= returns_at) snapshot.reset();
+      peak_bytes = std::max(peak_bytes, machine.cache().memory_bytes());
+    }
+    void wait_for_others() override {}
+    Machine& machine;
+    SnapshotPtr snapshot = machine.snapshot();
+    const keyspace::Version returns_at = machine.state().version + 2;
+    size_t peak_bytes = 0;
+  } holder(*rig_.machine);
+  const size_t bytes_before = rig_.machine->cache().memory_bytes();
+  rig_.play(log_);
+  EXPECT_GT(holder.peak_bytes, bytes_before + value.size());
+  EXPECT_LT(holder.peak_bytes, bytes_before + (4 * value.size()));
+}
+
 TEST_F(Snapshots, AreNotNeededForKeysThatAreKnownToBeUnchanged) {
   EXPECT_FALSE(is_unchanged_by("k", "SET k v"));
   EXPECT_TRUE(is_unchanged_by("k", "SET other v"));
