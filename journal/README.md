@@ -42,6 +42,7 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [A plain read from socket to reply](way-of-a-read.md)
 - [What a command itself costs](cheaper-commands.md)
 - [Sharing the cache, and taking its work off the loop](sharing-the-cache.md)
+- [Trying to halve what applying a write costs](halving-apply.md)
 
 ### The log
 
