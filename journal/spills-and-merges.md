@@ -25,7 +25,7 @@ These are one node of twelve on 32 AMD EPYC cores, from `make quick-build` witho
 
 - **The spare cores are of no use to the loop.** The second node, which has the same writes and its files in memory, also applied for 61 to 78% of the time in the runs on eight cores, and lagged by 20 to 30 ms.
 - Milder runs agree. With 8% of entries late, at 75,000, apply had 72% of their time and 46% of all; checkpoints had 3% and 4%.
-- Syncs took 7 ms at most, and there were no removals. No cold read took over 25 ms; most slow ones waited for their loop to end a slice of 4 ms. Bounces were not traced.
+- Syncs took 9 ms at most, and there were no removals. No cold read took over 25 ms; most slow ones waited for their loop to end a slice of 4 ms. Bounces were not traced.
 - **An overload feeds itself.** Backlogs and client buffers took the cache from 140 to 110 MB. The room for unsaved records is the cache less 64 MB, so it fell from 76 to 45, and disk reads rose from 0.27 an operation to 0.4. Nodes also held all writes for 300 ms at a time.
 - `MemoryBudget::fit` took up to 29 ms of the loop. In the one run that traced it, that was the allocator's purge (nine in 30 s, 4 to 17 ms). A run with the changes below and no overload had none. It is not mended.
 
@@ -51,7 +51,7 @@ The bound on unsaved records is as it was. Those that stay now have 57% of it, a
 | 75,000 on two busy cores | 16.2 | 11.3. With only 30% of the room staying, and a smaller cache, 17.2 |
 | overloaded at 175,000 and 200,000 on eight | 46.9, 52.7 | 35.3, 41.0 |
 
-**The cost.** A checkpoint is larger, by a quarter in the first row, and more of a node's memory is usually unsaved. Clients wait when a spill has fallen a fifth of the room behind, where it was a quarter.
+**The cost.** A checkpoint is larger, by a quarter in the first row and two to three times in the second, and more of a node's memory is usually unsaved. Clients wait when a spill has fallen a fifth of the room behind, where it was a quarter.
 In the overloads they were held for 59 and 349 ms of 20 s, against 617 and 55.
 
 ## Merges
