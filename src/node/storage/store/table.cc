@@ -44,11 +44,9 @@ std::optional<uint64_t> damaged_table(const Status& damage) {
   return name ? table_number(Bytes(*name)) : std::nullopt;
 }
 
-Bytes encode_index(const std::vector<Segment>& segments) {
+Bytes encode_index(size_t segment_count, View segments) {
   Bytes index;
-  Encoder out(index);
-  out.raw(kIndexMagic).varint(segments.size());
-  for (const Segment& segment : segments) segment.encode(out);
+  Encoder(index).raw(kIndexMagic).varint(segment_count).raw(segments);
   return index;
 }
 

@@ -55,7 +55,8 @@ class TableWriter {
   uint64_t erasure_bytes_ = 0;
   Bytes block_;
   Segment::Contents contents_;
-  std::vector<Segment> segments_;
+  Bytes segments_;  // encoded
+  size_t segment_count_ = 0;
 };
 
 }  // namespace lockstep::store
