@@ -7,7 +7,6 @@
 
 #include <deque>
 
-#include "common/base/prefetch.h"
 #include "common/io/aligned_buffer.h"
 #include "common/io/linux/async_reader.h"
 #include "common/io/read_timer.h"
@@ -18,7 +17,6 @@ namespace {
 constexpr unsigned kBatchMax = 128;
 constexpr size_t kPinnedBuffers = 64;
 constexpr size_t kPinnedBytes = 2 * kBlockBytes;  // each
-constexpr size_t kPrefetchedBytesMax = 2 * kKiB;
 constexpr Duration kBatchSpacing = 400us;
 constexpr Duration kBatchSpacingWhenShortOfCores = 1ms;
 constexpr size_t kFullBatch = 32;
@@ -142,16 +140,14 @@ class RingReader final : public AsyncReader, EventLoop::Sender {
   }
 
   void deliver() {
-    std::array<io_uring_cqe*, kBatchMax> completions;  // NOLINT(cppcoreguidelines-pro-type-member-init)
-    const unsigned count = io_uring_peek_batch_cqe(&ring_, completions.data(), kBatchMax);
-    const auto read_at = [&](unsigned index) { return static_cast<Read*>(io_uring_cqe_get_data(completions[index])); };
-    // What the disk has written is in no cache of this core, so it is fetched while the reads before it are used.
-    for (unsigned index = 0, fetched = 0; index < count; ++index) {
-      for (; fetched < std::min(index + 2, count); ++fetched)
-        prefetch_bytes(read_at(fetched)->into, std::min(read_at(fetched)->bytes, kPrefetchedBytesMax));
-      finish(*read_at(index), completions[index]->res);
+    io_uring_cqe* completion = nullptr;
+    size_t count = 0;
+    for (; count < kBatchMax && io_uring_peek_cqe(&ring_, &completion) == 0; ++count) {
+      Read& read = *static_cast<Read*>(io_uring_cqe_get_data(completion));
+      const int returned = completion->res;
+      io_uring_cqe_seen(&ring_, completion);
+      finish(read, returned);
     }
-    io_uring_cq_advance(&ring_, count);
     set_under_way(under_way_ - count);
     if (!waiting_.empty()) loop_.send_later(*this);
   }
