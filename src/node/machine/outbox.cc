@@ -14,7 +14,12 @@ static_assert(kBatchBytes + kWholeBytesMax <= feed::kProposalBytesMax);
 }  // namespace
 
 Outbox::Outbox(io::Loop& loop, feed::LogClient& log, feed::Incarnation incarnation, WriteStages* stages)
-    : loop_(loop), log_(log), incarnation_(incarnation), stages_(stages), sealer_(loop.alarm([this] { seal(); })) {}
+    : loop_(loop),
+      log_(log),
+      incarnation_(incarnation),
+      stages_(stages),
+      sealer_(loop.alarm([this] { seal(begin_preface_ ? begin_preface_(payload_) : nullptr); })),
+      sender_(loop.alarm([this] { send_sealed(); })) {}
 
 void Outbox::add(const Request& request, Submission submission) {
   const size_t before = payload_.size();
@@ -63,13 +68,42 @@ void Outbox::add_in_parts(const Submission& submission, size_t payload_before) {
   seal();
 }
 
-void Outbox::seal() {
+void Outbox::seal(std::shared_ptr<Preface> preface) {
   if (open_.submissions.empty()) return;
   const size_t payload_bytes = payload_.size();
-  open_.sequence = log_.propose(std::exchange(payload_, {}));
+  if (!preface && sealed_.empty()) {
+    send(std::exchange(open_, {}), std::exchange(payload_, {}));
+  } else {
+    if (preface) preface->on_complete_ = sender_.get();
+    sealed_.push_back(
+        {std::exchange(open_, {}), std::exchange(payload_, {}), std::move(preface), loop_.now() + kPrefaceWaitMax});
+    if (sealed_.size() == 1) send_sealed();
+  }
   payload_.reserve(
       std::min(payload_bytes + (payload_bytes / 2), kExpectedBytesMax));  // or it would be copied as it grows
-  sent_.push_back(std::exchange(open_, {}));
+}
+
+void Outbox::send_sealed() {
+  for (; !sealed_.empty(); sealed_.pop_front()) {
+    auto& [batch, payload, preface, due] = sealed_.front();
+    if (preface && !preface->detail_) {
+      if (const Instant now = loop_.now(); now < due) return sender_->after(due - now);
+    } else if (preface && !preface->detail_->empty()) {
+      Bytes signal;
+      encode_signal(Kind::kPlace, *preface->detail_, signal);
+      const size_t bytes = signal.size() + sizeof(Submission);
+      bytes_ += bytes;
+      ++operations_;
+      send({.bytes = bytes, .submissions = {{.stage = Submission::Stage::kSentAtOnce}}}, std::move(signal));
+    }
+    send(std::move(batch), std::move(payload));
+  }
+  sender_->cancel();
+}
+
+void Outbox::send(Batch batch, Bytes payload) {
+  batch.sequence = log_.propose(std::move(payload));
+  sent_.push_back(std::move(batch));
 }
 
 std::span<Submission> Outbox::of(const feed::Proposal& proposal) {
@@ -88,6 +122,7 @@ void Outbox::visit_unanswered(Visitor<void(Submission&)> visit) {
     }
   };
   std::ranges::for_each(sent_, visit_all);
+  for (Sealed& sealed : sealed_) visit_all(sealed.batch);
   visit_all(open_);
 }
 
@@ -114,6 +149,7 @@ void Outbox::settle(uint64_t next_sequence, Visitor<void(uint64_t ticket)> lost)
 
 void Outbox::abandon(Visitor<void(uint64_t ticket)> lost) {
   payload_.clear();
+  for (Sealed& sealed : std::exchange(sealed_, {})) sent_.push_back(std::move(sealed.batch));
   sent_.push_back(std::exchange(open_, {}));
   for (const Batch& batch : std::exchange(sent_, {})) forget(batch, lost);
 }

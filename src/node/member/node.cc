@@ -201,7 +201,9 @@ void Node::on_joined(ClusterId cluster, feed::Incarnation incarnation) {
   endpoint_.set_cluster(cluster);
   incarnation_ = incarnation;
   recovery_.on_joined(incarnation);
-  outbox_.emplace(env_.loop, *log_, incarnation, &instruments_.stages);
+  outbox_.emplace(env_.loop, *log_, incarnation, &instruments_.stages).set_prefaces([this](View payload) {
+    return usable() && !disputed() ? copy_->machine().carrier().preface_for(payload) : nullptr;
+  });
   if (const Status announced = skipper_.announce(*outbox_, cluster, incarnation); !announced.ok())
     return on_fatal_(announced);
   if (const Status prepared = prepare_choice(); !prepared.ok()) return on_fatal_(prepared);
