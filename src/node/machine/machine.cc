@@ -41,7 +41,6 @@ Machine::Machine(io::Env& env, std::unique_ptr<store::Store> store, Checkpoint s
       checkpoint_version_(state_.version) {
   cache_.on_growth([this](size_t bytes) { listener_.on_growth(bytes); });
   cache_.recent_changes().note_all(state_.version);
-  cache_.follow(state_.version);
   runner_.set_fingerprint(state_.fingerprint);
   runner_.give_up_by([this] { return env_.loop.now(); });
   const auto on_frozen = [this](SnapshotPtr snapshot) { long_reads_->on_frozen(std::move(snapshot), allocated_much_); };

@@ -71,7 +71,6 @@ class Machine final : private Applier::Listener {
   Applier& applier() { return *applier_; }
   const Applier& applier() const { return *applier_; }
   Admission& admission() { return *admission_; }
-  RecordCarrier& carrier() { return carrier_; }
   DryRun::Ground ground() { return {env_, cache_, runner_, state_}; }
   const cache::Cache& cache() const { return cache_; }
   store::Usage usage() const { return store_->usage(); }
@@ -155,7 +154,6 @@ class Machine final : private Applier::Listener {
   std::array<SharedCounts, io::kClientThreadsMax> shared_counts_;
   Publisher publisher_{cache_, state_, env_.chaos};
   const bool replies_first_ = env_.chaos.planted("reply-before-publication");
-  RecordCarrier carrier_{ground()};
   std::optional<Admission> admission_;
   std::shared_ptr<LongReads> long_reads_;
   std::optional<Applier> applier_;

@@ -14,12 +14,7 @@ static_assert(kBatchBytes + kWholeBytesMax <= feed::kProposalBytesMax);
 }  // namespace
 
 Outbox::Outbox(io::Loop& loop, feed::LogClient& log, feed::Incarnation incarnation, WriteStages* stages)
-    : loop_(loop),
-      log_(log),
-      incarnation_(incarnation),
-      stages_(stages),
-      sealer_(loop.alarm([this] { seal(begin_preface_ ? begin_preface_(payload_) : nullptr); })),
-      sender_(loop.alarm([this] { send_sealed(); })) {}
+    : loop_(loop), log_(log), incarnation_(incarnation), stages_(stages), sealer_(loop.alarm([this] { seal(); })) {}
 
 void Outbox::add(const Request& request, Submission submission) {
   const size_t before = payload_.size();
@@ -68,42 +63,13 @@ void Outbox::add_in_parts(const Submission& submission, size_t payload_before) {
   seal();
 }
 
-void Outbox::seal(std::shared_ptr<Preface> preface) {
+void Outbox::seal() {
   if (open_.submissions.empty()) return;
   const size_t payload_bytes = payload_.size();
-  if (!preface && sealed_.empty()) {
-    send(std::exchange(open_, {}), std::exchange(payload_, {}));
-  } else {
-    if (preface) preface->on_complete_ = sender_.get();
-    sealed_.push_back(
-        {std::exchange(open_, {}), std::exchange(payload_, {}), std::move(preface), loop_.now() + kPrefaceWaitMax});
-    if (sealed_.size() == 1) send_sealed();
-  }
+  open_.sequence = log_.propose(std::exchange(payload_, {}));
   payload_.reserve(
       std::min(payload_bytes + (payload_bytes / 2), kExpectedBytesMax));  // or it would be copied as it grows
-}
-
-void Outbox::send_sealed() {
-  for (; !sealed_.empty(); sealed_.pop_front()) {
-    auto& [batch, payload, preface, due] = sealed_.front();
-    if (preface && !preface->detail_) {
-      if (const Instant now = loop_.now(); now < due) return sender_->after(due - now);
-    } else if (preface && !preface->detail_->empty()) {
-      Bytes signal;
-      encode_signal(Kind::kPlace, *preface->detail_, signal);
-      const size_t bytes = signal.size() + sizeof(Submission);
-      bytes_ += bytes;
-      ++operations_;
-      send({.bytes = bytes, .submissions = {{.stage = Submission::Stage::kSentAtOnce}}}, std::move(signal));
-    }
-    send(std::move(batch), std::move(payload));
-  }
-  sender_->cancel();
-}
-
-void Outbox::send(Batch batch, Bytes payload) {
-  batch.sequence = log_.propose(std::move(payload));
-  sent_.push_back(std::move(batch));
+  sent_.push_back(std::exchange(open_, {}));
 }
 
 std::span<Submission> Outbox::of(const feed::Proposal& proposal) {
@@ -122,7 +88,6 @@ void Outbox::visit_unanswered(Visitor<void(Submission&)> visit) {
     }
   };
   std::ranges::for_each(sent_, visit_all);
-  for (Sealed& sealed : sealed_) visit_all(sealed.batch);
   visit_all(open_);
 }
 
@@ -149,7 +114,6 @@ void Outbox::settle(uint64_t next_sequence, Visitor<void(uint64_t ticket)> lost)
 
 void Outbox::abandon(Visitor<void(uint64_t ticket)> lost) {
   payload_.clear();
-  for (Sealed& sealed : std::exchange(sealed_, {})) sent_.push_back(std::move(sealed.batch));
   sent_.push_back(std::exchange(open_, {}));
   for (const Batch& batch : std::exchange(sent_, {})) forget(batch, lost);
 }

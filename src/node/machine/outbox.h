@@ -13,27 +13,8 @@ namespace lockstep::machine {
 
 class Outbox {
  public:
-  // A signal that is to go just ahead of a proposal. That, and all behind it, wait a moment for it to be complete.
-  class Preface {
-   public:
-    void complete(Bytes detail) {  // of a Kind::kPlace. Empty: there is none after all
-      detail_ = std::move(detail);
-      if (on_complete_ != nullptr) on_complete_->this_turn();
-    }
-
-   private:
-    friend class Outbox;
-
-    std::optional<Bytes> detail_;
-    io::Alarm* on_complete_ = nullptr;
-  };
-  static constexpr Duration kPrefaceWaitMax = 3ms;
-
   // What is added in one turn of the loop becomes one proposal.
   Outbox(io::Loop& loop, feed::LogClient& log, feed::Incarnation incarnation, WriteStages* stages = nullptr);
-
-  // `begin` is called from the loop, and may give null. Only the outbox may own what it gives.
-  void set_prefaces(Callback<std::shared_ptr<Preface>(View payload)> begin) { begin_preface_ = std::move(begin); }
 
   void add(const Request& request, uint64_t ticket) { add(request, Submission::of(request, ticket)); }
   void add(const Request& request, Submission submission);
@@ -60,18 +41,9 @@ class Outbox {
     Instant back_at;  // from the log
   };
 
-  struct Sealed {
-    Batch batch;
-    Bytes payload;
-    std::shared_ptr<Preface> preface;
-    Instant due;
-  };
-
   void added(const Submission& submission, size_t payload_before);
   void add_in_parts(const Submission& submission, size_t payload_before);
-  void seal(std::shared_ptr<Preface> preface = nullptr);
-  void send_sealed();
-  void send(Batch batch, Bytes payload);
+  void seal();
   void forget(const Batch& batch, Visitor<void(uint64_t ticket)> lost);
 
   io::Loop& loop_;
@@ -80,14 +52,11 @@ class Outbox {
   WriteStages* stages_;
   Bytes payload_;
   Batch open_;
-  std::deque<Sealed> sealed_;  // the first waits for its preface
   std::deque<Batch> sent_;
   size_t bytes_ = 0;
   size_t operations_ = 0;
   WriteWindow window_;
-  Callback<std::shared_ptr<Preface>(View)> begin_preface_;
   std::unique_ptr<io::Alarm> sealer_;
-  std::unique_ptr<io::Alarm> sender_;
 };
 
 }  // namespace lockstep::machine

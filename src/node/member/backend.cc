@@ -329,8 +329,6 @@ std::vector<machine::Figure> Node::figures() const {
                      {"lockstep", "scouted_operations", applier.counters().prepared, true},
                      {"lockstep", "dry_runs", applier.counters().dry_runs, true},
                      {"lockstep", "rehearsals", applier.counters().rehearsals, true},
-                     {"lockstep", "records_carried", copy_->machine().carrier().carried(), true},
-                     {"lockstep", "records_adopted", applier.adopted_records(), true},
                      {"lockstep", "apply_stalls", applier.counters().stalls, true},
                      {"lockstep", "apply_wait_us", static_cast<uint64_t>(applier.counters().waited / 1us), true},
                      {"lockstep", "sliced_writes", applier.counters().sliced, true},

@@ -44,7 +44,6 @@ std::unique_ptr<Copy> Copy::open(std::shared_ptr<Gate> gate, std::unique_ptr<sto
   if (options.cache_bytes_max != 0) self->machine_->ground().cache.cap_budget(options.cache_bytes_max);
   self->machine_->ground().cache.set_work_bytes(keyspace::work_bytes_in(options.memory_bytes));
   self->machine_->applier().set_memory(options.memory_bytes);
-  self->machine_->applier().accept_carried_records();
   self->machine_->watch_allocations(options.allocated_much);
   self->auditor_ = std::make_unique<Auditor>(
       *self->machine_, env.loop.worker("audit", io::Urgency::kBackground),

@@ -201,9 +201,7 @@ void Node::on_joined(ClusterId cluster, feed::Incarnation incarnation) {
   endpoint_.set_cluster(cluster);
   incarnation_ = incarnation;
   recovery_.on_joined(incarnation);
-  outbox_.emplace(env_.loop, *log_, incarnation, &instruments_.stages).set_prefaces([this](View payload) {
-    return usable() && !disputed() ? copy_->machine().carrier().preface_for(payload) : nullptr;
-  });
+  outbox_.emplace(env_.loop, *log_, incarnation, &instruments_.stages);
   if (const Status announced = skipper_.announce(*outbox_, cluster, incarnation); !announced.ok())
     return on_fatal_(announced);
   if (const Status prepared = prepare_choice(); !prepared.ok()) return on_fatal_(prepared);

@@ -39,7 +39,6 @@ Applier::Applier(const DryRun::Ground& ground, Admission& admission, Listener& l
             pump_soon();
           },
           env_.chaos.planted("no-deduplication")),
-      carried_(ground),
       preparer_(ground, queue_, suspects_, counters_),
       executor_(ground, parts_of_executors()),
       plain_executor_(ground, parts_of_executors(), executor_) {
@@ -56,12 +55,6 @@ void Applier::receive(feed::Entry entry, Outbox* outbox) {
   queue_.add(std::move(entry), outbox);
   for (; next_sampled_ <= queue_.last_version(); next_sampled_ += sample_gaps_.next()) {
     if (Observer* observer = listener_.observer()) observer->on_sample(queue_.at(next_sampled_).bytes);
-  }
-  if (accepts_carried_ && !replay_.is_under_way() && !suspects_.any()) {
-    for (keyspace::Version next = last + 1; next <= queue_.last_version(); ++next) {
-      if (const QueuedOperation& queued = queue_.at(next); queued.own == nullptr) carried_.on_queued(next, queued.bytes);
-    }
-    carried_.adopt_due();
   }
   if (waiting_since_) preparer_.follow_trails_after(last);
   pump_soon();
@@ -140,7 +133,6 @@ void Applier::begin_entry() {
     state_.watches.keep_members(state_.roster);
   }
   executor_.begin_entry();
-  carried_.adopt_due();
 }
 
 void Applier::end_entry() {

@@ -6,7 +6,6 @@
 
 #include "node/machine/apply/plain_executor.h"
 #include "node/machine/instruments/sample_gaps.h"
-#include "node/machine/carried_records.h"
 
 namespace lockstep::machine {
 
@@ -33,10 +32,6 @@ class Applier {
   bool outgrown() const { return outgrown_; }
   void record_into(keyspace::Effects& effects) { executor_.record_into(effects); }
   void follow(FirstRun* first_run) { replay_.follow(first_run); }  // null: every fate is decided here
-
-  // Only for a copy that is in the same states as the cluster's others have been in, unless it is told to skip.
-  void accept_carried_records() { accepts_carried_ = true; }
-  uint64_t adopted_records() const { return carried_.adopted(); }
 
   Position shown() const { return in_entry_ ? state_.position + 1 : state_.position; }
   bool between_entries() const { return !in_entry_; }
@@ -86,14 +81,12 @@ class Applier {
   CrashSuspects suspects_;
   Replay replay_{state_};
   OperationQueue queue_;
-  CarriedRecords carried_;
   Preparer preparer_;
   Executor executor_;
   PlainExecutor plain_executor_;
 
   SampleGaps sample_gaps_;
   keyspace::Version next_sampled_ = state_.version + 1;
-  bool accepts_carried_ = false;
   bool in_entry_ = false;
   bool outgrown_ = false;
   Instant rested_at_;

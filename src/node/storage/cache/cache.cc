@@ -292,14 +292,6 @@ void Cache::adopt(const store::Key& key, std::optional<View> value, uint64_t sto
   shrink();
 }
 
-bool Cache::adopt_carried(const store::Key& key, View value) {
-  Item* item = has_space(key.space) && !overflow_.store_is_stale() ? insert(key, value) : nullptr;
-  if (item == nullptr) return false;
-  item->carried = item->awaited = 1;
-  shrink();
-  return true;
-}
-
 void Cache::prefetch_places(store::Point point) {
   ghosts_.prefetch(point.hash);
   if (const SpaceState* state = find_space(point.space)) state->table.fetch_to_insert_or_erase(point.hash);
@@ -427,7 +419,6 @@ void Cache::write(std::optional<Bytes> checkpoint, Task done) {
   batches_.back()->done = std::move(done);
   for (const auto& part : std::span(batches_).subspan(first)) {
     part->removals_until = removals_until_;
-    part->through = applied_ != nullptr ? *applied_ + 1 : 0;  // the next may have committed a part of its work
     batch_bytes_ += part->changes.memory_bytes();
     frozen_bytes_ += part->changes.total_bytes();
   }
@@ -507,10 +498,7 @@ void Cache::write_first_batch() {
   });
 }
 
-void Cache::count_store_write() {
-  store_writes_ = next_store_writes();
-  stored_through_ = batches_.front()->through;
-}
+void Cache::count_store_write() { store_writes_ = next_store_writes(); }
 
 void Cache::discard_some() {
   for (size_t left = std::min(discarded_.size(), kDiscardsPerTurn); left > 0; --left, discarded_.pop_back()) {

@@ -79,15 +79,7 @@ class Cache final : private store::Store::Reader {
   void adopt(const store::Key& key, View value);
   // Likewise for one that a client thread has read and used, unless the store has been written to since it asked.
   void adopt(const store::Key& key, std::optional<View> value, uint64_t store_writes);
-  // Likewise for one that the log has carried, and that the caller knows to be as the store has it. Says if it was new.
-  bool adopt_carried(const store::Key& key, View value);
-  void note_carried(const store::Key& key) { find(key)->carried = 1; }  // of one that is in memory
   void prefetch_places(store::Point point);  // into the processor's cache: those that adopting or evicting it changes
-
-  // `applied` is the number of the last operation whose changes are all here, from now until the cache ends.
-  void follow(const uint64_t& applied) { stored_through_ = *(applied_ = &applied); }
-  // No operation after this one has changed a record that is cold, or that `is_as_stored`.
-  uint64_t stored_through() const { return stored_through_; }
 
   // These three are for any thread. The count changes with each write to the store, before what that wrote can be
   // evicted. No two caches ever have the same.
@@ -308,8 +300,6 @@ class Cache final : private store::Store::Reader {
   Epochs epochs_;
   KeyLocks locks_;
   std::atomic<uint64_t> store_writes_;
-  const uint64_t* applied_ = nullptr;
-  uint64_t stored_through_ = 0;
   const PlantedBugs planted_;
   io::Loop& loop_;
   Heap heap_;

@@ -139,7 +139,6 @@ class ChangeBatch final : public store::Batch {
   ChangeList of_dropped_spaces;       // that snapshots may still read. They are not written
   SnapshotNumber removals_until = 0;  // the first snapshot that needs nothing of what it drops or erases unread
   std::vector<Item*> superseded;      // among the changes, and no longer in the cache, which still owns them
-  uint64_t through = 0;               // it has no change of a later operation
   size_t overflows = 0;               // so many overflow files are drained before it is written
   size_t leaving = 0;                 // how many more items of the leaving queue it covers
   size_t leaving_bytes = 0;

@@ -41,7 +41,6 @@ struct Item {
   uint32_t slab_class : 7;  // 0 if it is not in a slab
   uint32_t credit : 3;      // passes through the main queue that it has earned
   uint32_t awaited : 1;     // by an operation in the log, so it is passed over once when its time to go has come
-  uint32_t carried : 1;     // the log has brought it to the other nodes
   uint8_t change_list;      // the mark of the last list of changes that held it, or 0
   uint32_t queue_place;     // where its queue holds it
   uint32_t change_place;    // where a list of changes holds it, if one does
@@ -66,8 +65,6 @@ struct Item {
     std::atomic_ref(uses).store(0, std::memory_order_relaxed);
     return before;
   }
-
-  bool is_as_stored() const { return change_list == 0; }  // for certain. One that has been saved may be so too
 
   void fetch(size_t bytes) const { prefetch_bytes(this, bytes); }  // its start. It does not look at the item
 
