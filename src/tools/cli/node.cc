@@ -6,6 +6,7 @@
 #include "common/base/logging.h"
 #include "common/base/size.h"
 #include "common/io/directory_id.h"
+#include "common/io/index_memory.h"
 #include "common/io/memory.h"
 #include "common/io/room.h"
 #include "common/io/socket_memory.h"
@@ -154,6 +155,8 @@ class Node final : public Verb {
       const size_t in_sockets = io::socket_memory_bytes();
       return in_sockets + io::resident_bytes(wanted_bytes - std::min(wanted_bytes, in_sockets));
     };
+    // A small node has no memory to leave unused.
+    io::IndexMemory::of_process().set_limit((options_.memory_bytes - std::min(options_.memory_bytes, 64 * kMiB)) / 12);
     options_.room_for = io::room_for;
     options_.allocated_much = io::allocated_much;
     serving_.cpu_time = io::cpu_time;

@@ -3,12 +3,30 @@
 #include <sanitizer/lsan_interface.h>
 
 #include "common/base/check.h"
+#include "common/io/index_memory.h"
 
 namespace lockstep::cache {
 namespace {
 
 constexpr uint32_t kCellsMin = 8;
 constexpr uint32_t kUnsplitItemsMax = 512;
+
+// The word before the cells has their number, for `free_cells`.
+using Word = std::atomic<uint64_t>;
+
+Word* make_cells(uint32_t size) {
+  Word* words = io::IndexAllocator<Word>().allocate(size + 1);
+  std::uninitialized_value_construct_n(words, size + 1);
+  words->store(size, std::memory_order_relaxed);
+#if __has_feature(address_sanitizer)
+  __lsan_ignore_object(words);  // the only pointer to them is packed, which the leak checker cannot follow
+#endif
+  return words + 1;
+}
+
+void free_cells(Word* first) {
+  if (first != nullptr) io::IndexAllocator<Word>().deallocate(first - 1, first[-1].load(std::memory_order_relaxed) + 1);
+}
 
 }  // namespace
 
@@ -18,7 +36,7 @@ HashIndex::~HashIndex() {
   for (size_t index = 0; index < (parts ? kParts : 1); ++index) {
     const Cells cells = (parts ? (*parts)[index] : whole_[0]).cells();
     if (cells.size > 0) *total_bytes_ -= cells.size * sizeof(Cell);
-    delete[] cells.first;
+    free_cells(cells.first);
   }
 }
 
@@ -50,10 +68,7 @@ HashIndex::Place HashIndex::place_of(const Item& named) const {
 void HashIndex::resize(Part part, uint32_t size) {
   CHECK(size >> (64 - kPointerBits) == 0);
   const Cells old = part.cells();
-  const Cells resized{new std::atomic<uint64_t>[size](), size};
-#if __has_feature(address_sanitizer)
-  __lsan_ignore_object(resized.first);  // the only pointer to them is packed, which the leak checker cannot follow
-#endif
+  const Cells resized{make_cells(size), size};
   for (uint32_t at = 0; at < old.size; ++at) {
     if (old.get(at).word != 0) resized.put(old.get(at));
   }
@@ -67,7 +82,7 @@ void HashIndex::retire(Cells cells) {
   const size_t bytes = cells.size * sizeof(Cell);
   *total_bytes_ -= bytes;
   epochs_->retire(cells.first, bytes,
-                  [](void* first, void* /*owner*/) { delete[] static_cast<std::atomic<uint64_t>*>(first); });
+                  [](void* first, void* /*owner*/) { free_cells(static_cast<Word*>(first)); });
 }
 
 void HashIndex::split() {

@@ -3,6 +3,7 @@
 
 #include <span>
 
+#include "common/io/index_memory.h"
 #include "node/storage/store/words.h"
 
 namespace lockstep::store {
@@ -24,7 +25,8 @@ class Bloom {
   void encode(Encoder& out) const { out.varint(words_.size()).raw(view_of(words_)); }
   static Bloom decode(Decoder& in) {
     Bloom bloom;
-    bloom.words_ = decode_words(in, in.count());
+    const std::vector<uint64_t> words = decode_words(in, in.count());
+    bloom.words_.assign(words.begin(), words.end());
     return bloom;
   }
 
@@ -43,7 +45,7 @@ class Bloom {
   static constexpr size_t kHashesPerWord = 8;
   static constexpr uint64_t kAllBits = UINT64_MAX;
 
-  std::vector<uint64_t> words_;
+  std::vector<uint64_t, io::IndexAllocator<uint64_t>> words_;
 };
 
 }  // namespace lockstep::store

@@ -2,13 +2,14 @@
 #pragma once
 
 #include <algorithm>
+#include <span>
 #include <vector>
 
 #include "common/base/codec.h"
 
 namespace lockstep::store {
 
-inline View view_of(const std::vector<uint64_t>& words) {
+inline View view_of(std::span<const uint64_t> words) {
   return {reinterpret_cast<const char*>(words.data()), words.size() * sizeof(uint64_t)};
 }
 
