@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <utility>
 
 namespace lockstep::store {
 namespace {
@@ -14,6 +15,22 @@ constexpr size_t kLongLengthBytes = 5;
 constexpr uint64_t kShortLengthEnd = uint64_t{kLongBlock - kShortBlock} << 8;
 constexpr size_t kPrefetchedBytesMax = 3 * kCacheLineBytes;
 
+// Each of these returns the end of what it has written.
+uint8_t* put_gap(uint8_t* next, uint64_t gap) {
+  const uint64_t long_gaps = gap / kLongGap;
+  next[0] = kLongGap;  // without a branch, since one gap in seven needs it
+  if (long_gaps > 1) std::memset(next, kLongGap, long_gaps);
+  next[long_gaps] = static_cast<uint8_t>(gap % kLongGap);
+  return next + long_gaps + 1;
+}
+
+uint8_t* put_length(uint8_t* next, uint64_t length) {
+  const bool is_short = length < kShortLengthEnd;
+  *next++ = is_short ? static_cast<uint8_t>(kShortBlock + (length >> 8)) : kLongBlock;
+  std::memcpy(next, &length, kLongLengthBytes);
+  return next + (is_short ? 1 : kLongLengthBytes);
+}
+
 }  // namespace
 
 std::optional<BlockIndex> BlockIndex::of(const Sequences& sequences) {
@@ -24,38 +41,27 @@ std::optional<BlockIndex> BlockIndex::of(const Sequences& sequences) {
     return std::nullopt;
   }
   BlockIndex index;
-  const size_t groups = (prefixes.back() >> kGroupBits) + 1;
-  index.groups_.reserve(groups + 1);
-  index.stream_.reserve((prefixes.size() * 5 / 4) + (2 * starts.size()));
-  size_t block = 0;
+  index.groups_.reserve((prefixes.back() >> kGroupBits) + 2);
+  std::vector<uint8_t> stream(prefixes.size() + (prefixes.back() / kLongGap) +
+                              (starts.size() * (1 + kLongLengthBytes)));
+  uint8_t* next = stream.data();
   uint64_t last_prefix = 0;
-  for (size_t record = 0; record < prefixes.size(); ++record) {
-    while (index.groups_.size() <= prefixes[record] >> kGroupBits) {
-      last_prefix = index.groups_.size() << kGroupBits;
-      index.groups_.push_back({index.stream_.size(), offsets[block]});
+  uint64_t next_group = 0;  // its first prefix
+  for (size_t block = 0; block < starts.size(); ++block) {
+    const size_t end = block + 1 < starts.size() ? starts[block + 1] : prefixes.size();
+    for (const uint64_t prefix : prefixes.first(end).subspan(starts[block])) {
+      for (; next_group <= prefix; next_group += uint64_t{1} << kGroupBits) {
+        index.groups_.push_back({static_cast<uint64_t>(next - stream.data()), offsets[block]});
+        last_prefix = next_group;
+      }
+      next = put_gap(next, prefix - std::exchange(last_prefix, prefix));
     }
-    index.add_record(prefixes[record] - last_prefix);
-    last_prefix = prefixes[record];
-    for (; block + 1 < starts.size() && starts[block + 1] <= record + 1; ++block)
-      index.add_block_end(offsets[block + 1] - offsets[block]);
+    next = put_length(next, offsets[block + 1] - offsets[block]);
   }
-  index.add_block_end(offsets.back() - offsets[block]);
+  index.stream_.assign(stream.data(), next);
   if ((index.stream_.size() >> kPositionBits) != 0) return std::nullopt;
   index.groups_.push_back({index.stream_.size(), offsets.back()});
-  index.stream_.shrink_to_fit();
   return index;
-}
-
-void BlockIndex::add_record(uint64_t gap) {
-  for (; gap >= kLongGap; gap -= kLongGap) stream_.push_back(kLongGap);
-  stream_.push_back(static_cast<uint8_t>(gap));
-}
-
-void BlockIndex::add_block_end(uint64_t length) {
-  const bool is_short = length < kShortLengthEnd;
-  stream_.push_back(is_short ? static_cast<uint8_t>(kShortBlock + (length >> 8)) : kLongBlock);
-  for (size_t left = is_short ? 1 : kLongLengthBytes; left > 0; --left, length >>= 8)
-    stream_.push_back(static_cast<uint8_t>(length));
 }
 
 void BlockIndex::walk(size_t group, uint64_t from, auto on_record, auto on_block_end) const {

@@ -55,8 +55,6 @@ class BlockIndex {
   };
 
   size_t group_of(uint64_t prefix) const { return std::min<uint64_t>(prefix >> kGroupBits, groups_.size() - 2); }
-  void add_record(uint64_t gap);
-  void add_block_end(uint64_t length);
   // Passes records with a prefix of `from` or more, and the ends of all blocks, each with the offset that it has
   // reached, until a call returns false.
   void walk(size_t group, uint64_t from, auto on_record, auto on_block_end) const;

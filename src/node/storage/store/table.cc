@@ -14,7 +14,6 @@ constexpr View kTableSuffix = ".table";
 constexpr const char* kDamagedTable = "table";  // the payload of a status
 constexpr View kIndexMagic = "LSTABLE1";
 constexpr size_t kAheadBytesMin = 8 * kKiB;
-constexpr size_t kOtherMemoryBytes = 256;  // of a table: its file, its path twice, and its entries in a run
 
 std::shared_ptr<const Table::Index> shared(Table::Index index) {
   index.shrink_to_fit();
@@ -76,7 +75,6 @@ Table::Table(TableId id, Bytes path, std::unique_ptr<io::File> file, std::shared
       file_bytes_(file_->size()),
       alignment_(file_->alignment()),
       index_(std::move(index)) {
-  memory_bytes_ += kOtherMemoryBytes;
   for (const Segment& segment : *index_) memory_bytes_ += segment.memory_bytes();
 }
 
