@@ -138,10 +138,7 @@ std::optional<ColdReads::Wait::Met> ColdReads::ask_for(const store::Key& key, ca
     recent_.erase(found);
   }
   if (!refresh_runs(store_writes)) return std::nullopt;
-  const auto ask_filters = [&] {
-    store::prefetch(*runs_, store::Point::of(key));
-    return store::may_hold(*runs_, store::Point::of(key));
-  };
+  const auto ask_filters = [&] { return reads_->may_hold(key); };
   if (lookup.expect == cache::Lookup::Expect::kAbsent || !presence_.may_be_stored(ask_filters))
     return fill(met.answer, key, std::nullopt) ? std::optional(std::move(met)) : std::nullopt;
   met.fetch = begin_fetch(key, store_writes);

@@ -81,8 +81,7 @@ void HashIndex::retire(Cells cells) {
   if (cells.size == 0) return;
   const size_t bytes = cells.size * sizeof(Cell);
   *total_bytes_ -= bytes;
-  epochs_->retire(cells.first, bytes,
-                  [](void* first, void* /*owner*/) { free_cells(static_cast<Word*>(first)); });
+  epochs_->retire(cells.first, bytes, [](void* first, void* /*owner*/) { free_cells(static_cast<Word*>(first)); });
 }
 
 void HashIndex::split() {

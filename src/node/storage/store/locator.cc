@@ -10,7 +10,7 @@ constexpr size_t kPartsPrefetched = 8;
 
 }  // namespace
 
-const std::vector<Locator::Stretch>& Locator::stretches_of(const std::shared_ptr<const Runs>& runs, Space space) {
+std::span<const Locator::Stretch> Locator::stretches_of(const std::shared_ptr<const Runs>& runs, Space space) {
   if (runs_.owner_before(runs) || runs.owner_before(runs_)) {
     runs_ = runs;
     spaces_.clear();
@@ -18,7 +18,7 @@ const std::vector<Locator::Stretch>& Locator::stretches_of(const std::shared_ptr
   for (const auto& [known, stretches] : spaces_) {
     if (known == space) return stretches;
   }
-  std::vector<Stretch>& stretches = spaces_.emplace_back(space, std::vector<Stretch>()).second;
+  std::vector<Stretch> stretches;
   for (uint32_t index = 0; index < runs->size(); ++index) {
     const Run& run = *(*runs)[index];
     const std::span<const Run::Part> parts = run.parts_of(space);
@@ -27,7 +27,8 @@ const std::vector<Locator::Stretch>& Locator::stretches_of(const std::shared_ptr
     stretches.push_back(
         {&run.last_hashes()[first], &run.filters()[first], parts.data(), static_cast<uint32_t>(parts.size()), index});
   }
-  return stretches;
+  if (stretches.empty()) return {};  // a script can make new spaces by the hundred thousand
+  return spaces_.emplace_back(space, std::move(stretches)).second;
 }
 
 // Each lookup's are newest first.
@@ -76,6 +77,12 @@ void Locator::locate(const std::shared_ptr<const Runs>& runs, Space space, std::
     lookup.location = {probe.part->table, *blocks};
     lookup.older_runs = RunSpan(*runs).subspan(probe.run + 1);
   }
+}
+
+bool Locator::may_hold(const std::shared_ptr<const Runs>& runs, Point point) {
+  Lookup lookup{.hash = point.hash};
+  locate(runs, point.space, {&lookup, 1});
+  return lookup.location.has_value();
 }
 
 }  // namespace lockstep::store

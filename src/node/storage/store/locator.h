@@ -20,6 +20,7 @@ class Locator {
   };
 
   void locate(const std::shared_ptr<const Runs>& runs, Space space, std::span<Lookup> lookups);
+  bool may_hold(const std::shared_ptr<const Runs>& runs, Point point);
 
  private:
   // The parts that one run has of one space.
@@ -37,11 +38,11 @@ class Locator {
     uint32_t lookup;
   };
 
-  const std::vector<Stretch>& stretches_of(const std::shared_ptr<const Runs>& runs, Space space);
+  std::span<const Stretch> stretches_of(const std::shared_ptr<const Runs>& runs, Space space);
   std::span<const Probe> pass_filters(std::span<const Stretch> stretches, std::span<const Lookup> lookups);
 
   std::weak_ptr<const Runs> runs_;  // into which `spaces_` points. Holding them would keep their tables on the disk
-  std::vector<std::pair<Space, std::vector<Stretch>>> spaces_;  // that have been asked for
+  std::vector<std::pair<Space, std::vector<Stretch>>> spaces_;  // that have been asked for, and have any
   std::vector<Probe> probes_;
 };
 

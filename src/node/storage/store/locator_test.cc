@@ -42,6 +42,7 @@ TEST(Locator, FindsWhatASearchOfEachRunInTurnFinds) {
         RunSpan older = *runs;
         const std::optional<Location> expected = locate(older, {space, lookup.hash});
         ASSERT_EQ(lookup.location.has_value(), expected.has_value());
+        ASSERT_EQ(locator.may_hold(runs, {space, lookup.hash}), expected.has_value());
         ASSERT_EQ(lookup.older_runs.size(), older.size());
         if (!expected || !lookup.location) continue;
         ++found;

@@ -19,6 +19,7 @@ class OffloadedReads {
   ~OffloadedReads();
 
   void read(const Key& key);
+  bool may_hold(const Key& key) { return own_.may_hold(key); }
   void hurry() { own_.hurry(); }  // the thread's never wait for others
   void submit();
   uint64_t disk_reads() const { return own_.disk_reads() + offloaded_disk_reads_; }

@@ -27,6 +27,7 @@ class PointReads {
   PointReads(io::Loop& loop, io::Disk& disk, Owner& owner, size_t memory_bytes, Duration delay);
 
   void read(const Key& key);  // the name stays valid until it is answered
+  bool may_hold(const Key& key) { return locator_.may_hold(owner_.runs_with(key.space), Point::of(key)); }
   void hurry() { reader_->hurry(); }
   void submit() {
     dispatch();

@@ -1,7 +1,6 @@
 #include "node/storage/store/run.h"
 
 #include <algorithm>
-#include <ranges>
 
 namespace lockstep::store {
 
@@ -53,12 +52,6 @@ const Run::Part* Run::part_at(Point point) const {
   if (point < floor()) return nullptr;
   const std::span<const Part> rest = parts_from(point);
   return rest.empty() || point < rest.front().segment->first() ? nullptr : rest.data();
-}
-
-void prefetch(RunSpan runs, Point point) {
-  for (const auto& run : std::views::reverse(runs)) {
-    if (const Run::Part* part = run->part_at(point)) part->segment->prefetch(point.hash);
-  }
 }
 
 bool may_hold(RunSpan runs, Point point) {

@@ -70,8 +70,7 @@ class Run {
 
 using RunSpan = std::span<const std::shared_ptr<const Run>>;
 
-// Has the loads of the lookups below overlap. Waiting for memory is most of their cost.
-void prefetch(RunSpan runs, Point point);
+// A thread that serves uses a Locator for these, whose waits for memory overlap.
 bool may_hold(RunSpan runs, Point point);
 
 struct Location {

@@ -56,11 +56,7 @@ class RunStore final : public Store, PointReads::Owner, Merger::Owner {
     if (!damage_.ok()) report_damage_->this_turn();
   }
 
-  bool may_hold(const Key& key) override {
-    const Runs& runs = *stack_.runs_with(key.space);
-    prefetch(runs, Point::of(key));
-    return store::may_hold(runs, Point::of(key));
-  }
+  bool may_hold(const Key& key) override { return reads_.may_hold(key); }
   void read(const Key& key) override { reads_.read(key); }
   void hurry_reads() override { reads_.hurry(); }
   void submit_reads() override { reads_.submit(); }
