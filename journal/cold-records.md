@@ -1,0 +1,88 @@
+# What a cold record costs, from miss to eviction
+
+**We set out to save 2.5 µs an operation, and saved about 0.6.** The one design that could save more worked, and was taken out because it weakens the audits.
+A cold `GET` still takes about 15,700 instructions, where the aim was 8,000.
+
+All runs are of one node of twelve in 256 MB, with multiplexing clients, on a machine that others kept very busy. Each is one run of 15 s, with a profile of 3 s. So times are shares of a profile, and **no gain has been shown in a node's rate.**
+
+## Where the time goes
+
+At 90,000 operations a second, with 0.28 disk reads each, in the release build of 1c7ae52f. Samples were traced to source lines through the inlining.
+
+| | µs a read | µs an operation |
+| --- | --- | --- |
+| the kernel | 7.6 | 2.1 |
+| of which the doorbell; cache misses on the file, its inode and its extents | 1.8; 2.2 | |
+| finding the block: the runs' filters; three Elias-Fano lists; the table | 1.4; 1.4; 0.7 | 1.0 |
+| checksum, search and LZ4 | 1.3 | 0.35 |
+| evicting and compacting | about 1.5 | 0.4 |
+| `ColdReads`, with its offers; the loop's `Load`s | about 0.5 each | 0.25 |
+
+**A wrong guess** was that copies, allocations and the two mechanisms were the cost. The plan was to decompress into a slab cell lent by the loop, and to have one mechanism for all threads. All of that code has a quarter of a microsecond, so we did not rebuild it.
+The rest is waiting for memory, and above all for the page tables: each further page that a read touches costs 30 to 60 ns even if it is prefetched.
+
+## The kernel
+
+A bare program read 2 KB from 400 files in batches of ten, and went through 1 MB of other memory between two batches. These are medians of 280 batches, in turns, in µs a read.
+
+| | submitting | completing |
+| --- | --- | --- |
+| as a node does it | 6.1 | 0.7 |
+| registered files | 6.2 | 0.7 |
+| `DEFER_TASKRUN` | 5.6 | 0.8 |
+| both, a registered ring, and buffers in a huge page | 6.5 | 0.7 |
+| 512 bytes | 6.3 | 0.8 |
+| 100 files; 30; one | 6.3; 5.7; 5.4 | 0.7; 0.6; 0.6 |
+| batches of 3; of 30 | 10.4; 4.6 | 1.6; 0.5 |
+
+So a batch costs 22 µs and a read 4, and no flag is outside the noise. Buffers were already registered, and `atime` off. Larger tables might save 0.15 µs an operation, and were not tried.
+
+## What was kept
+
+| change | by itself | what it costs |
+| --- | --- | --- |
+| **One stream for a segment's index,** in place of three lists with three arrays each. A lookup touches 3 pages of it where it touched 10 | The lists and the table had 457 samples, and the stream about 255 at as many reads: **0.2 µs.** A development build was set against a release | 11.2, 14.7 and 25.2 bits for records of 40, 330 and 1,000 bytes, against 10.3, 13.9 and 23.0. Opening a table takes 7 ns a record, against 0.3. A lookup in a warm index is no faster |
+| **The cache's cells and the store's filters in huge pages** | At 60,000 a second, scaled by the rest of our code, `HashIndex` fell from 1,186 samples to 1,030 and the filters' words from 218 to 90: **0.4 µs** | Up to 2 MB or so that is resident and unused, and at worst a twelfth of the memory beyond 64 MB |
+| The runs' small directories are prefetched side by side | It was timed with the last row. Those lines had 109 samples before, and about as many after | |
+| The test for an absent key goes through the `Locator` | Not timed. It had 14% of the loop in a load, passing each run twice by five dependent loads | |
+
+The files did not change: an index is still stored as Elias-Fano lists, and the writer decodes what it has just encoded, so a segment is built in one way.
+Storing the stream itself would spare the 7 ns, which are about a minute of processor time for 3 TB, shared among threads. That needs a new format.
+
+[Huge pages for all of the heap](huge-pages.md) had shrunk the cache, because what is freed stays resident. Cells and filters are a twentieth of the memory, change size seldom, and are read at a random place by every lookup. So they get a few pages of their own.
+
+**Prefetching a read's buffer** while the one before is decoded gained nothing: the prefetches had 97 samples, and the decoding lost about 20.
+
+## Logging a write's record with it
+
+Nearly half of the disk reads are for other nodes' writes, and every node reads the same record. So the node that takes a write read its records before proposing, for at most 3 ms, and logged those of up to 2 KB just ahead of it. The others put them in their caches.
+
+It changed no replicated state. A changed record never leaves the cache before the store has it, so a cold one has been the same from the store's last write until now. If the sender's span and the receiver's overlap, their copies are equal.
+Writes earned the bytes that could be logged, so the log at most doubled.
+
+| 60,000 a second, one run each | disk reads a second | time that apply waited | µs an operation |
+| --- | --- | --- | --- |
+| without | 17,900 | 17% | 21.1 |
+| with | 14,500 | 9% | 20.8 |
+
+We had expected two fifths of the reads to go. But the stand-in's second node has 4 GB, so it sends a record only once. And the kernel's time hardly fell, since the batches only got smaller.
+
+**It is not shipped.** A node whose record is silently wrong would hand it to all that have it cold, and the right copies would then be outvoted. Audits rest on each node computing its copy alone.
+It would be safe if the index held a checksum of each record, at a byte or two each. It would also have to keep out of a purge, and of a replay that skips an operation.
+The commit is "Log a write's cold records with it, so that only one node reads them". It has no tests of its own.
+
+## A `SET` that does not read
+
+A plain `SET` needs the old record's size for the counts, its place in the index of deadlines, and whether it has pages. An undo or an older snapshot needs its value. We found no way that is both exact and simple.
+
+| option | why not |
+| --- | --- |
+| settle the counts when a merge meets the old record | Nodes merge at different times, and the counts decide refusals |
+| keep the size and deadline of each cold key in memory | 8 bytes a key, which is four times the index |
+| the node that takes the write logs them | One wrong copy spreads, as above, and snapshots lose the old value |
+
+## What is left
+
+- The number of batches: each one spared is worth five reads.
+- Of 256 MB, the cache had 150, the store's index 30 and its buffers 9, the program's file 11, and the headroom 32. About 24 were the rest and the allocator's waste.
+- A lookup still reads one word of each newer run's filter. One filter for several spills would spare most of those, about 0.1 µs.
