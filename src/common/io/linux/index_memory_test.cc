@@ -4,7 +4,9 @@
 
 #include <algorithm>
 #include <cstring>
+#include <span>
 #include <thread>
+#include <utility>
 #include <vector>
 
 #include "common/base/bytes.h"

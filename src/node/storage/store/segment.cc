@@ -71,6 +71,10 @@ size_t Segment::memory_bytes() const {
   return sizeof(Segment) + bloom_.memory_bytes() + blocks_.memory_bytes() + (samples_.size() * sizeof(uint64_t));
 }
 
+void Segment::prefetch(uint64_t hash) const {
+  bloom_.empty() ? prefetch_group(hash) : __builtin_prefetch(filter().word_of(hash));
+}
+
 std::optional<Extent> Segment::blocks_of(uint64_t hash) const {
   std::optional<Extent> blocks = blocks_.locate(prefix_of(hash));
   if (blocks) blocks->offset += extent_.offset;

@@ -39,6 +39,7 @@ class alignas(kCacheLineBytes) Segment {  // so that a lookup reads only two lin
   Bloom::Words filter() const { return bloom_.words(); }
 
   // These take a hash from the first to the last.
+  void prefetch(uint64_t hash) const;  // what `may_hold` needs first
   bool may_hold(uint64_t hash) const { return bloom_.may_hold(hash) && may_hold_between(hash, hash); }
   std::optional<Extent> locate(uint64_t hash) const { return bloom_.may_hold(hash) ? blocks_of(hash) : std::nullopt; }
   uint64_t seek(uint64_t hash) const;  // the offset of a block with nothing so great before it
