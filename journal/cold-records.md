@@ -1,9 +1,9 @@
 # What a cold record costs, from miss to eviction
 
-**We set out to save 2.5 µs an operation, and saved about 0.6.** The one design that could save more worked, and was taken out because it weakens the audits.
+**We set out to save 2.5 µs an operation, and saved about 0.5.** The one design that could save more worked, and was taken out because it weakens the audits.
 A cold `GET` still takes about 15,700 instructions, where the aim was 8,000.
 
-All runs are of one node of twelve in 256 MB, with multiplexing clients, on a machine that others kept very busy. Each is one run of 15 s, with a profile of 3 s. So times are shares of a profile, and **no gain has been shown in a node's rate.**
+All runs are of one node of twelve in 256 MB, with multiplexing clients, on a machine that others kept very busy. Each took 15 s, with a profile of 3 s. So times are shares of a profile, and **no gain has been shown in a node's rate.**
 
 ## Where the time goes
 
@@ -39,19 +39,21 @@ So a batch costs 22 µs and a read 4, and no flag is outside the noise. Buffers 
 
 ## What was kept
 
-| change | by itself | what it costs |
-| --- | --- | --- |
-| **One stream for a segment's index,** in place of three lists with three arrays each. A lookup touches 3 pages of it where it touched 10 | The lists and the table had 457 samples, and the stream about 255 at as many reads: **0.2 µs.** A development build was set against a release | 11.2, 14.7 and 25.2 bits for records of 40, 330 and 1,000 bytes, against 10.3, 13.9 and 23.0. Opening a table takes 7 ns a record, against 0.3. A lookup in a warm index is no faster |
-| **The cache's cells and the store's filters in huge pages** | At 60,000 a second, scaled by the rest of our code, `HashIndex` fell from 1,186 samples to 1,030 and the filters' words from 218 to 90: **0.4 µs** | Up to 2 MB or so that is resident and unused, and at worst a twelfth of the memory beyond 64 MB |
-| The runs' small directories are prefetched side by side | It was timed with the last row. Those lines had 109 samples before, and about as many after | |
-| The test for an absent key goes through the `Locator` | Not timed. It had 14% of the loop in a load, passing each run twice by five dependent loads | |
+Development builds at 60,000 a second, old and new by turns. These are percent of the samples of our own code on the serving threads, of which one is 0.13 µs an operation. The node's whole time was 20.0 and 22.9 µs before, and 21.6 and 23.8 after, with a slower disk and more steal.
+
+| change | before | after | gain | what it costs |
+| --- | --- | --- | --- | --- |
+| **One stream for a segment's index,** in place of three lists with three arrays each. A lookup touches 3 pages of it where it touched 10 | 4.0, 3.8 | 2.6, 2.2 | 0.2 µs | 11.2, 14.7 and 25.2 bits for records of 40, 330 and 1,000 bytes, against 10.3, 13.9 and 23.0. Opening a table takes 7 to 15 ns a record, against 0.3. A lookup in a warm index is a little slower |
+| **The cache's cells in huge pages** | 7.4, 7.5, 7.3 | 5.0, 5.4, 6.2 | 0.25 µs, or 0.15 since the waits for items rose by 0.8 | With the next row: 2 MB or so that is resident and unused, and at worst a twelfth of the memory beyond 64 MB |
+| **The store's filters in huge pages** | 2.2, 2.1, 2.4 | 1.3, 1.0, 0.9 | 0.15 µs | |
+| The test for an absent key goes through the `Locator` | | | Not timed. It had 14% of the loop in a load, passing each run twice by five dependent loads | |
 
 The files did not change: an index is still stored as Elias-Fano lists, and the writer decodes what it has just encoded, so a segment is built in one way.
-Storing the stream itself would spare the 7 ns, which are about a minute of processor time for 3 TB, shared among threads. That needs a new format.
+Storing the stream itself would spare that time, which is a minute or two of processor time for 3 TB, shared among threads. That needs a new format.
 
 [Huge pages for all of the heap](huge-pages.md) had shrunk the cache, because what is freed stays resident. Cells and filters are a twentieth of the memory, change size seldom, and are read at a random place by every lookup. So they get a few pages of their own.
 
-**Prefetching a read's buffer** while the one before is decoded gained nothing: the prefetches had 97 samples, and the decoding lost about 20.
+**Prefetching a read's buffer** while the one before is decoded gained nothing: the prefetches had 97 samples, and the decoding lost about 20. Nor did prefetching each run's small directory before its filter.
 
 ## Logging a write's record with it
 

@@ -4,11 +4,6 @@
 #include <array>
 
 namespace lockstep::store {
-namespace {
-
-constexpr size_t kPartsPrefetched = 8;
-
-}  // namespace
 
 std::span<const Locator::Stretch> Locator::stretches_of(const std::shared_ptr<const Runs>& runs, Space space) {
   if (runs_.owner_before(runs) || runs.owner_before(runs_)) {
@@ -35,11 +30,6 @@ std::span<const Locator::Stretch> Locator::stretches_of(const std::shared_ptr<co
 std::span<const Locator::Probe> Locator::pass_filters(std::span<const Stretch> stretches,
                                                       std::span<const Lookup> lookups) {
   if (probes_.size() < stretches.size() * lookups.size()) probes_.resize(stretches.size() * lookups.size());
-  for (const Stretch& stretch : stretches) {  // most runs are small, and these few lines are all that they have
-    const size_t count = std::min<size_t>(stretch.count, kPartsPrefetched);
-    prefetch_bytes(stretch.last_hashes, count * sizeof(uint64_t));
-    prefetch_bytes(stretch.filters, count * sizeof(Run::Filter));
-  }
   Probe* end = probes_.data();
   for (const Stretch& stretch : stretches) {
     for (uint32_t lookup = 0; lookup < lookups.size(); ++lookup) {
