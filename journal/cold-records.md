@@ -1,6 +1,6 @@
 # What a cold record costs, from miss to eviction
 
-**We set out to save 2.5 µs an operation, and saved about 0.5.** The one design that could save more worked, and was taken out because it weakens the audits.
+**We set out to save 2.5 µs an operation, and saved about 0.3.** The one design that could save more worked, and was taken out because it weakens the audits.
 A cold `GET` still takes about 15,700 instructions, where the aim was 8,000.
 
 All runs are of one node of twelve in 256 MB, with multiplexing clients, on a machine that others kept very busy. Each took 15 s, with a profile of 3 s. So times are shares of a profile, and **no gain has been shown in a node's rate.**
@@ -39,21 +39,31 @@ So a batch costs 22 µs and a read 4, and no flag is outside the noise. Buffers 
 
 ## What was kept
 
-Development builds at 60,000 a second, old and new by turns. These are percent of the samples of our own code on the serving threads, of which one is 0.13 µs an operation. The node's whole time was 20.0 and 22.9 µs before, and 21.6 and 23.8 after, with a slower disk and more steal.
+Development builds at 60,000 a second, old and new by turns. The new one also had the stream of the next section. These are percent of the samples of our own code on the serving threads, of which one is 0.13 µs an operation. The node's whole time was 20.0 and 22.9 µs before, and 21.6 and 23.8 after, with a slower disk and more steal.
 
 | change | before | after | gain | what it costs |
 | --- | --- | --- | --- | --- |
-| **One stream for a segment's index,** in place of three lists with three arrays each. A lookup touches 3 pages of it where it touched 10 | 4.0, 3.8 | 2.6, 2.2 | 0.2 µs | 11.2, 14.7 and 25.2 bits for records of 40, 330 and 1,000 bytes, against 10.3, 13.9 and 23.0. Opening a table takes 7 to 15 ns a record, against 0.3. A lookup in a warm index is a little slower |
 | **The cache's cells in huge pages** | 7.4, 7.5, 7.3 | 5.0, 5.4, 6.2 | 0.25 µs, or 0.15 since the waits for items rose by 0.8 | With the next row: 2 MB or so that is resident and unused, and at worst a twelfth of the memory beyond 64 MB |
 | **The store's filters in huge pages** | 2.2, 2.1, 2.4 | 1.3, 1.0, 0.9 | 0.15 µs | |
 | The test for an absent key goes through the `Locator` | | | Not timed. It had 14% of the loop in a load, passing each run twice by five dependent loads | |
 
-The files did not change: an index is still stored as Elias-Fano lists, and the writer decodes what it has just encoded, so a segment is built in one way.
-Storing the stream itself would spare that time, which is a minute or two of processor time for 3 TB, shared among threads. That needs a new format.
-
 [Huge pages for all of the heap](huge-pages.md) had shrunk the cache, because what is freed stays resident. Cells and filters are a twentieth of the memory, change size seldom, and are read at a random place by every lookup. So they get a few pages of their own.
 
 **Prefetching a read's buffer** while the one before is decoded gained nothing: the prefetches had 97 samples, and the decoding lost about 20. Nor did prefetching each run's small directory before its filter.
+
+## One stream for a segment's index
+
+A segment has three Elias-Fano lists of three arrays each, so a lookup touches some ten pages. We kept them on disk, and in memory made one stream of bytes: the gap to each record's prefix, and after each block its length, with a directory for every 64 records or so. A lookup then touches three pages.
+
+| | the lists | the stream |
+| --- | --- | --- |
+| percent of our samples, as above | 4.0, 3.8 | 2.6, 2.2, which is **0.2 µs less** |
+| bits for a record of 40, 330 and 1,000 bytes | 10.3, 13.9, 23.0 | 11.2, 14.7, 25.2 |
+| opening a table, ns a record | 0.2 to 0.4 | 7 to 15 |
+| a lookup in a warm index, ns | 125 | 120 to 210 |
+
+**It was taken out.** The larger index broke a test's bound on memory by 2%, and with records of 1,000 bytes it passes what the cluster's capacity counts on. A node with 3 TB would also take a minute or two more of processor time to start.
+With it, a simulated test of cold expiry failed too. That may be chance, since the index's size moves the cache's budget, but it was not traced. The code is in the commit before "Take the stream out of the segments again".
 
 ## Logging a write's record with it
 

@@ -30,7 +30,6 @@ void fuzz_segment(View input) {
   const uint64_t last = segment.last().hash;
   for (const uint64_t hash : {first, last, std::clamp(anywhere, first, last)}) {
     segment.prefetch(hash);
-    segment.prefetch_records(hash);
     segment.block_end(segment.seek(hash));
     const std::optional<Extent> blocks = segment.locate(hash);
     CHECK(blocks.has_value() == segment.may_hold(hash));

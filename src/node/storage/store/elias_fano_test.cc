@@ -19,10 +19,20 @@ RC_GTEST_PROP(EliasFano, AgreesWithASortedVectorAfterARoundTrip, (uint64_t seed)
 
   Bytes bytes;
   Encoder out(bytes);
-  encode_sequence(values, out);
+  EliasFano(values).encode(out);
   Decoder in(bytes);
-  RC_ASSERT(decode_sequence(in) == values);
+  const EliasFano sequence = EliasFano::decode(in);
   RC_ASSERT(in.finished());
+  RC_ASSERT(sequence.size() == values.size());
+
+  for (size_t position = 0; position < values.size(); ++position) {
+    RC_ASSERT(sequence.at(position) == values[position]);
+    for (const uint64_t value : {values[position] - 1, values[position], values[position] + 1, rng() & mask}) {
+      const auto expected = std::ranges::equal_range(values, value);
+      const EliasFano::Range range = sequence.equal_range(value);
+      RC_ASSERT(values.begin() + range.begin == expected.begin() && values.begin() + range.end == expected.end());
+    }
+  }
 }
 
 }  // namespace

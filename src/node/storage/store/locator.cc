@@ -55,17 +55,25 @@ void Locator::locate(const std::shared_ptr<const Runs>& runs, Space space, std::
   CHECK(lookups.size() <= kTogetherMax);
   const std::span<const Probe> passed = pass_filters(stretches_of(runs, space), lookups);
   for (const Probe& probe : passed) probe.part->segment->prefetch_self();
-  for (const Probe& probe : passed) probe.part->segment->prefetch_group(lookups[probe.lookup].hash);
   for (const Probe& probe : passed) probe.part->segment->prefetch_records(lookups[probe.lookup].hash);
 
-  for (Lookup& lookup : lookups) lookup = {.hash = lookup.hash};
+  struct Match {
+    const Probe* probe = nullptr;
+    EliasFano::Range records;
+  };
+  std::array<Match, kTogetherMax> matches;
   for (const Probe& probe : passed) {
-    Lookup& lookup = lookups[probe.lookup];
-    const std::optional<Extent> blocks = lookup.location ? std::nullopt : probe.part->segment->blocks_of(lookup.hash);
-    if (!blocks) continue;
-    prefetch_bytes(probe.part->table, sizeof(Table));
-    lookup.location = {probe.part->table, *blocks};
-    lookup.older_runs = RunSpan(*runs).subspan(probe.run + 1);
+    if (matches[probe.lookup].probe != nullptr) continue;
+    const EliasFano::Range records = probe.part->segment->records_like(lookups[probe.lookup].hash);
+    if (records.empty()) continue;
+    matches[probe.lookup] = {&probe, records};
+    probe.part->segment->prefetch_blocks(records.begin);
+  }
+  for (size_t index = 0; index < lookups.size(); ++index) {
+    const auto [probe, records] = matches[index];
+    lookups[index].location.reset();
+    lookups[index].older_runs = RunSpan(*runs).subspan(probe != nullptr ? probe->run + 1 : runs->size());
+    if (probe != nullptr) lookups[index].location = {probe->part->table, probe->part->segment->blocks_of(records)};
   }
 }
 

@@ -1,8 +1,8 @@
 // Finds where records lie on disk, for one thread.
 //
 // A lookup passes dozens of runs, and little of their indexes is in the processor's cache. So it goes in four steps,
-// each of which starts all the loads of the next: filters, the segments that pass, and their groups and records
-// (block_index.h). It then waits for memory four times, however many the runs and the lookups are.
+// each of which starts all the loads of the next: filters, the segments that pass, their prefixes, and the blocks of
+// the first that matches. It then waits for memory four times, however many the runs and the lookups are.
 #pragma once
 
 #include "node/storage/store/run.h"

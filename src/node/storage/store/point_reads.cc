@@ -74,7 +74,6 @@ void PointReads::try_at(Slot& slot, const std::optional<Location>& location) {
     return;
   }
   slot.location = *location;
-  __builtin_prefetch(&location->table->file());  // for the reader, at the end of the turn
   slot.aligned = location->table->aligned(location->blocks);
   if (!owner_.admits(slot.key, slot.aligned.bytes)) {
     owner_.on_failure(slot.key, absl::CancelledError());

@@ -3,12 +3,11 @@
 #include <algorithm>
 #include <limits>
 
-#include "node/storage/store/elias_fano.h"
-
 namespace lockstep::store {
 namespace {
 
 constexpr size_t kSamplesMax = 64;
+constexpr unsigned kFilterBits = 7;  // one absent key in 2 to this power has the prefix of a record
 
 std::vector<uint64_t> sample_by_bytes(const Segment::Contents& contents) {
   const std::vector<uint64_t>& offsets = contents.block_offsets;
@@ -27,20 +26,29 @@ std::vector<uint64_t> sample_by_bytes(const Segment::Contents& contents) {
 
 }  // namespace
 
-void Segment::encode(Contents contents, Depth depth, Encoder& out) {
-  std::vector<uint64_t>& hashes = contents.hashes;
-  const uint64_t first_hash = hashes.front();
-  const __uint128_t prefix_count = __uint128_t{hashes.size()} << BlockIndex::kPrefixBitsPerRecord;
-  const __uint128_t span = __uint128_t{hashes.back() - first_hash} + 1;
-  const uint64_t scale = std::min<__uint128_t>((prefix_count << 64) / span, std::numeric_limits<uint64_t>::max());
-  out.varint(contents.space).fixed(first_hash).fixed(hashes.back()).fixed(scale).varint(contents.offset);
-  (depth == Depth::kNewer ? Bloom(hashes) : Bloom()).encode(out);
-  const std::vector<uint64_t> samples = sample_by_bytes(contents);
-  for (uint64_t& hash : hashes) hash = scaled(hash - first_hash, scale);
-  encode_sequence(hashes, out);
-  encode_sequence(contents.block_starts, out);
-  encode_sequence(contents.block_offsets, out);
-  out.varint(samples.size()).raw(view_of(samples));
+Segment::Segment(Contents contents, Depth depth)
+    : space_(contents.space),
+      first_hash_(contents.hashes.front()),
+      last_hash_(contents.hashes.back()),
+      bloom_(depth == Depth::kNewer ? Bloom(contents.hashes) : Bloom()),
+      block_starts_(contents.block_starts),
+      block_offsets_(contents.block_offsets),
+      extent_{contents.offset, contents.block_offsets.back()},
+      samples_(sample_by_bytes(contents)) {
+  const __uint128_t prefix_count = static_cast<__uint128_t>(contents.hashes.size()) << kFilterBits;
+  const __uint128_t span = static_cast<__uint128_t>(last_hash_ - first_hash_) + 1;
+  scale_ = std::min<__uint128_t>((prefix_count << 64) / span, std::numeric_limits<uint64_t>::max());
+  for (uint64_t& hash : contents.hashes) hash = prefix_of(hash);
+  prefixes_ = EliasFano(contents.hashes);
+}
+
+void Segment::encode(Encoder& out) const {
+  out.varint(space_).fixed(first_hash_).fixed(last_hash_).fixed(scale_).varint(extent_.offset);
+  bloom_.encode(out);
+  prefixes_.encode(out);
+  block_starts_.encode(out);
+  block_offsets_.encode(out);
+  out.varint(samples_.size()).raw(view_of(samples_));
 }
 
 Segment Segment::decode(Decoder& in) {
@@ -51,45 +59,64 @@ Segment Segment::decode(Decoder& in) {
   segment.scale_ = in.fixed<uint64_t>();
   segment.extent_.offset = in.varint();
   segment.bloom_ = Bloom::decode(in);
-  const std::vector<uint64_t> prefixes = decode_sequence(in);
-  const std::vector<uint64_t> block_starts = decode_sequence(in);
-  const std::vector<uint64_t> block_offsets = decode_sequence(in);
+  segment.prefixes_ = EliasFano::decode(in);
+  segment.block_starts_ = EliasFano::decode(in);
+  segment.block_offsets_ = EliasFano::decode(in);
   segment.samples_ = decode_words(in, in.count());
 
-  std::optional<BlockIndex> blocks = in.ok() ? BlockIndex::of({prefixes, block_starts, block_offsets}) : std::nullopt;
-  if (!blocks || segment.first_hash_ > segment.last_hash_ || segment.samples_.empty()) {
+  const size_t blocks = segment.block_starts_.size();
+  if (segment.first_hash_ > segment.last_hash_ || segment.record_count() == 0 || segment.samples_.empty() ||
+      blocks == 0 || segment.block_starts_.at(0) != 0 || segment.block_offsets_.size() != blocks + 1) {
     in.fail();
-    return segment;
+  } else {
+    segment.extent_.bytes = segment.block_offsets_.at(blocks);
   }
-  segment.blocks_ = *std::move(blocks);
-  segment.extent_.bytes = block_offsets.back();
-  segment.record_count_ = prefixes.size();
   return segment;
 }
 
 size_t Segment::memory_bytes() const {
-  return sizeof(Segment) + bloom_.memory_bytes() + blocks_.memory_bytes() + (samples_.size() * sizeof(uint64_t));
+  return sizeof(Segment) + bloom_.memory_bytes() + prefixes_.memory_bytes() + block_starts_.memory_bytes() +
+         block_offsets_.memory_bytes() + (samples_.size() * sizeof(uint64_t));
 }
 
 void Segment::prefetch(uint64_t hash) const {
-  bloom_.empty() ? prefetch_group(hash) : __builtin_prefetch(filter().word_of(hash));
+  bloom_.empty() ? prefetch_records(hash) : __builtin_prefetch(filter().word_of(hash));
 }
 
-std::optional<Extent> Segment::blocks_of(uint64_t hash) const {
-  std::optional<Extent> blocks = blocks_.locate(prefix_of(hash));
-  if (blocks) blocks->offset += extent_.offset;
-  return blocks;
+void Segment::prefetch_records(uint64_t hash) const { prefixes_.prefetch_range(prefix_of(hash)); }
+
+void Segment::prefetch_blocks(size_t record) const {
+  block_starts_.prefetch_range(record);
+  block_offsets_.prefetch_at(record * block_starts_.size() / record_count());
+}
+
+std::optional<Extent> Segment::locate(uint64_t hash) const {
+  if (!bloom_.may_hold(hash)) return std::nullopt;
+  const EliasFano::Range records = records_like(hash);
+  return records.empty() ? std::nullopt : std::optional(blocks_of(records));
+}
+
+Extent Segment::blocks_of(EliasFano::Range records) const {
+  const size_t first = block_of(records.begin);
+  const size_t last = records.end == records.begin + 1 ? first : block_of(records.end - 1);
+  const uint64_t end = std::min(block_offsets_.at(last + 1), extent_.bytes);
+  const uint64_t begin = std::min(block_offsets_.at(first), end);
+  return Extent{extent_.offset + begin, end - begin};
 }
 
 bool Segment::may_hold_between(uint64_t from, uint64_t last) const {
   if (from > last_hash_ || last < first_hash_) return false;
-  return blocks_.holds_any(prefix_of(std::max(from, first_hash_)), prefix_of(std::min(last, last_hash_)));
+  return prefixes_.equal_range(prefix_of(std::max(from, first_hash_))).begin <
+         prefixes_.equal_range(prefix_of(std::min(last, last_hash_))).end;
 }
 
 uint64_t Segment::block_end(uint64_t block_offset) const {
-  return extent_.offset + blocks_.end_of_block_at(block_offset - extent_.offset);
+  const size_t next = block_offsets_.equal_range(block_offset - extent_.offset).end;
+  return next < block_offsets_.size() ? extent_.offset + block_offsets_.at(next) : extent_.end();
 }
 
-uint64_t Segment::seek(uint64_t hash) const { return extent_.offset + blocks_.seek(prefix_of(hash)); }
+uint64_t Segment::seek(uint64_t hash) const {
+  return extent_.offset + block_offsets_.at(block_of(prefixes_.equal_range(prefix_of(hash)).begin));
+}
 
 }  // namespace lockstep::store

@@ -44,9 +44,11 @@ std::optional<uint64_t> damaged_table(const Status& damage) {
   return name ? table_number(Bytes(*name)) : std::nullopt;
 }
 
-Bytes encode_index(size_t segment_count, View segments) {
+Bytes encode_index(const std::vector<Segment>& segments) {
   Bytes index;
-  Encoder(index).raw(kIndexMagic).varint(segment_count).raw(segments);
+  Encoder out(index);
+  out.raw(kIndexMagic).varint(segments.size());
+  for (const Segment& segment : segments) segment.encode(out);
   return index;
 }
 

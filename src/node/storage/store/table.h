@@ -20,7 +20,7 @@ std::optional<uint64_t> table_number(View file_name);
 Result<std::unique_ptr<io::File>> open_table_file(io::Disk& disk, View path);  // DataLoss if it is missing
 std::optional<uint64_t> damaged_table(const Status& damage);  // its number, if Table::damage made that status
 
-Bytes encode_index(size_t segment_count, View segments);  // as Segment::encode has made them
+Bytes encode_index(const std::vector<Segment>& segments);
 // None unless the segments are in order and lie within `data_bytes`.
 std::optional<std::vector<Segment>> decode_index(View index, uint64_t data_bytes);
 

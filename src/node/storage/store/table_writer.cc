@@ -51,15 +51,13 @@ void TableWriter::add(Point point, View record, uint64_t outside_bytes, bool era
 Result<std::shared_ptr<Table>> TableWriter::finish() {
   if (size() == 0) return std::shared_ptr<Table>();
   end_segment();
-  const Bytes index = encode_index(segment_count_, std::exchange(segments_, {}));
+  const Bytes index = encode_index(segments_);
   const TableId id{number_, {size(), index.size()}, hash64(index), erasure_bytes_};
   append(index);
   append(Bytes(align_up(size(), io::kBlockBytes) - size(), '\0'));
   write_buffer();
   RETURN_IF_ERROR(status_);
-  std::optional<Table::Index> segments = decode_index(index, id.index.offset);
-  CHECK(segments.has_value());
-  return std::make_shared<Table>(id, path(), std::move(file_), *std::move(segments));
+  return std::make_shared<Table>(id, path(), std::move(file_), std::move(segments_));
 }
 
 void TableWriter::end_block() {
@@ -72,9 +70,7 @@ void TableWriter::end_block() {
 void TableWriter::end_segment() {
   end_block();
   contents_.block_offsets.push_back(size() - contents_.offset);
-  Encoder out(segments_);
-  Segment::encode(std::exchange(contents_, {}), depth_, out);
-  ++segment_count_;
+  segments_.emplace_back(std::exchange(contents_, {}), depth_);
 }
 
 void TableWriter::append(View bytes) {

@@ -55,8 +55,7 @@ class TableWriter {
   uint64_t erasure_bytes_ = 0;
   Bytes block_;
   Segment::Contents contents_;
-  Bytes segments_;  // encoded
-  size_t segment_count_ = 0;
+  std::vector<Segment> segments_;
 };
 
 }  // namespace lockstep::store
