@@ -97,6 +97,7 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [Cold reads on client threads](cold-reads-on-threads.md)
 - [What the disk tier costs, and how little of it could go](cost-of-the-disk-tier.md)
 - [Huge pages for the cache](huge-pages.md)
+- [What a cold record costs, from miss to eviction](cold-records.md)
 - [What limits large values](large-values.md)
 - [Staying inside 256 MB](memory.md)
 - [Keeping within the disk](capacity.md)
