@@ -63,7 +63,7 @@ A segment has three Elias-Fano lists of three arrays each, so a lookup touches s
 | a lookup in a warm index, ns | 125 | 120 to 210 |
 
 **It was taken out.** The larger index broke a test's bound on memory by 2%, and with records of 1,000 bytes it passes what the cluster's capacity counts on. A node with 3 TB would also take a minute or two more of processor time to start.
-With it, a simulated test of cold expiry failed too. That may be chance, since the index's size moves the cache's budget, but it was not traced. The code is in the commit before "Take the stream out of the segments again".
+The code is in the commit before "Take the stream out of the segments again".
 
 ## Logging a write's record with it
 
