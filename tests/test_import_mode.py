@@ -120,6 +120,15 @@ def test_an_import_fails_once_another_client_has_flushed_or_moved_some_of_its_ke
         assert importer.stop() == 1 and "another client's flush" in importer.output()
 
 
+def test_an_import_notices_a_flush_although_the_mode_is_on_again(make_cluster, redis_server, tmp_path):
+    cluster = make_cluster(logs=1, nodes=1)
+    redis_server.client()("SET", "gold", 1)
+    with start_following(redis_server, cluster, tmp_path) as importer:
+        await_output(importer, "following")
+        cluster.client().pipeline([("FLUSHDB",), ("CONFIG", "SET", "import-mode", "yes")])  # as another shard's does
+        assert importer.stop() == 1 and "another client's flush" in importer.output()
+
+
 def test_an_import_does_not_build_on_overdue_keys_that_another_has_left(make_cluster, redis_server, tmp_path):
     cluster = make_cluster(logs=1, nodes=1)
     cluster.client().pipeline([("CONFIG", "SET", "import-mode", "yes"), ("SET", "gold", 100, "PX", 1)])

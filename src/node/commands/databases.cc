@@ -10,6 +10,7 @@ namespace {
 using keyspace::Database;
 
 constexpr int kDatabasesPerUnit = 4;  // that are found empty
+constexpr size_t kImportListBytesMax = 128 * kKiB;
 
 void dbsize(Call& call) { call.reply.integer(static_cast<int64_t>(call.db.size())); }
 
@@ -19,8 +20,27 @@ void check_flush_mode(Args args) {
   }
 }
 
+// Imports take their ONCE ids from their names, so the list lies among those ids. The oldest names give way.
+void add_to_imports(keyspace::Context& context, View entry, Visitor<void(std::span<const View> others)> visit) {
+  keyspace::Space& ids = context.catalog.since2.once.ids;
+  if (ids == 0) keyspace::assign(context.txn, ids, context.catalog.new_space(context.txn));
+  cache::Record record = context.txn.find(ids, "imports");
+  Bytes list;
+  Encoder(list).string(entry);
+  std::vector<View> others;
+  for (Decoder in(record.value()); in.ok() && !in.empty();) {
+    const View name = in.string();
+    if (name == entry) continue;
+    others.push_back(name);
+    if (list.size() + name.size() <= kImportListBytesMax) Encoder(list).string(name);
+  }
+  visit(others);
+  record.assign(list);
+}
+
 // If another client flushes or swaps imported keys, import mode ends. So its source fails, and does not take the copy
-// for whole. Returns whether the database has such keys.
+// for whole. The list of imports tells those that look only after another has turned the mode on again.
+// Returns whether the database has such keys.
 bool note_upheaval(keyspace::Context& context, int database) {
   keyspace::Catalog& catalog = context.catalog;
   if (!catalog.imported.contains(database)) return false;
@@ -28,6 +48,7 @@ bool note_upheaval(keyspace::Context& context, int database) {
     keyspace::Settings settings = catalog.settings;
     settings.import_mode = false;
     keyspace::assign(context.txn, catalog.settings, settings);
+    add_to_imports(context, "flushed:0-16383", [](std::span<const View> /*others*/) {});
   }
   return true;
 }
@@ -130,27 +151,13 @@ void set_settings(Call& call) {
   call.reply.ok();
 }
 
-// Imports take their ONCE ids from their names, so the list lies among those ids. The oldest names give way.
 void list_imports(Call& call) {
-  constexpr size_t kListBytesMax = 128 * kKiB;
   if (call.args.size() != 3) refuse(wrong_arity("lockstep|imports"));
-  if (call.args[2].size() > kListBytesMax) refuse("ERR an import's name is at most 128 KB");
-  keyspace::Catalog& catalog = call.context().catalog;
-  keyspace::Space& ids = catalog.since2.once.ids;
-  if (ids == 0) keyspace::assign(call.txn(), ids, catalog.new_space(call.txn()));
-  cache::Record record = call.txn().find(ids, "imports");
-  Bytes list;
-  Encoder(list).string(call.args[2]);
-  std::vector<View> others;
-  for (Decoder in(record.value()); in.ok() && !in.empty();) {
-    const View name = in.string();
-    if (name == call.args[2]) continue;
-    others.push_back(name);
-    if (list.size() + name.size() <= kListBytesMax) Encoder(list).string(name);
-  }
-  call.reply.array(others.size());
-  for (const View name : others) call.reply.bulk(name);
-  record.assign(list);
+  if (call.args[2].size() > kImportListBytesMax) refuse("ERR an import's name is at most 128 KB");
+  add_to_imports(call.context(), call.args[2], [&](std::span<const View> others) {
+    call.reply.array(others.size());
+    for (const View name : others) call.reply.bulk(name);
+  });
 }
 
 void select(Call& call) {

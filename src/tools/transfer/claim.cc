@@ -90,7 +90,9 @@ void Claim::begin_loading(const Slots& filled) {
 void Claim::expect_unharmed(Uploader& writer) {
   writer.expect_not_overtaken();
   if (list_.has_flush_since(loading_mark(), filled_))
-    fail("another import's --flush has deleted keys of this one, which ends. To run side by side, give --replace");
+    fail(
+        "another client's flush, or another import's --flush, has deleted keys of this one, which ends. To run imports "
+        "side by side, give --replace");
 }
 
 void Claim::before_touching_all() {
