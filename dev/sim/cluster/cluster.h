@@ -92,7 +92,8 @@ class Cluster {
   bool healthy();  // and every replica may vote
   Bytes describe();
 
-  bool has_been_purged = false;  // or may have been, so ONCE may have forgotten any reply
+  // ONCE may have forgotten its reply to what was first sent before this. A purge that has not succeeded may go on.
+  Instant purged_until = Instant::min();
 
  private:
   World& world_;

@@ -68,7 +68,7 @@ void Eraser::send(const Words& words, Stage next) {
 
 void Eraser::purge() {
   io::Env& env = cluster_.clients();
-  cluster_.has_been_purged = true;
+  cluster_.purged_until = Instant::max();
   has_ended_ = false;
   for (const Member* member : cluster_.members()) disks_lost_[member] = member->disks_lost;
   purge_.reset();
@@ -77,6 +77,7 @@ void Eraser::purge() {
       env.loop, *endpoint_, cluster_.node(0).node_options.replicas, [](View line) { log_info("purge: {}", line); },
       [this](const Result<log::Purge::Success>& success) {
         has_ended_ = true;
+        if (success.ok()) cluster_.purged_until = cluster_.clients().loop.now();
         if (!success.ok()) return log_info("purge: {}", message_of(success.status()));
         search(*success);
         stage_ = Stage::kResting;

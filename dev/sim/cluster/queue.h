@@ -23,6 +23,7 @@ class Queue {
     Bytes id;
     uint64_t sequence = 0;
     Words pop;  // under ONCE it is sent again, to any node, until it is answered
+    Instant first_sent;
   };
 
   bool ready(Client& client);

@@ -136,9 +136,12 @@ void Workload::push_once(Player& player) {
                     "RPUSH",
                     player.retry->ledger->key(),
                     element_for(player.retry->token)};
-  player.connection->send(words, [this, &player](const Answer& answer) {
+  const std::optional<Instant> sent_before = player.retry->first_sent;
+  if (!sent_before) player.retry->first_sent = cluster_.clients().loop.now();
+  player.connection->send(words, [this, &player, sent_before](const Answer& answer) {
     if (answer.kind != Answer::Kind::kReply) return;
-    if (cluster_.has_been_purged && answer.value.text.starts_with("STALESEQ")) return player.retry.reset();
+    const bool may_be_purged = sent_before && *sent_before < cluster_.purged_until;
+    if (may_be_purged && answer.value.text.starts_with("STALESEQ")) return player.retry.reset();
     Player::Retry& retry = *player.retry;
     verdict_.require(answer.is(Type::kInteger) && retry.reply.value_or(answer.value.number) == answer.value.number,
                      "ONCE replied {} to a repeat of what it had answered with {}", answer.value.text,
