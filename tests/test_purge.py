@@ -1,6 +1,9 @@
 """`lockstep purge` on real processes, judged by what their files hold."""
 
+import itertools
 import os
+import select
+import subprocess
 import time
 
 from harness import PROGRAM, Process, lockstep, wait_until
@@ -136,6 +139,26 @@ def test_a_backup_that_follows_goes_on_and_keeps_what_it_had(cluster):
         assert follower.stop() == 0, follower.output()
     assert "later" in lockstep("restore", "--from", backup, "--find-key", "later", check=True).stdout
     assert traces([backup], secrets)
+
+
+def test_a_feed_of_changes_is_waited_for_while_its_reader_is_busy(cluster):
+    client = cluster.client()
+    client("SET", "first", 1)
+    command = [PROGRAM, "changes", "--dir", cluster.directory / "feed", *cluster.admin_flags]
+    with subprocess.Popen(list(map(str, command)), stdout=subprocess.PIPE) as feed:
+        try:
+            wait_until(lambda: client("INCR", "first") and select.select([feed.stdout], [], [], 0.1)[0], "the feed")
+            for _ in range(2):  # the first round fills the pipe
+                client.pipeline([("SET", "large", "x" * 1000)] * 300)
+                time.sleep(2)
+            client("SET", "last", 1)
+            with Process([PROGRAM, "purge", *cluster.admin_flags], cluster.directory / "purge.log") as purging:
+                time.sleep(20)  # in which a purge ends that does not wait
+                assert purging.running
+                lines = list(itertools.takewhile(lambda line: b'"last"' not in line, feed.stdout))
+                assert sum(b'"large"' in line for line in lines) == 600 and feed.poll() is None
+        finally:
+            feed.kill()
 
 
 def test_a_cluster_with_a_node_of_the_last_release_is_refused(make_cluster):

@@ -69,7 +69,7 @@ NodeService::~NodeService() { endpoint_.serve(wire::Service::kNodes, nullptr); }
 void NodeService::Guest::on_message(View head, raft::Slice /*bulk*/) {
   heard = service.loop_.now();
   auto request = deserialize<feed::ToService>(head);
-  if (!request) return service.drop(*this);
+  if (!request) return service.drop(*this, Farewell::kClosed);
   std::visit(Cases{
                  [&](feed::Hello& hello) { service.on_hello(*this, std::move(hello)); },
                  [&](const feed::Register& registration) { service.on_register(*this, registration); },
@@ -162,6 +162,9 @@ std::vector<Waiter> NodeService::waiters(ClusterId cluster) const {
 Position NodeService::followed_through() const {
   Position through = UINT64_MAX;
   for (const auto& [number, guest] : guests_) through = std::min(through, guest.followed_through);
+  for (const auto& [until, position] : awaited_followers_) {
+    if (until > loop_.now()) through = std::min(through, position);
+  }
   return through;
 }
 
@@ -333,7 +336,15 @@ feed::Donors NodeService::donors_for(const feed::Caller& caller) {
   return donors;
 }
 
-void NodeService::drop(Guest& guest) {
+void NodeService::drop(Guest& guest, Farewell farewell) {
+  // One that has fallen silent may only be held up by whoever reads its output. The others may be about to call again.
+  constexpr Duration kAwaitsSilent = 2min;
+  constexpr Duration kAwaitsClosed = 3s;
+  awaited_followers_.erase(awaited_followers_.begin(), awaited_followers_.lower_bound(loop_.now()));
+  if (guest.followed_through != UINT64_MAX) {
+    awaited_followers_.emplace(loop_.now() + (farewell == Farewell::kSilent ? kAwaitsSilent : kAwaitsClosed),
+                               guest.followed_through);
+  }
   const auto same_node = [&](const auto& other) {
     return other.second.in_lobby && other.second.caller.nonce == guest.caller.nonce;
   };
@@ -351,7 +362,7 @@ void NodeService::sweep() {
     Guest& guest = (next++)->second;
     const size_t backlog = guest.channel.backlog();
     if (std::exchange(guest.backlog_before, backlog) != backlog) guest.heard = loop_.now();
-    if (loop_.now() - guest.heard > kDropAfter && (guest.reading || !guest.wants)) drop(guest);
+    if (loop_.now() - guest.heard > kDropAfter && (guest.reading || !guest.wants)) drop(guest, Farewell::kSilent);
   }
   if (!guests_.empty()) sweep_->after(kSweepInterval);
 }

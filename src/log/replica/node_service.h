@@ -32,11 +32,12 @@ class NodeService {
   Position followed_through() const;  // by all who are reading the log without being members, as backups do
 
  private:
+  enum class Farewell : bool { kClosed, kSilent };
   struct Guest final : feed::Channel::Handler {
     Guest(NodeService& owner, uint64_t guest_number, std::unique_ptr<wire::Link> link)
         : service(owner), number(guest_number), channel(std::move(link), *this), heard(owner.loop_.now()) {}
     void on_message(View head, raft::Slice bulk) override;
-    void on_closed(const Status& /*cause*/) override { service.drop(*this); }
+    void on_closed(const Status& /*cause*/) override { service.drop(*this, Farewell::kClosed); }
     void on_drained() override { service.finish_reading(*this); }
     void send(const feed::FromService& reply, std::vector<raft::Slice> bulk = {}) {
       channel.send(reply, std::move(bulk));
@@ -76,7 +77,7 @@ class NodeService {
   void hold_bytes(Guest& guest, size_t bytes);
   void finish_reading(Guest& guest);
   feed::Donors donors_for(const feed::Caller& caller);
-  void drop(Guest& guest);
+  void drop(Guest& guest, Farewell farewell);
   void sweep();
 
   io::Loop& loop_;
@@ -88,6 +89,7 @@ class NodeService {
   Host& host_;
   Rng rng_;
   std::map<uint64_t, Guest> guests_;
+  std::multimap<Instant, Position> awaited_followers_;  // that have left: until when each counts, and how far it was
   uint64_t guests_seen_ = 0;
   std::deque<uint64_t> read_queue_;  // one item a guest
   size_t read_bytes_ = 0;            // of all guests
