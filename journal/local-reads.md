@@ -60,6 +60,18 @@ The second node's clients now come from another address. One run each, multiplex
 | the same, from an address for each node | 0 | 63,000 | 0.52 | 24 | 18 |
 
 What is left is the logged `WATCH` and its end, 2% more operations. The store's writes tell only whether a merge fell into the run.
+
+Then three times by turns on another machine, from `make quick-build`, for 8 s a rate. Hosts spoiled the first, in which both ports missed at every rate. The other two:
+
+| multiplexed | the plain port: write p99, ms | µs an operation | the strict port: write p99 | µs |
+| --- | --- | --- | --- | --- |
+| 80,000 | 7.8, 9.1 | 17.8, 20.9 | 10.0, 10.2 | 19.9, 20.8 |
+| 100,000 | 9.0, 9.9 | 17.3, 17.3 | 10.9, **22.3** | 16.7, 17.7 |
+| 120,000 | **30.0,** 15.7 | 15.2, 15.5 | **46.1, 26.1** | 15.0, 15.5 |
+
+So an operation costs the same on both, and both served 120,000. The strict port's p99 was higher in all six pairs, by 1 to 16 ms, and we have not found why.
+**Nine tenths of the rate that holds is not shown:** the two were level in one run, and in the other the strict port missed at 100,000 by 2 ms where the plain one held 120,000. Steps of a fifth and runs of 8 s cannot settle it.
+
 We changed nothing in the node. A machine that does multiplex to several strict ports, and both watches hot keys and writes them in transactions without a watch, still has that tail.
 
 Checking the user's rules takes 0.4% of the client thread. `tools/headline.py --local-reads` measures this.
