@@ -1,5 +1,4 @@
 #include "log/feed/branches.h"
-#include "log/trace.h"
 
 #include <algorithm>
 #include <map>
@@ -304,7 +303,6 @@ void Branches::answer(const Answer& answer) {
 
 void Branches::publish(uint32_t epoch, Position through) {
   if (epoch == epoch_ && through == through_) return;
-  if (through > through_) trace('C', through_ + 1, through - through_);
   epoch_ = epoch;
   through_ = through;
   for (Child& child : children_ | kFed) stream(child);

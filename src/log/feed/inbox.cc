@@ -1,5 +1,4 @@
 #include "log/feed/inbox.h"
-#include "log/trace.h"
 
 #include "log/feed/runs.h"
 
@@ -100,13 +99,11 @@ void Inbox::deliver() {
     Entry entry = to_entry(fetched_.empty() ? ring_.at(next_) : fetched_.front());
     if (!fetched_.empty()) fetched_.pop_front();
     ++next_;
-    const uint64_t before = logged_;
     for (const Proposal& proposal : entry.proposals) {
       if (proposal.origin != self_.caller.incarnation) continue;
       if (proposal.sequence <= logged_) repeated_ = std::max(repeated_, proposal.sequence);
       if (proposal.sequence == logged_ + 1) ++logged_;
     }
-    if (logged_ > before) trace('R', before + 1, logged_ - before, entry.position);
     bytes += entry.bytes;
     self_.caller.bookmark = {{entry.term, entry.position}, entry.time};
     listener_.on_entry(std::move(entry));

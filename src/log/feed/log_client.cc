@@ -269,7 +269,6 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
     branches_.send_now();
     outbox_.on_entries();
     inbox_.deliver();
-    outbox_.on_logged(inbox_.logged());
     bypass_.on_entries(inbox_.logged(), inbox_.repeated(), inbox_.next() >= inbox_.ring().end());
     pulse_.sample();
     release_ring();

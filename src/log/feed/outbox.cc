@@ -1,5 +1,4 @@
 #include "log/feed/outbox.h"
-#include "log/trace.h"
 
 #include "common/base/check.h"
 
@@ -14,19 +13,6 @@ constexpr Duration kOverlapAfterMin = 200us;
 // Among many members each has few writes, which would mostly wait in vain. So there the spacing holds only on average.
 constexpr uint32_t kManyMembers = 32;
 constexpr int kSendsSaved = 3;
-
-bool rt_mode() {
-  if (KNOB("RT", 0) < 2) return KNOB("RT", 0);
-  static uint64_t last;
-  const uint64_t slot = trace_now() / 470000;
-  if (std::exchange(last, slot) != slot) {
-    timespec a, b;
-    clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &a);
-    clock_gettime(CLOCK_THREAD_CPUTIME_ID, &b);
-    trace('X', slot, a.tv_sec * 1000000 + a.tv_nsec / 1000, b.tv_sec * 1000000 + b.tv_nsec / 1000);
-  }
-  return slot % 2;
-}
 
 }  // namespace
 
@@ -43,7 +29,6 @@ uint64_t Outbox::propose(Bytes payload) {
     add_run(next_sequence_, 1, length, payload);
     return next_sequence_++;
   }
-  trace('P', next_sequence_);
   if (open_count_++ == 0) flush_->this_turn();
   const size_t before = open_.size();
   Encoder(open_).string(payload);
@@ -62,7 +47,6 @@ void Outbox::seal() {
 
 // It takes the payloads if they are many, and else leaves their buffer to be used again.
 void Outbox::add_run(uint64_t first_sequence, size_t count, View length, Bytes& payloads) {
-  trace('S', first_sequence, count);
   Bytes header;
   Encoder out(header);
   put_run_header(out, origin_, first_sequence, count);
@@ -87,14 +71,9 @@ void Outbox::flush() {
   // Sending much more often than the leader makes entries gains little, and it may be sparing.
   const Duration least = std::clamp(entry_gap_ * 3 / 4, entry_spacing(members_, false), entry_spacing(members_, true));
   const Duration spacing =
-      std::clamp(round_trip_ * 10 / KNOB("SENDS", 50), std::max(least, kOverlapAfterMin), kEntrySpacingMax);
+      std::clamp(round_trip_ / kSendsPerRoundTrip, std::max(least, kOverlapAfterMin), kEntrySpacingMax);
   const Instant due = runs_.empty() ? now : paced_at_ + spacing;
-  if (KNOB("STEP", 0) && !runs_.empty() && members_ < kManyMembers) {
-    const bool in_step = entries_at_ >= paced_at_ + spacing / 2;
-    const Instant late = paced_at_ + std::min(spacing * KNOB("STEP", 0) / 10, kEntrySpacingMax * 5 / 4);
-    if (!in_step && now < late) return flush_->after(late - now);
-    if (in_step && now > entries_at_ + spacing / 8 && now < late) return flush_->after(late - now);
-  } else if (now < due) return flush_->after(due - now);
+  if (now < due) return flush_->after(due - now);
   paced_at_ = std::clamp(paced_at_ + spacing, now - ((members_ < kManyMembers ? 0 : kSendsSaved) * spacing), now);
   seal();
 }
@@ -102,25 +81,13 @@ void Outbox::flush() {
 void Outbox::on_entries() {
   const Instant now = loop_.now();
   entry_gap_ += (std::min(now - std::exchange(entries_at_, now), 2 * kEntrySpacingMax) - entry_gap_) / 16;
-  if (KNOB("STEP", 0) && open_count_ > 0) flush();
-}
-
-void Outbox::on_logged(uint64_t sequence) {
-  if (!rt_mode()) return;
-  for (const Run& run : runs_) {
-    if (run.last_sequence > sequence) break;
-    if (run.last_sequence <= logged_) continue;
-    round_trip_ += (std::min(loop_.now() - run.sealed_at, 2 * kSendsPerRoundTrip * kEntrySpacingMax) - round_trip_) / 8;
-  }
-  logged_ = sequence;
 }
 
 void Outbox::settle(uint64_t sequence) {
-  if (sequence > settled_) trace('D', settled_ + 1, sequence - settled_);
   settled_ = std::max(settled_, sequence);
   for (; !runs_.empty() && runs_.front().last_sequence <= sequence; runs_.pop_front()) {
     bytes_ -= runs_.front().plain_bytes;
-    if (!rt_mode()) round_trip_ +=
+    round_trip_ +=
         (std::min(loop_.now() - runs_.front().sealed_at, 2 * kSendsPerRoundTrip * kEntrySpacingMax) - round_trip_) / 8;
   }
   if (runs_.empty() && open_count_ > 0) flush_->this_turn();

@@ -16,8 +16,6 @@ class Outbox {
   void reroute(Uplink* uplink);
 
   void set_members(uint32_t members) { members_ = members; }
-  void on_logged(uint64_t sequence);
-  uint64_t logged_ = 0;
   void on_entries();  // have arrived
 
   uint64_t propose(Bytes payload);

@@ -1,5 +1,4 @@
 #include "log/replica/sequencer.h"
-#include "log/trace.h"
 
 #include "common/base/logging.h"
 #include "log/feed/runs.h"
@@ -31,17 +30,10 @@ void Sequencer::submit(raft::Slice runs, std::optional<feed::Reading> reading) {
   dropped_ |= closed();
   const std::optional<size_t> count = feed::count_proposals(runs.bytes);
   if (dropped_ || !count) return;
-  trace('U', *count, reading.has_value());
   proposals_ += *count;
   gathered_bytes_ += runs.bytes.size();
   open_bytes_ += runs.bytes.size();
   wake_();
-  if (open_.empty()) first_at_ = core_.state().now.steady;
-  if (spacing() > 0us) {
-    const Duration period = spacing() + spacing() * trim_ / 1000;
-    const double phase = 1.0 * (core_.state().now.steady - sealed_at_).count() / period.count();
-    drift_ += std::sin(6.2832 * (phase - KNOB("PLL", 0) / 100.0));
-  }
   open_.push_back({std::move(runs), std::move(reading)});
 }
 
@@ -79,9 +71,6 @@ void Sequencer::heed_dispute() {
 
 // One round serves a whole batch, so the leader sends no more rounds than entries.
 void Sequencer::seal() {
-  trace('L', open_.size(), commit_time_.count(), sparing_);
-  senders_ += (static_cast<long>(open_.size()) * 16 - static_cast<long>(senders_)) / 4;
-  trim_ = std::clamp<long>(trim_ + std::lround(std::exchange(drift_, 0) / open_.size() * 8), -100, 350);
   crowded_ = open_.size() > 1;
   sealed_reading_ = std::ranges::any_of(open_, [](const Open& one) { return one.reading.has_value(); });
   const raft::State& state = core_.state();
@@ -126,7 +115,6 @@ void Sequencer::append_entry() {
   }
   gathered_bytes_ -= bytes;
   appended_ = leader()->append(body);
-  trace('A', appended_);
   if (!timed_) timed_.emplace(appended_, core_.state().now.steady);
 }
 
@@ -140,19 +128,13 @@ Duration Sequencer::spacing() const {
   Duration spacing =
       crowded_ || open_.size() > 1 ? feed::entry_spacing(member_manager_.outlook().members, sparing_) : 0us;
   if (!lanes_.empty() || !ready_.empty() || appended_ > core_.log().commit())
-    spacing = std::max({spacing, commit_time_ * 10 / KNOB("ENTRIES", 30), Duration(KNOB("MIN", kOverlapAfterMin.count()))});
+    spacing = std::max({spacing, commit_time_ / kEntriesPerCommit, kOverlapAfterMin});
   return std::min(spacing, feed::kEntrySpacingMax);
 }
 
 Instant Sequencer::seal_at() const {
   if (open_.empty()) return Instant::max();
-  if (open_bytes_ >= kEntryBytesEnough) return Instant();
-  if (KNOB("EARLY", 0) && spacing() > 0us) {
-    if (open_.size() * 16 + 4 >= senders_) return sealed_at_ + spacing() * KNOB("EARLY", 0) / 100;
-    return std::max(sealed_at_ + spacing(), std::min(first_at_ + spacing() * KNOB("GATHER", 25) / 100, sealed_at_ + spacing() * 3 / 2));
-  }
-  if (KNOB("PLL", 0)) return sealed_at_ + spacing() + spacing() * trim_ / 1000;
-  return sealed_at_ + spacing();
+  return open_bytes_ >= kEntryBytesEnough ? Instant() : sealed_at_ + spacing();
 }
 
 // Proposals with a reading make an entry as they are sealed. Those that a round has released join the next such entry,

@@ -73,10 +73,7 @@ class Sequencer final : public feed::Upward {
   std::deque<raft::Slice> ready_;        // to be stamped
   size_t gathered_bytes_ = 0;            // in all three
   size_t open_bytes_ = 0;
-  Instant sealed_at_, first_at_;
-  size_t senders_ = 0;
-  long trim_ = 0;
-  double drift_ = 0;
+  Instant sealed_at_;
   Position appended_ = 0;
   bool crowded_ = false;                               // the last batch joined several senders' runs
   std::optional<std::pair<Position, Instant>> timed_;  // an uncommitted entry

@@ -1,5 +1,4 @@
 #include "log/replica/storage.h"
-#include "log/trace.h"
 
 #include <algorithm>
 
@@ -305,7 +304,6 @@ bool Storage::begin_frame() {
 void Storage::launch(const std::shared_ptr<Flight>& flight) {
   Lane& lane = *std::ranges::find(lanes_, false, &Lane::busy);
   lane.busy = true;
-  trace('W', flight->frame.records.front().position(), flight->frame.records.size(), flights_.size() + (overlap_.allows() ? 0 : 100));
   flight->state = Flight::State::kWriting;
   const Instant began = env_.loop.now();
   writing_since_ = std::min(writing_since_, began);
@@ -337,7 +335,6 @@ void Storage::finish_flights() {
     const Flight& flight = *flights_.front();
     segments_.back().size = std::max(segments_.back().size, flight.offset + flight.frame.bytes());
     outline_.add(flight.frame, flight.offset);
-    trace('Y', flight.frame.records.front().position(), flight.frame.records.size());
     count += flight.frame.records.size();
   }
   if (count == 0) return;
