@@ -1,7 +1,7 @@
 #include "common/base/check.h"
 #include "common/base/codec.h"
 #include "node/machine/checkpoint.h"
-#include "node/machine/operation.h"
+#include "node/machine/strain.h"
 
 using namespace lockstep;
 
@@ -9,6 +9,8 @@ using namespace lockstep;
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const View input(reinterpret_cast<const char*>(data), size);
   std::ignore = machine::Checkpoint::decode(input);
+  if (const std::optional<machine::Strain> strain = machine::strain_in(input))
+    CHECK(machine::parse_strain(machine::detail_of(*strain)).value().index() == strain->index());
   machine::Operation first;
   const bool is_request = first.decode(input) && first.kind == machine::Kind::kRequest;
   if (machine::PlainOperation plain; plain.decode(input)) {

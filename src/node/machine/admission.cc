@@ -166,8 +166,7 @@ void Admission::note_pace(uint64_t units, Instant began_at) {
   pace_.on_applied(units, now - began_at, now);
   if (state_.catalog.behaviour < 5 || !slower_nodes_.should_tell(now, listener_.lag(), state_.roster.seats().size()))
     return;
-  if (Outbox* outbox = listener_.outbox())
-    outbox->add_signal(Kind::kStrain, Bytes(SlowerNodes::kPace) + serialize(pace_.rate(now)));
+  if (Outbox* outbox = listener_.outbox()) outbox->add_signal(strain::Pace{pace_.rate(now)});
 }
 
 void Admission::on_costly(feed::Incarnation origin, uint64_t units, std::optional<Instant> began_at) {

@@ -15,7 +15,7 @@ enum class Kind : uint8_t {
   kSweep,      // keyspace::sweep
   kAudit,      // every node examines its copy as of the end of this entry
   kFinding,    // and says what it found
-  kStrain,     // its node is falling behind; it changes nothing
+  kStrain,     // about its node's progress (strain.h); it changes nothing
   kUpgrade,    // to the newest behaviour that every member knows: see machine/behaviour.h
   kAdmission,  // a Word
 };

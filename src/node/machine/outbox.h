@@ -5,7 +5,7 @@
 
 #include "log/feed/log_client.h"
 #include "node/machine/instruments/write_stages.h"
-#include "node/machine/operation.h"
+#include "node/machine/strain.h"
 #include "node/machine/submission.h"
 #include "node/machine/write_window.h"
 
@@ -20,6 +20,7 @@ class Outbox {
   void add(const Request& request, Submission submission);
   void add(View encoded, const Submission& submission, Visitor<void(char* copy)> complete);
   void add_signal(Kind kind, View detail = {});
+  void add_signal(const Strain& strain) { add_signal(Kind::kStrain, detail_of(strain)); }
 
   // One for each of a proposal's operations, where they stay until it is settled. None, if it is another node's.
   std::span<Submission> of(const feed::Proposal& proposal);

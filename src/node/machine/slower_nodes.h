@@ -17,8 +17,6 @@ namespace lockstep::machine {
 
 class SlowerNodes {
  public:
-  static constexpr View kPace = "pc";  // the detail of a strain, from behaviour 5. A Pace::rate follows
-
   // Call when this node has measured its pace. Returns whether to tell it.
   bool should_tell(Instant now, Duration lag, size_t members) {
     // Once the others have slowed down, it hardly lags.

@@ -6,33 +6,31 @@
 
 namespace lockstep::machine {
 
-std::optional<uint64_t> Voucher::number_after(View word, View detail) {
-  return detail.starts_with(word) ? deserialize<uint64_t>(detail.substr(word.size())) : std::nullopt;
-}
-
 void Vouchers::note_own(View operation) {
-  if (kind_of(operation) != Kind::kStrain) return;
-  if (const auto applied = Voucher::number_after(Voucher::kRelease, operation.substr(1))) own_release_ = applied;
+  const std::optional<Strain> told = strain_in(operation);
+  if (const auto* release = told ? std::get_if<strain::Release>(&*told) : nullptr) own_release_ = release->applied;
 }
 
 void Vouchers::note(feed::Incarnation origin, View operation) {
   Other& other = others_[origin];  // it may have joined and left meanwhile
   if (kind_of(operation) != Kind::kStrain) return void(other.needed = true);
-  const std::optional<Voucher> voucher = deserialize<Voucher>(operation.substr(1));
-  if (const auto units = Voucher::number_after(Voucher::kFinished, operation.substr(1))) {
-    other.has_finished = true;
-    units_of_write_ = *units;
-  }
-  if (const auto applied = Voucher::number_after(Voucher::kPledge, operation.substr(1)))
-    other.is_pledged = *applied <= own_.applied;
-  if (Voucher::number_after(Voucher::kRelease, operation.substr(1))) other.is_pledged = false;
-  is_passed_ |= voucher ? voucher->applied > own_.applied : operation.substr(1) == Voucher::kAhead;
-  if (!voucher) return void(other.needed |= operation.substr(1) == Voucher::kAhead);
-  if (voucher->applied > own_.applied) {
-    other.needed = true;
-  } else if (voucher->received > other.vouched) {
-    other.vouched = voucher->received - 1;
-  }
+  const std::optional<Strain> told = strain_in(operation);
+  if (!told) return;
+  std::visit(Cases{[&](const Voucher& voucher) {
+                     if (voucher.applied > own_.applied) {
+                       is_passed_ = other.needed = true;
+                     } else if (voucher.received > other.vouched) {
+                       other.vouched = voucher.received - 1;
+                     }
+                   },
+                   [&](const strain::Ahead&) { is_passed_ = other.needed = true; },
+                   [&](const strain::Finished& finished) {
+                     other.has_finished = true;
+                     units_of_write_ = finished.units_of_write;
+                   },
+                   [&](const strain::Pledge& pledge) { other.is_pledged = pledge.applied <= own_.applied; },
+                   [&](const strain::Release&) { other.is_pledged = false; }, [](const auto& /*other message*/) {}},
+             *told);
 }
 
 Position Vouchers::vouched_by_any() const {

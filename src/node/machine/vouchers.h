@@ -12,27 +12,10 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "common/base/serial.h"
 #include "log/feed/roster.h"
-#include "node/machine/operation.h"
+#include "node/machine/strain.h"
 
 namespace lockstep::machine {
-
-// The detail of a strain. Releases up to 0.3.0 give none, and ignore it.
-struct Voucher {
-  static constexpr View kAhead = "a";  // in its place, from a node that has passed one which is held up
-  // Likewise, from behaviour 5: see member/commit_wait.h. The write's units follow, so it is longer than any voucher
-  // that begins so.
-  static constexpr View kFinished = "fn";
-  // Likewise: see member/pledge.h. What the node had applied when it gave the pledge follows both.
-  static constexpr View kPledge = "pl";
-  static constexpr View kRelease = "rl";
-  static std::optional<uint64_t> number_after(View word, View detail);  // if the detail is that word
-
-  keyspace::Version applied = 0;
-  Position received = 0;
-  FIELDS(applied, received)
-};
 
 class Vouchers {
  public:

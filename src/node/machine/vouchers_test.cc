@@ -46,7 +46,7 @@ TEST_F(Vouching, WithoutAMajorityStillNeedsWhoeverIsAheadOrHasAnOperationInTheQu
   queue(1, Kind::kSweep);
   strain(1, serialize(Voucher{100, 38}));
   EXPECT_EQ(vouchers.vouched_by_any(), 37);
-  strain(2, Voucher::kAhead);
+  strain(2, detail_of(strain::Ahead{}));
   EXPECT_EQ(vouchers.vouched_by_any(), 0);
 }
 

@@ -16,8 +16,8 @@ namespace lockstep::node {
 bool Node::has_choice(const feed::Entry& entry) {
   for (const feed::Proposal& proposal : entry.proposals) {
     for (Decoder in(proposal.payload); !in.empty();) {
-      const View operation = in.string();
-      if (machine::kind_of(operation) == machine::Kind::kStrain && operation.substr(1) == Copy::kChosen) return true;
+      const std::optional<machine::Strain> told = machine::strain_in(in.string());
+      if (told && std::holds_alternative<machine::strain::Chosen>(*told)) return true;
     }
   }
   return false;
@@ -70,8 +70,8 @@ void Node::settle_choice() {
   if (!choice_logged_at_ && outbox_if_current() != nullptr) {
     log_warning("this copy has been chosen: nodes that start from now on will take it");
     choice_logged_at_ = UINT64_MAX;
-    outbox_->add_signal(machine::Kind::kStrain, Bytes(Copy::kChosenAfter) + serialize(tie_));
-    outbox_->add_signal(machine::Kind::kStrain, Copy::kChosen);
+    outbox_->add_signal(machine::strain::ChosenAfter{tie_});
+    outbox_->add_signal(machine::strain::Chosen{});
   }
   if (choice_logged_at_ && copy_->machine().checkpointed() >= *choice_logged_at_) recovery_.save();
 }

@@ -12,6 +12,8 @@
 namespace lockstep::node {
 namespace {
 
+namespace strain = machine::strain;
+
 constexpr Duration kSlowStart = 300ms;
 constexpr uint64_t kStallsOfSlowStart = 32;
 constexpr Duration kLagToVouch = 500ms;
@@ -68,7 +70,7 @@ std::unique_ptr<Copy> Copy::open(std::shared_ptr<Gate> gate, std::unique_ptr<sto
         return !self->machine_->admission().holds_still() &&
                self->propose(machine::Kind::kSweep, serialize(self->machine_->state().last_sweep));
       },
-      [self] { self->propose(machine::Kind::kStrain, Sweeper::kOutrun); });
+      [self] { self->tell(strain::ColdSweep{}); });
   self->audits_.due_in(self->audit_interval_, self->members());
   return copy;
 }
@@ -81,7 +83,7 @@ Copy::Copy(std::shared_ptr<Gate> gate, const Options& options, Owner& owner)
       disk_bytes_(options.self.disk_bytes),
       audit_interval_(options.audit_interval),
       audits_(loop_, [this] { return propose(machine::Kind::kAudit); }),
-      answers_(loop_, [this] { return propose(machine::Kind::kStrain, machine::Voucher::kAhead); }),
+      answers_(loop_, [this] { return tell(strain::Ahead{}); }),
       pace_(loop_.alarm([this] { pace(); })) {}
 
 Copy::~Copy() {
@@ -119,7 +121,7 @@ void Copy::on_signal(machine::Kind kind, feed::Incarnation origin, View detail) 
     audit_due_ = true;
     upgrade_unchecked_ = upgrade_unchecked_ || own;
   } else if (kind == machine::Kind::kStrain) {
-    on_strain(origin, detail);
+    if (const std::optional<machine::Strain> told = machine::parse_strain(detail)) on_strain(origin, *told);
   } else if (kind == machine::Kind::kUpgrade) {
     upgrade_unchecked_ = true;
     upgrade_proposed_ = upgrade_proposed_ && !own;
@@ -128,38 +130,43 @@ void Copy::on_signal(machine::Kind kind, feed::Incarnation origin, View detail) 
   }
 }
 
-void Copy::on_strain(feed::Incarnation origin, View detail) {
+void Copy::on_strain(feed::Incarnation origin, const machine::Strain& told) {
   const bool own = origin == owner_.incarnation();
   const Instant now = loop_.now();
   const bool serves = owner_.outbox() != nullptr;
-  if (detail == Throttle::kBrake) {
-    if (serves) throttle_.on_brake(now);
-  } else if (detail == SlowdownRequester::kRequest) {
-    if (own || !serves || machine_->cache().stored_bytes() >= catchup::kLargeDataBytes) return;
-    slowdown_.on_request(now);
-    slowdown_.advance(now, members());
-  } else if (const auto tie = machine::Voucher::number_after(kChosenAfter, detail)) {
-    chosen_after_ = *tie;
-  } else if (detail == kChosen) {
-    owner_.on_choice(own, std::exchange(chosen_after_, UINT64_MAX));
-  } else if (detail == Sweeper::kOutrun) {
-    sweeper_->on_outrun(own);
-  } else if (detail == Inquiry::kQuestion) {
-    if (own) return inquiry_.end();
-    if (serves) answers_.due_in(0ms, members());
-  } else if (detail == machine::Voucher::kAhead) {
-    answers_.done(own);
-  } else if (const auto applied = machine::Voucher::number_after(machine::Voucher::kRelease, detail)) {
-    if (own) pledge_.on_release_committed(applied);
-  } else if (const auto rate = machine::Voucher::number_after(machine::SlowerNodes::kPace, detail)) {
-    if (!own) machine_->admission().on_pace_told(origin, *rate);
-  } else if (detail == Throttle::kTooSlow) {
-    throttle_.on_too_slow(now, origin);
-  } else if (!machine::Voucher::number_after(machine::Voucher::kPledge, detail)) {
-    throttle_.on_strain(now, origin, own, members());
-    if (const auto trail = own ? std::nullopt : machine_->applier().take_trail())
-      propose(machine::Kind::kPlace, *trail);
-  }
+  std::visit(
+      Cases{[&](const machine::Voucher&) { on_lagging(origin); }, [&](const strain::Finished&) { on_lagging(origin); },
+            [&](const strain::TooSlow&) { throttle_.on_too_slow(now, origin); },
+            [&](const strain::Returning&) {
+              if (own || !serves || machine_->cache().stored_bytes() >= catchup::kLargeDataBytes) return;
+              slowdown_.on_request(now);
+              slowdown_.advance(now, members());
+            },
+            [&](const strain::ShortOfRoom&) {
+              if (serves) throttle_.on_brake(now);
+            },
+            [&](const strain::Pace& pace) {
+              if (!own) machine_->admission().on_pace_told(origin, pace.rate);
+            },
+            [&](const strain::ColdSweep&) { sweeper_->on_outrun(own); },
+            [&](const strain::IsAnyAhead&) {
+              if (own) return inquiry_.end();
+              if (serves) answers_.due_in(0ms, members());
+            },
+            [&](const strain::Ahead&) { answers_.done(own); },
+            [](const strain::Pledge&) {},  // it counts only while it waits to be applied: see Vouchers
+            [&](const strain::Release& release) {
+              if (own) pledge_.on_release_committed(release.applied);
+            },
+            [&](const strain::ChosenAfter& chosen) { chosen_after_ = chosen.tie; },
+            [&](const strain::Chosen&) { owner_.on_choice(own, std::exchange(chosen_after_, UINT64_MAX)); }},
+      told);
+}
+
+void Copy::on_lagging(feed::Incarnation node) {
+  const bool own = node == owner_.incarnation();
+  throttle_.on_strain(loop_.now(), node, own, members());
+  if (const auto trail = own ? std::nullopt : machine_->applier().take_trail()) propose(machine::Kind::kPlace, *trail);
 }
 
 void Copy::on_entry_applied() {
@@ -204,8 +211,7 @@ void Copy::pace() {
   const bool pressing = machine_->cache().congested() || applier.backlog_bytes() > kBackloggedBytes ||
                         (outbox != nullptr && outbox->bytes() > kBulkBytes) ||
                         machine_->admission().paces_links(loop_.now());
-  if (throttle_.sample({loop_.now(), lag, applier.counters().busy, pressing}))
-    propose(machine::Kind::kStrain, serialize(applier.voucher()));
+  if (throttle_.sample({loop_.now(), lag, applier.counters().busy, pressing})) tell(applier.voucher());
   if (const std::optional<Instant> began_at = applier.heavy_write_began_at();
       began_at && outbox != nullptr && loop_.now() - *began_at >= Pledge::kRunMin) {
     pledge_.give(applier.voucher().applied, *outbox);
@@ -227,8 +233,7 @@ void Copy::seek_vouchers() {
     worked_at_ = now;
   owner_.on_vouched(inquiry_.has_had_time(now) ? vouchers.vouched_by_any() : vouchers.vouched(), worked_at_);
   commit_wait_ ? commit_wait_->hear(vouchers, now) : waive_wait_if_useless(vouchers.units_of_write());
-  if (inquiry_.is_due(owner_.lease_left()) && propose(machine::Kind::kStrain, Inquiry::kQuestion))
-    inquiry_.on_asked(now);
+  if (inquiry_.is_due(owner_.lease_left()) && tell(strain::IsAnyAhead{})) inquiry_.on_asked(now);
 }
 
 Position Copy::vouched_by(feed::Incarnation node) const {
@@ -243,22 +248,19 @@ Duration Copy::coming_pause() const {
   return std::max<Duration>(run - kRunWithShortCommit, 0us) / 4;
 }
 
-bool Copy::say_finished(uint64_t units_of_write) {
-  return propose(machine::Kind::kStrain, Bytes(machine::Voucher::kFinished) + serialize(units_of_write));
-}
-
 void Copy::waive_wait_if_useless(uint64_t units_of_write) {
   const machine::Applier& applier = machine_->applier();
   if (!applier.suspended() || units_of_write == 0) return;
   if (CommitWait::is_of_use(applier.units_so_far(), lag(), units_of_write)) return;
   const keyspace::Version applied = applier.voucher().applied;
-  if (waived_wait_at_ != applied && say_finished(units_of_write)) waived_wait_at_ = applied;
+  if (waived_wait_at_ != applied && tell(strain::Finished{units_of_write})) waived_wait_at_ = applied;
 }
 
 bool Copy::have_others_finished(Instant began_at) {
   const Instant now = loop_.now();
   if (!commit_wait_) {
-    if (now - began_at < CommitWait::kRunMin || !say_finished(machine_->applier().units_so_far())) return true;
+    if (now - began_at < CommitWait::kRunMin || !tell(strain::Finished{machine_->applier().units_so_far()}))
+      return true;
     commit_waits_at_ = machine_->applier().voucher().applied;
     commit_wait_.emplace(began_at, now).hear(machine_->applier().vouchers(owner_.incarnation()), now);
   }

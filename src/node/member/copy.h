@@ -38,7 +38,7 @@ class Copy final : private machine::Machine::Listener {
     virtual void on_drift(Identity::Health health, const Status& cause) = 0;
     // From that position on, the members' data need not be what this copy gets by applying the log.
     virtual void on_divergence(Position position) = 0;
-    virtual void on_choice(bool own, Position tie) = 0;  // see kChosen
+    virtual void on_choice(bool own, Position tie) = 0;  // see strain::Chosen
     virtual void on_too_large() = 0;                     // for this node's memory
     virtual void on_too_much() = 0;                      // for its disk
     // Records on disk that a size check is owed. False until that is durable, and then the applier is resumed.
@@ -54,10 +54,6 @@ class Copy final : private machine::Machine::Listener {
     virtual UnixMs log_time() = 0;
     virtual bool awaits_entries() const = 0;  // it knows of committed ones that it has not applied
   };
-
-  static constexpr View kChosen = "c";  // the detail of a strain: an operator has chosen its node's copy
-  // That of the strain just before it, with the position of the tie. Release 0.6.0 logs none, and so chooses for any.
-  static constexpr View kChosenAfter = "ct";
 
   static Status check(store::Store& store);  // Aborted: it holds an unfinished copy
   // `store` is built on `gate`, and has been checked.
@@ -129,11 +125,11 @@ class Copy final : private machine::Machine::Listener {
   }
 
   void pace();
-  bool say_finished(uint64_t units_of_write);
   void waive_wait_if_useless(uint64_t units_of_write);
   bool have_others_finished(Instant began_at);
   void seek_vouchers();
-  void on_strain(feed::Incarnation origin, View detail);
+  void on_strain(feed::Incarnation origin, const machine::Strain& told);
+  void on_lagging(feed::Incarnation node);
   void introduce();
   bool awaits_size_check();
   void audit();
@@ -141,6 +137,7 @@ class Copy final : private machine::Machine::Listener {
   void warn_of_outdated_members();
   void preload_if_slow();
   bool propose(machine::Kind kind, View detail = {});
+  bool tell(const machine::Strain& strain) { return propose(machine::Kind::kStrain, machine::detail_of(strain)); }
   size_t members() const { return machine_->state().roster.seats().size(); }
 
   std::shared_ptr<Gate> gate_;

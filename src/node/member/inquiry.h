@@ -12,8 +12,6 @@ namespace lockstep::node {
 
 class Inquiry {
  public:
-  static constexpr View kQuestion = "?";  // the detail of a strain
-
   bool is_due(Duration lease_left) const { return !asked_at_ && lease_left < 2 * kPatience; }
   void on_asked(Instant now) { asked_at_ = now; }
   void end() { asked_at_.reset(); }  // the node has moved on, so an answer may be behind it

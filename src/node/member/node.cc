@@ -387,8 +387,7 @@ void Node::say_too_slow() {
   const Instant now = env_.loop.now();
   if (!probation_.is_on() || now < said_too_slow_at_ + Throttle::kTooSlowPeriod) return;
   said_too_slow_at_ = now;
-  if (outbox_ && outbox_->operations() < kUnappliedSignalsMax)
-    outbox_->add_signal(machine::Kind::kStrain, Throttle::kTooSlow);
+  if (outbox_ && outbox_->operations() < kUnappliedSignalsMax) outbox_->add_signal(machine::strain::TooSlow{});
 }
 
 void Node::announce() {
@@ -446,7 +445,7 @@ void Node::ask_for_slowdown() {
   const uint64_t steps = copy_ ? copy_->machine().state().version : seeker_ ? seeker_->chunks_received() : 0;
   if (!slowdown_requester_.asks(now, steps) || !outbox_ || disputed()) return;
   ++counters_.slowdown_requests;
-  outbox_->add_signal(machine::Kind::kStrain, SlowdownRequester::kRequest);
+  outbox_->add_signal(machine::strain::Returning{});
 }
 
 void Node::make_room_for_clients(size_t unseen_bytes) {

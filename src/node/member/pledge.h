@@ -7,7 +7,6 @@
 #pragma once
 
 #include "node/machine/outbox.h"
-#include "node/machine/vouchers.h"
 
 namespace lockstep::node {
 
@@ -23,14 +22,14 @@ class Pledge {
     binds_ = true;
     applied_ = applied;
     released_at_.reset();
-    say(machine::Voucher::kPledge, outbox);
+    outbox.add_signal(machine::strain::Pledge{applied_});
   }
   bool is_for(keyspace::Version applied) const { return applied_ == applied; }
 
   void release(Instant now, machine::Outbox& outbox) {
     if (!binds_ || released_at_) return;
     released_at_ = now;
-    say(machine::Voucher::kRelease, outbox);
+    outbox.add_signal(machine::strain::Release{applied_});
   }
   void on_release_committed(std::optional<keyspace::Version> applied) { binds_ = binds_ && applied != applied_; }
   bool is_being_released() const { return binds_ && released_at_; }
@@ -38,10 +37,6 @@ class Pledge {
 
  private:
   static constexpr Duration kWaitMax = 700ms;
-
-  void say(View word, machine::Outbox& outbox) const {
-    outbox.add_signal(machine::Kind::kStrain, Bytes(word) + serialize(applied_));
-  }
 
   bool binds_ = false;
   keyspace::Version applied_ = 0;

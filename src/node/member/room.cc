@@ -60,7 +60,7 @@ void Node::brake(uint64_t room_bytes, uint64_t steps) {
   if (!brake_.holds(now, room_bytes, steps) || !outbox_ || now < braked_at_ + Throttle::kPeriod) return;
   braked_at_ = now;
   ++counters_.brakings;
-  outbox_->add_signal(machine::Kind::kStrain, Throttle::kBrake);
+  outbox_->add_signal(machine::strain::ShortOfRoom{});
 }
 
 void Node::seek_later_state() {

@@ -18,7 +18,6 @@ namespace lockstep::node {
 // The side of the node that returns.
 class SlowdownRequester {
  public:
-  static constexpr View kRequest = "r";  // the detail of a strain
   static constexpr Duration kPeriod = 200ms;
 
   // It has started, has to copy a peer, or is cut off. One that is merely slow never asks.

@@ -14,9 +14,7 @@ namespace lockstep::node {
 
 class Sweeper {
  public:
-  static constexpr View kOutrun = "s";  // the detail of a strain
-
-  // `log_time` gives 0 while it is unknown. `propose` is as for a SharedDuty, and `tell` logs `kOutrun`.
+  // `log_time` gives 0 while it is unknown. `propose` is as for a SharedDuty, and `tell` logs a ColdSweep.
   Sweeper(const machine::DryRun::Ground& ground, Callback<UnixMs()> log_time, Callback<bool()> propose, Task tell);
 
   void schedule();  // after anything has been applied

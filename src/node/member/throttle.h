@@ -16,8 +16,6 @@ namespace lockstep::node {
 class Throttle {
  public:
   static constexpr Duration kPeriod = 40ms;
-  static constexpr View kBrake = "b";    // the detail of a strain that all must heed: see brake.h
-  static constexpr View kTooSlow = "t";  // and of one from a node that is out of service: see probation.h
   static constexpr Duration kTooSlowPeriod = 1s;
 
   struct Sample {
