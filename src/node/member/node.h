@@ -13,7 +13,6 @@
 #include "node/member/hot_keys.h"
 #include "node/member/identity.h"
 #include "node/member/memory_budget.h"
-#include "node/member/other_copies.h"
 #include "node/member/own_copy_check.h"
 #include "node/member/probation.h"
 #include "node/member/purger.h"
@@ -279,7 +278,7 @@ class Node final : public machine::Backend,
   std::optional<Seeker> seeker_;
   std::optional<OwnCopyCheck> own_copy_check_;
   OtherCopies other_copies_{env_.loop, endpoint_, options_.self.peer_address};
-  SlowReplay slow_replay_;
+  SlowReplay slow_replay_{env_.loop, other_copies_, [this](auto others) { cut_replay_short(others); }};
   bool has_fetched_ = false;                  // or begun to, since it last was current
   cache::SpaceSize own_copy_size_;            // when it cut a replay short
   Position tie_ = 0;                          // the last that this copy took part in, or was chosen after

@@ -54,10 +54,8 @@ bool Node::replays() {
 void Node::watch_replay() {
   if (lease_.is_current(env_.loop.now())) has_fetched_ = false;
   if (has_fetched_ || !replays()) return slow_replay_.end();
-  const SlowReplay::Progress progress{applied(), lease_.awaited() - applied(), copy_->lag(),
-                                      copy_->machine().cache().stored_bytes()};
-  if (slow_replay_.is_slow(env_.loop.now(), progress))
-    other_copies_.count(log_->replicas(), [this](OtherCopies::Count others) { cut_replay_short(others); });
+  slow_replay_.watch({lease_.awaited() - applied(), copy_->lag(), copy_->machine().cache().stored_bytes()},
+                     log_->replicas());
 }
 
 void Node::cut_replay_short(OtherCopies::Count others) {

@@ -83,18 +83,6 @@ TEST_F(LongHistory, AndOneWhoseOnlyRunningPeerIsNoMajority) {
   expect_service_within(10s, 1);
 }
 
-// The log has 1,000 entries a second, and the node starts 12 s behind.
-TEST(SlowReplay, DoesNotHoldWhatIsLoggedMeanwhileAgainstTheReplay) {
-  const auto is_slow_at = [](uint64_t entries_a_second) {
-    SlowReplay replay;
-    EXPECT_FALSE(replay.is_slow(Instant(0s), {.applied = 0, .entries_left = 12'000, .lag = 12s}));
-    const uint64_t left = 13'000 - entries_a_second;
-    return replay.is_slow(Instant(1s), {.applied = entries_a_second, .entries_left = left, .lag = 1ms * left});
-  };
-  EXPECT_FALSE(is_slow_at(1800));
-  EXPECT_TRUE(is_slow_at(1000));
-}
-
 // Trimming has counted on the late node's checkpoint, and its one peer has much that it lacks.
 class LongHistoryOfTwo : public LongHistory {
  protected:
