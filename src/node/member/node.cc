@@ -429,6 +429,7 @@ void Node::tick() {
   count_other_copies();
   if (usable()) copy_->machine().write_if_due();
   announce();
+  if (usable()) copy_->machine().store().set_has_clients(announced_state_ == feed::NodeState::kServing);
   if (outbox_if_current() != nullptr) mind_older_members(copy_->machine().state(), *log_);
   say_too_slow();
   ask_for_slowdown();

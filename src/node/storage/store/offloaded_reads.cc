@@ -10,6 +10,7 @@ namespace lockstep::store {
 namespace {
 
 constexpr size_t kCoresMin = 4;  // with fewer, the thread would only take turns with those that serve
+constexpr size_t kCoresMinWithoutClients = 2;
 constexpr size_t kKeysWorthWaking = 4;
 constexpr size_t kReadBytesMax = 64 * kKiB;
 constexpr size_t kAnswersShare = 64;  // of the memory, for values on their way to the loop
@@ -104,6 +105,10 @@ OffloadedReads::OffloadedReads(io::Env& env, PointReads::Owner& owner, size_t me
 
 OffloadedReads::~OffloadedReads() {
   if (thread_) thread_->hold();
+}
+
+void OffloadedReads::set_has_clients(bool has_clients) {
+  has_spare_core_ = env_.loop.cores() >= (has_clients ? kCoresMin : kCoresMinWithoutClients);
 }
 
 void OffloadedReads::read(const Key& key) {

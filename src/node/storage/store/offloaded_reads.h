@@ -22,6 +22,7 @@ class OffloadedReads {
   bool may_hold(const Key& key) { return own_.may_hold(key); }
   void hurry() { own_.hurry(); }  // the thread's never wait for others
   void submit();
+  void set_has_clients(bool has_clients);
   uint64_t disk_reads() const { return own_.disk_reads() + offloaded_disk_reads_; }
 
  private:
@@ -37,7 +38,7 @@ class OffloadedReads {
   PointReads::Owner& owner_;
   const size_t memory_bytes_;
   const Duration delay_;
-  const bool has_spare_core_;
+  bool has_spare_core_;
   PointReads own_;
   std::vector<Key> waiting_;
   size_t offloaded_ = 0;  // and not yet answered

@@ -60,6 +60,7 @@ class RunStore final : public Store, PointReads::Owner, Merger::Owner {
   void read(const Key& key) override { reads_.read(key); }
   void hurry_reads() override { reads_.hurry(); }
   void submit_reads() override { reads_.submit(); }
+  void set_has_clients(bool has_clients) override { reads_.set_has_clients(has_clients); }
   std::shared_ptr<const Runs> latest_runs() const override { return stack_.runs_from_any_thread(); }
 
   void list(Space space, uint64_t from, size_t count, Callback<void(Listing)> done) override {

@@ -126,6 +126,20 @@ TEST(RunStore, ItsThreadLeavesToTheLoopWhatItHasNoRoomFor) {
   EXPECT_EQ(disk_reads_in(kMiB), 200);
 }
 
+TEST(RunStore, OnTwoCoresItsThreadReadsOnlyWhileTheNodeHasNoClients) {
+  Node node(1, kGiB, kMiB, 2);
+  node.put(1, 0, 100, 20 * kKiB);
+  const Records records = node.records();
+  const auto disk_reads = [&](bool has_clients) {
+    node.store().set_has_clients(has_clients);
+    const uint64_t before = node.store().usage().disk_reads;
+    EXPECT_TRUE(node.driver().read(keys_of(records)).value() == records);
+    return node.store().usage().disk_reads - before;
+  };
+  EXPECT_EQ(disk_reads(false), 200);
+  EXPECT_EQ(disk_reads(true), 100);
+}
+
 TEST(RunStore, ReplaysFromASeed) { EXPECT_EQ(write_and_crash(3), write_and_crash(3)); }
 
 TEST(RunStore, KeepsAndCountsTheTablesThatAClosedOneHasLent) {

@@ -176,6 +176,7 @@ class Store {
   virtual void hurry_reads() {}               // see io::AsyncReader::hurry
   // See io::AsyncReader::submit. Reads that need no disk may be answered inside the call.
   virtual void submit_reads() {}
+  virtual void set_has_clients(bool /*has_clients*/) {}  // if not, any other core is free to make the reads
   // For a PointReads on another thread, which may call this. They hold every write that is done. Null if it has no
   // files.
   virtual std::shared_ptr<const Runs> latest_runs() const { return nullptr; }
