@@ -175,6 +175,7 @@ View Node::hindrance() const {
 }
 
 size_t Node::log_room() {
+  if (copy_->holds_a_load(now_)) return 0;
   machine::Machine& machine = copy_->machine();
   const size_t operations_max = outbox_->window().operations_max(now_, machine.state().roster.seats().size());
   const size_t operations = outbox_->operations() + machine.admission().waiting_operations();

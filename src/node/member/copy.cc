@@ -134,38 +134,40 @@ void Copy::on_strain(feed::Incarnation origin, const machine::Strain& told) {
   const bool own = origin == owner_.incarnation();
   const Instant now = loop_.now();
   const bool serves = owner_.outbox() != nullptr;
-  std::visit(
-      Cases{[&](const machine::Voucher&) { on_lagging(origin); }, [&](const strain::Finished&) { on_lagging(origin); },
-            [&](const strain::TooSlow&) { throttle_.on_too_slow(now, origin); },
-            [&](const strain::Returning&) {
-              if (own || !serves || machine_->cache().stored_bytes() >= catchup::kLargeDataBytes) return;
-              slowdown_.on_request(now);
-              slowdown_.advance(now, members());
-            },
-            [&](const strain::ShortOfRoom&) {
-              if (serves) throttle_.on_brake(now);
-            },
-            [&](const strain::Pace& pace) {
-              if (!own) machine_->admission().on_pace_told(origin, pace.rate);
-            },
-            [&](const strain::ColdSweep&) { sweeper_->on_outrun(own); },
-            [&](const strain::IsAnyAhead&) {
-              if (own) return inquiry_.end();
-              if (serves) answers_.due_in(0ms, members());
-            },
-            [&](const strain::Ahead&) { answers_.done(own); },
-            [](const strain::Pledge&) {},  // it counts only while it waits to be applied: see Vouchers
-            [&](const strain::Release& release) {
-              if (own) pledge_.on_release_committed(release.applied);
-            },
-            [&](const strain::ChosenAfter& chosen) { chosen_after_ = chosen.tie; },
-            [&](const strain::Chosen&) { owner_.on_choice(own, std::exchange(chosen_after_, UINT64_MAX)); }},
-      told);
+  std::visit(Cases{[&](const machine::Voucher& voucher) { on_lagging(origin, voucher.applied); },
+                   [&](const strain::Finished&) { on_lagging(origin, std::nullopt); },
+                   [&](const strain::TooSlow&) { throttle_.on_too_slow(now, origin); },
+                   [&](const strain::Returning&) {
+                     if (own || !serves || machine_->cache().stored_bytes() >= catchup::kLargeDataBytes) return;
+                     slowdown_.on_request(now);
+                     slowdown_.advance(now, members());
+                   },
+                   [&](const strain::ShortOfRoom&) {
+                     if (serves) throttle_.on_brake(now);
+                   },
+                   [&](const strain::Pace& pace) {
+                     if (!own) machine_->admission().on_pace_told(origin, pace.rate);
+                   },
+                   [&](const strain::ColdSweep&) { sweeper_->on_outrun(own); },
+                   [&](const strain::IsAnyAhead&) {
+                     if (own) return inquiry_.end();
+                     if (serves) answers_.due_in(0ms, members());
+                   },
+                   [&](const strain::Ahead&) { answers_.done(own); },
+                   [](const strain::Pledge&) {},  // it counts only while it waits to be applied: see Vouchers
+                   [&](const strain::Release& release) {
+                     if (own) pledge_.on_release_committed(release.applied);
+                   },
+                   [&](const strain::ChosenAfter& chosen) { chosen_after_ = chosen.tie; },
+                   [&](const strain::Chosen&) { owner_.on_choice(own, std::exchange(chosen_after_, UINT64_MAX)); }},
+             told);
 }
 
-void Copy::on_lagging(feed::Incarnation node) {
+void Copy::on_lagging(feed::Incarnation node, std::optional<keyspace::Version> applied) {
   const bool own = node == owner_.incarnation();
-  throttle_.on_strain(loop_.now(), node, own, members());
+  const Speeds::Verdict speed =
+      applied && !own ? speeds_.judge(node, *applied, machine_->state().time) : Speeds::Verdict::kUnknown;
+  throttle_.on_strain(loop_.now(), node, own, members(), speed);
   if (const auto trail = own ? std::nullopt : machine_->applier().take_trail()) propose(machine::Kind::kPlace, *trail);
 }
 
@@ -199,7 +201,6 @@ bool Copy::is_needed() {
 }
 
 bool Copy::stays_behind(bool is_vouched) {
-  if (!backlog_.is_long()) return false;
   if (is_vouched) backlog_.excuse(loop_.now());
   return backlog_.is_lasting(loop_.now()) && !is_needed();
 }
@@ -209,9 +210,10 @@ void Copy::pace() {
   const Duration lag = this->lag();
   machine::Outbox* outbox = owner_.outbox();
   const bool pressing = machine_->cache().congested() || applier.backlog_bytes() > kBackloggedBytes ||
-                        (outbox != nullptr && outbox->bytes() > kBulkBytes) ||
                         machine_->admission().paces_links(loop_.now());
-  if (throttle_.sample({loop_.now(), lag, applier.counters().busy, pressing})) tell(applier.voucher());
+  const bool loaded = outbox != nullptr && outbox->bytes() > kBulkBytes;
+  speeds_.sample(loop_.now(), machine_->state().version, applier.counters().busy + applier.counters().waited);
+  if (throttle_.sample({loop_.now(), lag, applier.counters().busy, pressing, loaded})) tell(applier.voucher());
   if (const std::optional<Instant> began_at = applier.heavy_write_began_at();
       began_at && outbox != nullptr && loop_.now() - *began_at >= Pledge::kRunMin) {
     pledge_.give(applier.voucher().applied, *outbox);
@@ -222,7 +224,8 @@ void Copy::pace() {
   vouchers_.reset();
   lag > kLagToVouch ? seek_vouchers() : inquiry_.end();
   slowdown_.advance(loop_.now(), members());
-  if (lag > 0ms || slowdown_.is_asked(loop_.now()) || holds_writes(loop_.now())) pace_->after(Throttle::kPeriod);
+  if (lag > 0ms || slowdown_.is_asked(loop_.now()) || holds_writes(loop_.now()) || holds_a_load(loop_.now()))
+    pace_->after(Throttle::kPeriod);
   owner_.on_room();
 }
 

@@ -85,12 +85,13 @@ class Copy final : private machine::Machine::Listener {
   bool gives_way(Instant now, size_t write_bytes) const {
     return backlog_.is_long() || slowdown_.holds(now, write_bytes);
   }
+  bool holds_a_load(Instant now) const { return throttle_.holds_a_load(now); }  // for a slower node
   void on_submitted(size_t bytes) { slowdown_.on_write(bytes); }
   void receive(feed::Entry entry, machine::Outbox& outbox);
   Duration lag() const override;                      // behind the log
   Position vouched_by(feed::Incarnation node) const;  // these two as in machine::Backend
   Duration coming_pause() const;
-  bool stays_behind(bool is_vouched);  // so that it takes no writes, while other nodes do
+  bool stays_behind(bool is_vouched);  // without catching up, while other nodes keep up
   void note_unseating(Instant at);     // all members may have lost their seats then, as by a rebuild
   bool is_needed();                    // in service, however slow it is: see Probation
 
@@ -110,7 +111,8 @@ class Copy final : private machine::Machine::Listener {
   machine::Outbox* outbox() override { return owner_.outbox(); }
   feed::Incarnation incarnation() const override { return owner_.incarnation(); }
   bool waits_for_slower_nodes(bool in_crowd) const override {
-    return backlog_.is_long() || (in_crowd ? throttle_.holds_a_crowd(loop_.now()) : throttle_.holds(loop_.now()));
+    return backlog_.is_long() ||
+           (in_crowd ? throttle_.holds_a_crowd(loop_.now()) : throttle_.holds_costly_writes(loop_.now()));
   }
   void on_refused(uint64_t ticket) override { owner_.on_own(ticket, {}, {.bounced = true}); }
   void on_lost(uint64_t ticket) override { owner_.lose(ticket); }
@@ -129,7 +131,7 @@ class Copy final : private machine::Machine::Listener {
   bool have_others_finished(Instant began_at);
   void seek_vouchers();
   void on_strain(feed::Incarnation origin, const machine::Strain& told);
-  void on_lagging(feed::Incarnation node);
+  void on_lagging(feed::Incarnation node, std::optional<keyspace::Version> applied);
   void introduce();
   bool awaits_size_check();
   void audit();
@@ -168,6 +170,7 @@ class Copy final : private machine::Machine::Listener {
   keyspace::Version commit_waits_at_ = 0;  // what it had applied when that began
   keyspace::Version waived_wait_at_ = 0;   // what it had applied when it last told the others not to wait for it
   SharedDuty answers_;                     // to others' inquiries
+  Speeds speeds_;
   Throttle throttle_;
   Backlog backlog_;
   UnixMs received_time_ = 0;    // of the newest entry

@@ -177,19 +177,19 @@ TEST_F(SlowCores, KnownFaultOneAtHalfTheSpeedIsNotAlways) {
   EXPECT_GT(world.now() - began, 8s);
 }
 
-TEST_F(SlowCores, KnownFaultALoneCostlyPipelineOutrunsOneSlightlySlowerNode) {
+TEST_F(SlowCores, ALoneCostlyPipelineKeepsThePaceOfOneSlightlySlowerNode) {
   slow_down_last_node(0.7);
   send(0, 1000, 3000);
-  EXPECT_KNOWN_FAULT(!last_node_serves_throughout(), "only a crowd waits for one node");
+  EXPECT_TRUE(last_node_serves_throughout());
 }
 
-TEST_F(SlowCores, KnownFaultSoItDoesOnSlowerCores) {
+TEST_F(SlowCores, KnownFaultOnSlowerCoresItOutrunsThatNode) {
   slow_down_last_node(0.7, 48us);
   send(0, 700, 3000);
   EXPECT_KNOWN_FAULT(!last_node_serves_throughout(), "the slower node fails a write of its own client");
 }
 
-TEST_F(SlowCores, KnownFaultOneSlowNodeGetsTheCostlyWritesOfOthersRefused) {
+TEST_F(SlowCores, OneSlowNodeGetsNoCostlyWriteOfTheOthersRefused) {
   const auto refusals_at = [&](double speed) {
     slow_down_last_node(speed);
     answers.clear();
@@ -198,7 +198,7 @@ TEST_F(SlowCores, KnownFaultOneSlowNodeGetsTheCostlyWritesOfOthersRefused) {
     return 180 - answers[Kind::kReply];
   };
   ASSERT_EQ(refusals_at(1), 0);
-  EXPECT_KNOWN_FAULT(refusals_at(0.25) > 0, "they wait for it until they are late");
+  EXPECT_EQ(refusals_at(0.25), 0);
 }
 
 // A short log would leave the slower node behind before its lag did.
@@ -244,7 +244,8 @@ TEST_P(BulkLoadOnSlowCores, NodesThatAreBehindLogLessOfIt) {
 
 TEST_F(SlowCoresWithALongLog, KnownFaultCheapWritesInBulkOutrunOneSlightlySlowerNode) {
   ASSERT_TRUE(serves_through_a_bulk_load(1));
-  EXPECT_KNOWN_FAULT(!serves_through_a_bulk_load(0.7), "only costly writes wait for one node");
+  EXPECT_KNOWN_FAULT(!serves_through_a_bulk_load(0.7),
+                     "on cores this slow its overhead leaves it a quarter of the speed");
 }
 
 // Which of these crowds leaves it behind differs from seed to seed.

@@ -107,6 +107,21 @@ TEST_F(SlowNode, SendsItsClientsAwayIfItStaysJustWithinItsLease) {
   EXPECT_FALSE(serves(kSlow));
 }
 
+// The others are idle for most of the time, so it has far less than half of their speed.
+TEST_F(SlowNode, SoItDoesIfItStaysOverHalfASecondBehind) {
+  const auto time_at = [&](size_t node) { return cluster.node(node).node()->machine()->state().time; };
+  for (const Duration end = world.now() + 5s; serves(kSlow) && world.now() < end;) {
+    const UnixMs lag_ms = time_at(kLoaded) - time_at(kSlow);
+    ASSERT_LT(lag_ms, 900);
+    set_speed(kSlow, lag_ms < 650 ? 0.05 : 0.2);
+    const Duration began = world.now();
+    for (int write = 0; write < 3; ++write) loader->send({"EVAL", "for i = 1, 100000 do end", "0"});
+    ASSERT_TRUE(world.run_until([&] { return loader->idle(); }, 100ms));
+    world.run_for(2 * (world.now() - began));
+  }
+  EXPECT_FALSE(serves(kSlow));
+}
+
 TEST_F(SlowNode, TwoOfThreeAreWaitedFor) {
   const int usual = load_for(4s);
   ASSERT_GT(cluster.node(kLoaded).figure("apply_busy_us"), 2s / 1us) << "only a busy node waits for others";
@@ -135,6 +150,20 @@ TEST(Backlog, OneGoodSampleLetsNoWritesIn) {
   EXPECT_TRUE(backlog.is_long());
   backlog.sample(Instant(1700ms), 100ms);
   EXPECT_FALSE(backlog.is_long());
+}
+
+TEST(Backlog, DoesNotLastWhileItShrinks) {
+  const auto lasts = [](Duration lag, Duration gain_a_step) {
+    Backlog backlog;
+    for (Instant now; now < Instant(3s); now += 100ms, lag -= gain_a_step) {
+      backlog.sample(now, lag);
+      if (backlog.is_lasting(now)) return true;
+    }
+    return false;
+  };
+  EXPECT_TRUE(lasts(1800ms, 10ms));
+  EXPECT_FALSE(lasts(1800ms, 40ms));
+  EXPECT_FALSE(lasts(400ms, 0ms));
 }
 
 // Returns how long a node that keeps up stays out.

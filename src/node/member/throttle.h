@@ -4,12 +4,16 @@
 // share lags (machine/stragglers.h), those that are themselves busy applying, or are being loaded in bulk, take no
 // writes until it has caught up. Nodes that are out of service as too slow count toward that share, or an overload
 // would take the nodes out a few at a time. But they hold nobody back by themselves.
+//
+// For fewer nodes, only costly writes and bulk loads wait, and only if such a node has half of this one's speed
+// (speeds.h). A slower one falls behind, and gives up its clients.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 
 #include "log/feed/entry.h"
 #include "node/machine/stragglers.h"
+#include "node/member/speeds.h"
 
 namespace lockstep::node {
 
@@ -22,18 +26,21 @@ class Throttle {
     Instant now;
     Duration lag{0};        // the age of the entry being applied
     Duration busy{0};       // applying, in all so far
-    bool pressing = false;  // it has a backlog of its own, or is taking writes in bulk or paced by their links
+    bool pressing = false;  // it has a backlog of its own, or is taking writes that are paced by their links
+    bool loaded = false;    // its clients send writes in bulk
   };
 
   // Call each period while entries are coming. Returns whether to tell the others to wait.
   bool sample(const Sample& sample) {
     const Duration elapsed = sample.now - last_.now;
     if (!holds(last_.now) && elapsed > 0us) {
-      const double share = last_.pressing ? 1
-                                          : static_cast<double>((sample.busy - last_.busy).count()) /
-                                                static_cast<double>(elapsed.count());
+      const double share = last_.pressing || last_.loaded ? 1
+                                                          : static_cast<double>((sample.busy - last_.busy).count()) /
+                                                                static_cast<double>(elapsed.count());
       busy_share_ += (share - busy_share_) * std::min(1.0, std::chrono::duration<double>(elapsed) / kMemory);
     }
+    // A load that is being held back does not show.
+    if (sample.loaded || holds_a_load(sample.now)) loaded_until_ = sample.now + kLoadRememberedFor;
     // The next strain may be among the entries that wait here.
     if (sample.lag > kPeriod && last_.now < strained_until_) strained_until_ = sample.now + 3 * kPeriod;
     rises_ = sample.lag > last_.lag ? rises_ + 1 : 0;
@@ -47,13 +54,15 @@ class Throttle {
     return true;
   }
 
-  void on_strain(Instant now, feed::Incarnation origin, bool own, size_t members) {
+  void on_strain(Instant now, feed::Incarnation origin, bool own, size_t members,
+                 Speeds::Verdict speed = Speeds::Verdict::kUnknown) {
     // A node that lags reads the others' strains in bursts, so they count for longer there.
     lagging_[origin] = {now + kStrainLasts + last_.lag, true};
     if (own) return;
     others_strained_at_ = now;
     const bool overloaded = is_overloaded(now, members);
-    if (!overloaded && !budget_.spend(now, now + 3 * kPeriod)) return;
+    if (!overloaded && speed == Speeds::Verdict::kALittleSlower) paced_until_ = now + 3 * kPeriod + last_.lag;
+    if (!overloaded && (speed != Speeds::Verdict::kUnknown || !budget_.spend(now, now + 3 * kPeriod))) return;
     // The crowd has made some headway since its last hold, and the budget bounds those for a straggler.
     const bool holds_again = !overloaded && now >= strained_since_ + kHoldMax + 3 * kPeriod;
     if (now >= strained_until_ || holds_again) strained_since_ = now;
@@ -79,9 +88,11 @@ class Throttle {
   }
   void on_brake(Instant now) { braked_until_ = now + 4 * kPeriod; }
   bool holds(Instant now) const { return now < std::max(held_until_, braked_until_); }
+  bool holds_costly_writes(Instant now) const { return holds(now) || now < paced_until_; }
+  bool holds_a_load(Instant now) const { return now < std::min(paced_until_, loaded_until_); }
   // Costly writes that wait in numbers will make this node busy, though it may have been idle so far.
   bool holds_a_crowd(Instant now) const {
-    return holds(now) || now < std::min(strained_until_, strained_since_ + kHoldMax);
+    return holds_costly_writes(now) || now < std::min(strained_until_, strained_since_ + kHoldMax);
   }
 
  private:
@@ -94,6 +105,7 @@ class Throttle {
   static constexpr double kBusyShareMin = 0.4;
   static constexpr Duration kMemory = 250ms;
   static constexpr Duration kHoldMax = 1s;
+  static constexpr Duration kLoadRememberedFor = 1s;
 
   struct Lagging {
     Instant until;
@@ -102,7 +114,7 @@ class Throttle {
 
   absl::flat_hash_map<feed::Incarnation, Lagging> lagging_;
   Instant pruned_at_;
-  machine::StragglerBudget budget_;
+  machine::StragglerBudget budget_;  // for nodes whose speed is unknown
   Sample last_;
   double busy_share_ = 0;
   int rises_ = 0;
@@ -111,6 +123,8 @@ class Throttle {
   Instant others_strained_at_;
   Instant strained_since_;  // another node, without a break
   Instant strained_until_;
+  Instant paced_until_;  // by a node that is a little slower
+  Instant loaded_until_;
   Instant held_since_;
   Instant held_until_;
   Instant braked_until_;

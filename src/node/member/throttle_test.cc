@@ -104,6 +104,28 @@ TEST_F(Throttling, NodesThatAreOutAsTooSlowCountButHoldNobodyByThemselves) {
   EXPECT_TRUE(throttle.holds(sample.now));
 }
 
+TEST_F(Throttling, ForOneThatIsALittleSlowerOnlyCostlyWritesAndLoadsWait) {
+  work_hard();
+  throttle.on_strain(sample.now, 1, false, 3, Speeds::Verdict::kALittleSlower);
+  EXPECT_TRUE(throttle.holds_costly_writes(sample.now));
+  EXPECT_FALSE(throttle.holds(sample.now));
+  EXPECT_FALSE(throttle.holds_a_load(sample.now));
+  throttle.sample({.now = sample.now, .busy = sample.busy, .loaded = true});
+  for (int period = 0; period < 100; ++period) {
+    throttle.on_strain(sample.now, 1, false, 3, Speeds::Verdict::kALittleSlower);
+    pass(0ms);
+    ASSERT_TRUE(throttle.holds_a_load(sample.now));
+  }
+  EXPECT_FALSE(throttle.holds_a_load(sample.now + 200ms));
+}
+
+TEST_F(Throttling, NothingWaitsForOneThatIsFarSlower) {
+  throttle.sample({.now = sample.now, .loaded = true});
+  throttle.on_strain(sample.now, 1, false, 3, Speeds::Verdict::kFarSlower);
+  EXPECT_FALSE(throttle.holds_a_crowd(sample.now));
+  EXPECT_FALSE(throttle.holds_a_load(sample.now));
+}
+
 TEST_F(Throttling, ACrowdWaitsForAStragglerForLittleOfTheTime) {
   Duration held{0};
   for (Duration time{0}; time < 10min; time += Throttle::kPeriod) {
