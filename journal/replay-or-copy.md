@@ -37,4 +37,4 @@ The first second is the slowest, so the node leans towards copying. It leans fur
 
 ## What limits it
 
-**The goal is not met.** Either way ends in applying the log on one core, and 3 s takes about 240,000 writes a second from a cold cache. Nothing in the choice can make up for that.
+**The goal is not met.** Either way ends in applying the log on one core, and 3 s takes about 240,000 writes a second from a cold cache. Nothing in the choice can make up for that. The replay has since been given [the second core](replay-on-two-cores.md).

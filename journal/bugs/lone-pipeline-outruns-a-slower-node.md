@@ -1,6 +1,6 @@
 # One costly pipeline, or a bulk load, outruns a node at 0.7 of the speed
 
-Still open. Found by: reading the code after [the same fault under crowds](slightly-slower-node-drops-out.md) had been mended, and then shown in the simulator. By its code 0.5.0 waited for such a node; it was not run.
+[Mended since](../pace-of-a-slower-node.md), but for the slowest cores. Found by: reading the code after [the same fault under crowds](slightly-slower-node-drops-out.md) had been mended, and then shown in the simulator. By its code 0.5.0 waited for such a node; it was not run.
 
 **How it showed.** Beside one pipeline of 1,500 scripts, the slower node failed 36 writes of its own client, and lost its lease.
 

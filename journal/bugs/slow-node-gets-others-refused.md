@@ -1,6 +1,6 @@
 # A node at 0.3 of the speed gets the others' costly writes refused
 
-Still open. Found by: a tester of the latest changes (a model). It came with [the larger budget for a slower node](slightly-slower-node-drops-out.md).
+Mended by [measuring the node's speed](../pace-of-a-slower-node.md); the test is now `OneSlowNodeGetsNoCostlyWriteOfTheOthersRefused`. Found by: a tester of the latest changes (a model). It came with [the larger budget for a slower node](slightly-slower-node-drops-out.md).
 
 **How it showed.** Eighteen clients sent pipelines of costly scripts to two healthy nodes, for 22 s, while the third ran for 6 ms of each 20. Two runs each:
 
