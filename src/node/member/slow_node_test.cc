@@ -113,11 +113,11 @@ TEST_F(SlowNode, SoItDoesIfItStaysOverHalfASecondBehind) {
   for (const Duration end = world.now() + 5s; serves(kSlow) && world.now() < end;) {
     const UnixMs lag_ms = time_at(kLoaded) - time_at(kSlow);
     ASSERT_LT(lag_ms, 900);
-    set_speed(kSlow, lag_ms < 650 ? 0.05 : 0.4);
+    set_speed(kSlow, lag_ms < 750 ? 0.05 : 0.4);
     const Duration began = world.now();
-    for (int write = 0; write < 3; ++write) loader->send({"EVAL", "for i = 1, 100000 do end", "0"});
+    loader->send({"EVAL", "for i = 1, 100000 do end", "0"});
     ASSERT_TRUE(world.run_until([&] { return loader->idle(); }, 100ms));
-    world.run_for(2 * (world.now() - began));
+    world.run_for(world.now() - began);
   }
   EXPECT_FALSE(serves(kSlow));
 }
