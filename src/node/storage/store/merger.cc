@@ -34,7 +34,8 @@ constexpr uint64_t kMergeSecondsMax = 3600;
 constexpr double kSecondsToPayMax = 10;
 constexpr double kSecondsToPayMin = 1;
 constexpr Duration kSnapshotPoll = 20ms;
-constexpr uint64_t kRecentShare = 32;  // of the live data
+constexpr uint64_t kHeavyWriteBytes = 16 * kMiB;  // in ten seconds
+constexpr uint64_t kRecentShare = 32;             // of the live data
 // A store that has just been opened cannot tell yet whether it is quiet, and its cache is cold.
 constexpr Duration kOpenBeforeQuiet = 30s;
 
@@ -285,9 +286,11 @@ void Merger::add_merge(uint64_t output_id, std::span<const RunWeight> inputs) {
   }
 }
 
-// Past this, all is merged to free memory. That copies all the data, so it had better wait until it frees much disk
-// too.
-uint64_t Merger::newer_index_bytes_max() const { return options_.memory_bytes / (has_room_to_spare() ? 16 : 32); }
+// Past this, all is merged to free memory. That copies all the data, so under heavy writes it had better wait until it
+// frees much disk too. Under light ones it is rare anyway, and the memory is of more use to the cache.
+uint64_t Merger::newer_index_bytes_max() const {
+  return options_.memory_bytes / (has_room_to_spare() && recent_write_bytes_ > kHeavyWriteBytes ? 16 : 32);
+}
 
 uint64_t Merger::garbage_room() const {
   const uint64_t usable = options_.disk_bytes / 5 * 4;
