@@ -25,3 +25,11 @@ for 320 to 450 ms on every seed of 16.
 than the proposer stalled at every sweep: up to 700 ms. `ColdWork.NorDoThoseThatExpireOneAfterAnother` shows it.
 
 **What is left.** A node whose cache cannot keep 1.5 s of expiring keys, beside one that can, still reads them in the sweep. The simulator's caches of 64 KB do that, and held writes for up to 0.85 s on a disk of 50 ms.
+
+## A node that reads much more slowly
+
+The first test failed again after another change to merges, with 192 ms. The node with the duty read a sweep's keys in 306 ms, and the others in 506 and 650. So half as long again was not enough, and a slower node could take the sweeps only once it had stalled.
+Twice the slack gave 137 ms, and would only have moved the edge.
+
+**Fix.** A node that has read for 100 ms says so before the sweep comes, which gives it the duty. Another takes that from it if it still reads a quarter later, and so on. The proposer waits half as long again, so it hears of any slower one in time.
+That is a few messages from each node for each slow sweep, and none otherwise. The three tests of cold sweeps had failed on 2 of 24 seeds, and then failed on none.

@@ -13,7 +13,8 @@ constexpr UnixMs kLookAheadMs = 150;
 constexpr UnixMs kLookAheadMsIfSlow = 1500;
 constexpr Duration kSlowReading = 25ms;
 constexpr int kSlackDivisor = 2;
-constexpr Duration kTellingGap = 30ms;  // of several nodes that wait, the slowest so has the last word
+constexpr Duration kLongReading = 100ms;  // from which a node does not wait for a stall before it takes the sweeps
+constexpr Duration kTellingGap = 30ms;    // of several nodes that wait, the slowest so has the last word
 constexpr Duration kTakenFor = 1s;
 // Unless the data shrinks meanwhile: a node that cannot keep up with steady expiry must not fill the cluster.
 constexpr Duration kTakenMax = 60s;
@@ -58,14 +59,20 @@ void Sweeper::on_cold_sweep() {
 void Sweeper::keep_telling() {
   const Instant now = ground_.env.loop.now();
   const bool waits = cold_sweep_ == ground_.state.version + 1 && now <= cold_since_ + kTakenFor;
-  const bool reads = taken_here_ && is_taken_over() && run_ && cold_;
+  const bool has_them = taken_here_ && is_taken_over();
+  const bool reads = has_them && run_ && cold_;
+  // Whoever has the sweeps waits half as long again as it has read. So one that still reads a quarter later speaks in
+  // time.
+  const bool still_reads = run_ && run_->hold().waiting();
+  const Duration last_word = std::max(told_at_, taken_until_ - kTakenFor) - tried_at_;
+  const bool lags = still_reads && !has_them && now - tried_at_ >= std::max(kLongReading, last_word * 5 / 4);
   // Only a wait of some length takes the sweeps from another, which may be far slower.
   const Instant since = is_taken_over() ? std::max(told_at_, cold_since_) : told_at_;
-  if ((waits && now >= since + kTellingGap) || (reads && now >= told_at_ + kTakenFor / 2)) {
+  if (lags || (waits && now >= since + kTellingGap) || (reads && now >= told_at_ + kTakenFor / 2)) {
     told_at_ = now;
     tell_();
   }
-  if (waits || (taken_here_ && is_taken_over())) teller_->after(kTellingGap);
+  if (waits || has_them || still_reads) teller_->after(kTellingGap);
 }
 
 void Sweeper::on_outrun(bool this_node) {
@@ -115,6 +122,7 @@ void Sweeper::read() {
     const UnixMs until = run_time_ + (slow_ ? kLookAheadMsIfSlow : kLookAheadMs);
     if (!hold.waiting() && !hold.is_stubborn()) run_->run(ground_.runner, nullptr, {.now = until});
     cold_ = hold.waits() > 0;
+    if (hold.waiting() && !teller_->pending()) teller_->after(kTellingGap);
     if (hold.waiting()) return;
   }
   // The others read the same keys meanwhile, and one that is not done by then holds up its clients.

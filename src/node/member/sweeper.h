@@ -3,8 +3,8 @@
 //
 // Every node knows when the next sweep is due and what it will meet, so all read at the same time without a word. But
 // one that has the keys in memory would sweep them far faster than another can read them. So a node that has to wait
-// for the disk in another's sweep says so, and all leave the sweeps to it for a while. It says so again for as long as
-// it reads for the next one.
+// for the disk in another's sweep, or has long been reading for it, says so, and all leave the sweeps to it for a
+// while. It says so again for as long as it reads for the next one.
 #pragma once
 
 #include "node/machine/dry_run.h"
