@@ -43,6 +43,9 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [What a command itself costs](cheaper-commands.md)
 - [Sharing the cache, and taking its work off the loop](sharing-the-cache.md)
 - [Trying to halve what applying a write costs](halving-apply.md)
+- [The pace of a slower node](pace-of-a-slower-node.md)
+- [A replay on two cores](replay-on-two-cores.md)
+- [What a write waits for](what-a-write-waits-for.md)
 
 ### The log
 
