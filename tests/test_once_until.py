@@ -41,6 +41,19 @@ def test_a_purchase_runs_once_through_restarts_and_then_leaves_nothing(upgraded)
     upgraded.agreed_digest()
 
 
+def test_a_node_that_has_no_copy_yet_refuses_it_only_for_now(upgraded):
+    for replica in upgraded.logs:
+        replica.kill()
+    node = upgraded.nodes[0]
+    node.kill()
+    node.wipe()
+    node.start()
+    node.wait_for("catching_up")
+    once = ("ONCE", "UNTIL", in_ms(60), "purchase", 1)
+    for requests in [(*once, "INCR", "gold")], [("MULTI",), ("INCR", "gold"), (*once, "EXEC")]:
+        assert node.client().pipeline(requests)[-1].prefix == "LOADING"
+
+
 def test_wrong_words_are_refused_and_end_a_transaction(upgraded):
     client = upgraded.client()
     for words in ["UNTIL 1 INCR n", "UNTIL soon id 1 INCR n", f"UNTIL {2**62} id 1 INCR n", "UNTIL 1 id 0 INCR n"]:

@@ -188,6 +188,18 @@ Flow strict(Call& call) {
   return route(call, commands::lookup(call.args));
 }
 
+// A node that does not serve may not know yet that all have been upgraded, so it only refuses for now.
+std::optional<Flow> keep_until_from_old_nodes(Call& call) {
+  Connection& connection = call.connection;
+  if (connection.home().behaviour() >= 6 || connection.has_written() || connection.has_job()) return std::nullopt;
+  if (!connection.require_loop(Wait::kLoopToBegin)) return Flow::kLater;
+  const std::optional<machine::Refusal> refusal = connection.read_refusal();
+  if (!refusal) return reject(call, "ERR ONCE UNTIL needs every node at release 0.7.0");
+  if (!call.session.in_multi()) return connection.refuse(*refusal);
+  call.session.transaction->shed();  // so that EXEC is refused, and ends it
+  return std::nullopt;
+}
+
 Flow once(Call& call) {
   const size_t words = words_of_once(call.args);
   if (call.args.size() <= words) return reject(call, commands::wrong_arity("once"));
@@ -202,7 +214,7 @@ Flow once(Call& call) {
     const std::optional<int64_t> until = parse_integer(call.args[2]);
     if (!until || *until > keyspace::Header::kIndexedTimeMax)
       return reject(call, "ERR ONCE UNTIL takes a Unix time in milliseconds");
-    if (call.connection.home().behaviour() < 6) return reject(call, "ERR ONCE UNTIL needs every node at release 0.7.0");
+    if (const std::optional<Flow> flow = keep_until_from_old_nodes(call)) return *flow;
     call.once->until = std::max<int64_t>(*until, 1);
   }
   if (call.clients.users.required()) {
