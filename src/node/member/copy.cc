@@ -206,26 +206,26 @@ bool Copy::stays_behind(bool is_vouched) {
 }
 
 void Copy::pace() {
+  const Instant now = loop_.now();
   const machine::Applier& applier = machine_->applier();
   const Duration lag = this->lag();
   machine::Outbox* outbox = owner_.outbox();
   const bool pressing = machine_->cache().congested() || applier.backlog_bytes() > kBackloggedBytes ||
-                        machine_->admission().paces_links(loop_.now());
+                        machine_->admission().paces_links(now);
   const bool loaded = outbox != nullptr && outbox->bytes() > kBulkBytes;
-  speeds_.sample(loop_.now(), machine_->state().version, applier.counters().busy + applier.counters().waited);
-  if (throttle_.sample({loop_.now(), lag, applier.counters().busy, pressing, loaded})) tell(applier.voucher());
+  speeds_.sample(now, machine_->state().version, applier.counters().busy + applier.counters().waited);
+  if (throttle_.sample({now, lag, applier.counters().busy, pressing, loaded})) tell(applier.voucher());
   if (const std::optional<Instant> began_at = applier.heavy_write_began_at();
-      began_at && outbox != nullptr && loop_.now() - *began_at >= Pledge::kRunMin) {
+      began_at && outbox != nullptr && now - *began_at >= Pledge::kRunMin) {
     pledge_.give(applier.voucher().applied, *outbox);
   }
   const bool has_all = Backlog::is_recent(std::chrono::milliseconds(owner_.log_time() - received_time_));
-  backlog_.sample(loop_.now(), lag, applier.counters().operations,
+  backlog_.sample(now, lag, applier.counters().operations,
                   has_all ? std::optional(applier.backlog_operations()) : std::nullopt);
   vouchers_.reset();
   lag > kLagToVouch ? seek_vouchers() : inquiry_.end();
-  slowdown_.advance(loop_.now(), members());
-  if (lag > 0ms || slowdown_.is_asked(loop_.now()) || holds_writes(loop_.now()) || holds_a_load(loop_.now()))
-    pace_->after(Throttle::kPeriod);
+  slowdown_.advance(now, members());
+  if (lag > 0ms || slowdown_.is_asked(now) || holds_writes(now) || holds_a_load(now)) pace_->after(Throttle::kPeriod);
   owner_.on_room();
 }
 
