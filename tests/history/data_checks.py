@@ -63,7 +63,7 @@ def writes_did_as_they_replied(history: History) -> Iterator[Violation]:
 
 def _may_be_stale(history: History, call: Call, sent: dict[int, list[Call]]) -> bool:
     """`sent` has the calls of its id, by their numbers."""
-    others = [other.sent for other in sent[call.once_seq] if other is not call and not other.without_effect]
+    others = [other.sent for other in sent[call.once_seq] if other.code != "STALESEQ" and not other.without_effect]
     if others and history.may_have_purged(min(others), call.received):
         return True
     if call.once_until:
