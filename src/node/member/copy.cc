@@ -200,9 +200,9 @@ bool Copy::is_needed() {
   return now >= others_serve_until_ || throttle_.is_overloaded(now, members());
 }
 
-bool Copy::stays_behind(bool is_vouched) {
-  if (is_vouched) backlog_.excuse(loop_.now());
-  return backlog_.is_lasting(loop_.now()) && !is_needed();
+bool Copy::stays_behind(Instant now, bool is_vouched) {
+  if (is_vouched) backlog_.excuse(now);
+  return backlog_.is_lasting(now) && !is_needed();
 }
 
 void Copy::pace() {

@@ -91,9 +91,9 @@ class Copy final : private machine::Machine::Listener {
   Duration lag() const override;                      // behind the log
   Position vouched_by(feed::Incarnation node) const;  // these two as in machine::Backend
   Duration coming_pause() const;
-  bool stays_behind(bool is_vouched);  // without catching up, while other nodes keep up
-  void note_unseating(Instant at);     // all members may have lost their seats then, as by a rebuild
-  bool is_needed();                    // in service, however slow it is: see Probation
+  bool stays_behind(Instant now, bool is_vouched);  // without catching up, while other nodes keep up
+  void note_unseating(Instant at);                  // all members may have lost their seats then, as by a rebuild
+  bool is_needed();                                 // in service, however slow it is: see Probation
 
  private:
   Copy(std::shared_ptr<Gate> gate, const Options& options, Owner& owner);

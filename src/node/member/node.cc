@@ -376,7 +376,7 @@ void Node::review_probation() {
   if (probation_.is_on()) {
     probation_.observe(now, is_current, is_current ? copy_->lag() : 0us, is_current && copy_->is_needed());
   } else if (announced_state_ == feed::NodeState::kServing && usable() && has_served() &&
-             (is_current ? copy_->stays_behind(lease_.is_vouched()) : copy_->lag() > Lease::kLength / 2) &&
+             (is_current ? copy_->stays_behind(now, lease_.is_vouched()) : copy_->lag() > Lease::kLength / 2) &&
              lease_.hears_log(now + Lease::kLength / 2)) {
     log_warning("this node applies the log too slowly, and serves no clients until it keeps up");
     probation_.begin(now);
