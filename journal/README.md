@@ -159,6 +159,7 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [Replay or copy](replay-or-copy.md)
 - [Purging deleted values](purge.md)
 - [Why is p99 bad?](why-is-p99-bad.md)
+- [The dumps of Redis 8.12 and Valkey 9.2](newer-dumps.md)
 
 ### Testing
 

@@ -37,3 +37,9 @@ A replica trims no further than every node's checkpoint, any tool that follows t
 - Sweeps ran back to back. With 1.2 GB (2.2 million keys) on two nodes in tmpfs, at 5,000 operations a second on a busy machine, one purge took 77 s, of which 5 s for the records. The 99th percentile of reads went from 4.1 to 4.7 ms, and that of writes from 5.3 to 15.6 ms. Sweeps are now 8 ms apart. In one run of that, it took 83 s, of which 27 s for the records; over its first 30 s, reads went from 4.3 to 4.2 ms, and writes from 7.4 to 8.5 ms.
 
 The figures for 3 TB are extrapolated from these runs. No purge has been timed at peak load, or on a real disk.
+
+## What a tester found
+
+- **A feed of changes lost its place when its reader was busy for 2 s.** Printing blocks its loop, a replica drops a silent guest, and a purge waited only for guests that were there. A replica now counts a follower for two minutes after it has fallen silent, and for 3 s after it has closed.
+  Followers do not name themselves, so one that is back does not end that wait early.
+- **Nodes that the cluster has forgotten are not named:** one that was away at a rebuild, and a new one that was dropped before it first served. They are no members, so the guide lists their disks among what is left.

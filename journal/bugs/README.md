@@ -122,6 +122,7 @@ Each file tells how one bug showed, its cause, and its fix. The [design decision
 - [`--flush` deleted an unrecorded shard of any size, if the cluster had one key in the file's slots](shard-guard-goes-by-common-slots.md)
 - [One source's flush deleted the keys of another import, which claimed success](sources-flush-empties-another-import.md)
 - [A lagging import lost a key whose deadline had been put off, and claimed success](import-takes-an-expiry-for-an-emptying.md)
+- [An import said that it had every write after another client's flush](import-overlooks-a-flush.md)
 
 ## Client libraries and cluster mode
 
@@ -204,6 +205,7 @@ Each file tells how one bug showed, its cause, and its fix. The [design decision
 - [A wrapper's watch guarded nothing after a restore or a rebuild](watch-token-outlives-a-rebuild.md)
 - [The wrappers never finished a read of over 6 s](wrappers-give-up-on-a-long-read.md)
 - [A node that the map listed as a replica said that it was a master](listed-replica-says-it-is-master.md)
+- [A cluster client's scans were refused for a minute after its master had changed](scans-of-a-writer-at-a-former-master.md)
 
 ## Upgrades
 
@@ -218,6 +220,7 @@ Each file tells how one bug showed, its cause, and its fix. The [design decision
 - [`helm upgrade` could take down a majority of the replicas](chart-upgrade-takes-down-a-majority.md)
 - [The chart wrote numbers as floats](chart-writes-numbers-as-floats.md)
 - [A node of 0.4.0 that missed the upgrade waited for ever](old-node-waits-for-ever.md)
+- [A node that was catching up refused `ONCE UNTIL` for good](once-until-refused-for-good-by-a-loading-node.md)
 
 ## Scripts
 
