@@ -4,7 +4,7 @@ The main job on 0.6.0 (cd7822db), before the work on the plain path and the tail
 **This is one node of twelve on one machine,** not a cluster: a virtual machine with 32 AMD EPYC cores that ran nothing else.
 The node is from `make build`. It has 2 cores, 256 MB over 3 GB and the disk to itself, and applies the writes of eleven more nodes but relays no log.
 Clients are on loopback and sleep between requests. Each sync of the log takes 2 ms longer.
-**Each figure is of one run,** and the manual quotes only [the last section](#after-the-speed-work-of-070). No reply was wrong; one player in 20 was read back after Lockstep's runs.
+**Each figure is of one run,** and the manual quotes only the last two sections, [the first](#after-the-speed-work-of-070) and [the second](#after-lending-cores-and-fewer-merges) timing of 0.7.0. No reply was wrong; one player in 20 was read back after Lockstep's runs.
 
 ```sh
 tools/headline.py --dir DIR --cores 0-31 twelve --rows p50 --seconds 600 --explain
@@ -37,7 +37,7 @@ The searches missed twice each at 54 pooled and at 89 multiplexed. Pooled, 52 he
 
 ## After the plain path and edits in place
 
-c929b6b9 beside 0.6.0, in a later sitting. A range is of three runs; [the plain path](plain-path.md#what-the-clock-shows) has the method and each run. The other sections, but for the last, are of 0.6.0.
+c929b6b9 beside 0.6.0, in a later sitting. A range is of three runs; [the plain path](plain-path.md#what-the-clock-shows) has the method and each run. The other sections, but for the last two, are of 0.6.0.
 
 | program | clients | thousands a second | for | read; write p99, ms | seconds that missed | cores | µs an operation |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -284,3 +284,79 @@ This is 3 s of run 16, which missed under the profiler. Our serving code was 12.
 
 Sending alone is nearly two fifths of the node's time, and no function of ours is over 2.5% of it. On loopback a send also does the client's receiving and wakes it, so we would next measure with clients on another machine, or the row `s57`, before trimming more of our own code.
 The `clone3` suggests that merges start threads often, but it is only 0.01 of a core.
+
+## After lending cores and fewer merges
+
+**Ten minutes at 56,000 pooled kept the limits over the whole run, but 22 seconds missed where the goal allows 6.** 60,000 missed in all three runs. The goal of 75,000 is not met.
+**The one gain that three pairs show is the multiplexed tail at 110,000.** An operation takes as much processor time as before.
+
+*Old* is 230a11d7, which is close to the previous section's new program. *New* is 5688f0ad, which adds [lending cores](lending-cores.md), the changes to [spills and merges](spills-and-merges.md) and to [apply](halving-apply.md), and more. These runs do not tell the changes apart.
+The machine's kind and the method are the previous section's, with shorter warm-ups: each program is from its own `make build` and has its own data, and both ran under the new one's generator and rig.
+No reply was wrong, and the node never used over 236 MB. Operations failed only in run 19, and the generator fell behind only in run 2.
+
+```sh
+twelve="tools/headline.py --binary PROGRAM --generator NEW --dir DIR --cores 0-31 twelve --verify-sample 20"
+$twelve --rows p30 --warm-up 45 --seconds 5     # loads
+$twelve --rows p60 --warm-up 30 --seconds 60
+$twelve --rows m110 --warm-up 25 --seconds 25   # and m120
+$twelve --rows p56 --warm-up 40 --seconds 600 --explain
+$twelve --rows p65 --warm-up 30 --seconds 30
+$twelve --rows m175 --warm-up 25 --seconds 25 --node-cores 8    # and m200
+```
+
+Every run is below, in order. *Steal* is of the node's cores in the timed seconds. *Host wait* is how long all 32 cores waited for the host's, in seconds, over the whole command with its warm-up.
+
+| run | program | row | for | limits | seconds that missed | median | p99 | p99.9 | cores | µs an operation | disk read, ms | MB/s written | steal | host wait |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | old | p30, after the load | 5 s | held | 0 | 0.291/4.22 | 2.08/7.87 | 3.74/10.4 | 1.56 | 52.0 | 0.18 | 26 | 0.0% | 14 |
+| 2¹ | new | p30, after the load | 5 s | **missed** | 1 | 0.527/6.27 | 8.83/24.8 | 19.2/35.3 | 1.58 | 52.4 | 0.41 | 12 | **6.1%** | 52 |
+| 3² | old | p60 | 60 s | **missed** | 60 | 1.74/9.86 | 7930/8258 | 8520/8520 | 1.94 | 31.3 | 0.33 | 44 | 0.5% | 58 |
+| 4² | new | p60 | 60 s | **missed** | 28 | 0.551/5.12 | 174/250 | 406/422 | 1.90 | 31.6 | 0.27 | 24 | 0.1% | 14 |
+| 5² | old | p60 | 60 s | **missed** | 45 | 0.575/5.31 | 90.1/109 | 197/248 | 1.88 | 31.4 | 0.29 | 25 | 0.1% | 29 |
+| 6 | new | p60 | 60 s | **missed** | 33 | 0.671/5.44 | 672/762 | 1442/1507 | 1.91 | 32.0 | 0.28 | 22 | 0.0% | 4.7 |
+| 7² | old | p60 | 60 s | **missed** | 55 | 1.01/6.66 | 1040/1360 | 2130/2163 | 1.93 | 32.0 | 0.29 | 32 | 0.2% | 51 |
+| 8² | new | p60 | 60 s | **missed** | 22 | 0.475/4.99 | 81.9/103 | 190/242 | 1.89 | 31.5 | 0.26 | 31 | 0.0% | 21 |
+| 9 | old | m110 | 25 s | **missed** | 7 | 5.12/5.95 | 33.8/34.8 | 57.9/58.9 | 1.71 | 15.6 | 0.31 | 85 | 0.0% | 0.4 |
+| 10 | new | m110 | 25 s | held | 1 | 4.86/5.82 | 9.34/10.4 | 15.5/16.6 | 1.73 | 15.7 | 0.32 | 52 | 0.0% | 0.2 |
+| 11 | old | m110 | 25 s | **missed** | 7 | 5.12/6.01 | 69.6/72.7 | 121/135 | 1.71 | 15.6 | 0.31 | 37 | 0.0% | 0.3 |
+| 12 | new | m110 | 25 s | held | 0 | 4.67/5.57 | 8.7/9.47 | 12.5/13.2 | 1.66 | 15.1 | 0.31 | 46 | 0.0% | 0.4 |
+| 13 | old | m110 | 25 s | held | 1 | 4.61/5.44 | 11/12 | 21/22.3 | 1.65 | 15.0 | 0.27 | 48 | 0.0% | 0.3 |
+| 14 | new | m110 | 25 s | held | 1 | 4.67/5.57 | 8.19/8.96 | 15.5/18.4 | 1.69 | 15.3 | 0.31 | 49 | 0.0% | 0.3 |
+| 15² | new | p56 | 600 s | held | **22** | 0.323/4.48 | 2.27/9.09 | 8.7/19.7 | 1.82 | 32.5 | 0.23 | 28 | 0.1% | 46 |
+| 16 | new | p65 | 30 s | held | 2 | 0.327/4.42 | 2.59/9.6 | 16.9/27.1 | 1.84 | 28.4 | 0.24 | 41 | 0.0% | 0.8 with run 17 |
+| 17 | new | m120 | 25 s | held | 0 | 4.99/5.82 | 9.21/9.86 | 14.8/16 | 1.73 | 14.4 | 0.33 | 55 | 0.0% | |
+| 18¹ | new | m175, 8 cores | 25 s | **missed** | 19 | 8.7/9.34 | 72.7/78.8 | 168/190 | 4.15 | 23.7 | 0.80 | 94 | **1.2%** | 24 with run 19 |
+| 19² | new | m200, 8 cores | 25 s | **missed** | 25 | 250/487 | 9568/9830 | 10093/10093 | 4.02 | 16.4 | 1.38 | 78 | 0.1% | |
+
+¹ The host spoiled these: their steal is over 1%.
+
+² The host was busy, with waits of over 6 s, though steal stayed under 1%. We had no time to repeat any run.
+
+- **Multiplexed at 110,000, the tail is shorter.** All six runs were quiet. The new program held three times and the old once. Read p99 was 8.2 to 9.3 ms against 11 to 70, and write p99 9.0 to 10 against 12 to 73. The runs are of only 25 s. 120,000 held in its one run, and we tried nothing higher on two cores.
+- **We claim no gain for pooled clients.** At 60,000 the new program missed in 22 to 33 seconds and the old in 45 to 60. But in every pair the host kept the old one waiting 2 to 11 times as long, and the ranges of their p99s overlap.
+- **We claim none in processor time.** Pooled, it was 31.5 to 32.0 µs against 31.3 to 32.0; multiplexed, 15.1 to 15.7 against 15.0 to 15.6.
+- **The machine moves the pooled edge by more than the program does.** The new program missed 60,000 three times, and 20 minutes later held 65,000 for 30 s, at 28.4 µs. That was the only pooled run with a host wait under a second. It is one short run, so we do not take 65,000 for a rate that holds.
+  The pairs also came straight after the loads, and run 6 missed with little host wait, so the host may not be the whole cause.
+- **Eight cores did not hold 175,000,** in a spoiled run whose disk reads took twice as long as in the previous section's. At 200,000 the backlog reached 10 s and **1,220 operations failed;** we did not keep their causes.
+  That run served 244,500 a second while timed, which we take for working off the warm-up's backlog. Its µs are by that rate.
+
+### The ten minutes at 56,000
+
+The rate was chosen by a rule set beforehand: 60,000 if the new program's median run at that rate missed at most one second, and else 56,000.
+
+| seconds with | missed |
+| --- | --- |
+| any | 22 of 600 |
+| a checkpoint | 5 of 60 |
+| a spill, and no checkpoint | 16 of 448 |
+| a merge | 22 of 591 |
+| 50 MB or more written | 0 of 7 |
+| under 1.8 cores used; 1.8 to 1.9; more | 1 of 224; 8 of 251; 13 of 125 |
+| disk reads 1.5 times as slow as usual | **11 of 23** |
+| over 2% of the node's cores taken by the host | **6 of 6** |
+
+The misses by minute were 4, 2, 9, 1, 4, 1, 0, 0, 0 and 1. The worst second had p99s of 41/49 ms, with 1.99 cores in use, no steal and an ordinary disk.
+A merge now runs in nearly every second, and took over a tenth of a core in none, so it no longer marks the seconds that miss.
+Between 5 and 11 of the misses had neither steal nor a slow disk, so we cannot say whether a quiet host would bring this rate within 6.
+The previous section's 57,000 had 82 misses and p99s of seconds, but that was another sitting with a busier host, and is no measure of a gain.
+**The only ten minutes with at most 6 missed seconds are still that section's, at 50,000.** We did not run the new program at that rate.
