@@ -84,13 +84,28 @@ def test_a_fresh_log_gives_the_same_state_in_a_restore_and_on_a_node(make_cluste
         pytest.fail("the checkpoints differ after the last stage")
     assert differences(memory="32mb") == {}, "with most records cold"
 
-    # A node applies the log from its start, and the others then audit its records.
+    # A node applies the log from its start, and the others then audit its records. They are away meanwhile, or it would
+    # copy one of them if it found the replay slow.
+    others = list(cluster.nodes)
+    for other in others:
+        other.stop()
     node = cluster.add_node()
     node.start()
     node.wait_for("serving", 120)
+    for other in others:
+        other.start()
+    for other in others:
+        other.wait_for()
     client = node.client()
-    wait_until(lambda: client("INCR", "audited") and client.info("lockstep")["audits_agreed"] != "0", "an audit")
-    figures = client.info("lockstep")
-    assert (figures["snapshots_installed"], figures["repairs"]) == ("0", "0")
-    assert figures["behaviour_version"] == str(PREVIOUS_BEHAVIOUR)
+
+    def audits():
+        client("INCR", "audited")
+        return int(client.info("lockstep")["audits_agreed"])
+
+    earlier = audits() + 1  # one may be under way
+    wait_until(lambda: audits() > earlier, "an audit", seconds=90)
     cluster.agreed_digest()
+    for each in cluster.nodes:
+        figures = each.client().info("lockstep")
+        assert (figures["snapshots_installed"], figures["repairs"]) == ("0", "0")
+        assert figures["behaviour_version"] == str(PREVIOUS_BEHAVIOUR)
