@@ -259,3 +259,12 @@ It covers every removed or altered line of the tests, the simulator and the mode
 | `snapshot_test.cc`, `branches_test.cc`, the rest of `shared_sends_test.cc`, `testing/front.cc`, `certificates.py`, paths of the manual | Signatures and names | No assertion changed |
 
 `operation_fuzz` compares the two decoders by encoding what each found. The plain one passes over a request's user, so the comparison now takes that from the other. The lead made this change, and nobody else has read it.
+
+## The replay of a fresh log
+
+`test_a_fresh_log_gives_the_same_state_in_a_restore_and_on_a_node` asserted that a new node copies no peer. But a node does that by design when its replay is slow, and with six such tests on one disk it did so each time, on an earlier build too.
+The other nodes are now stopped during the replay. A second reader (a model) saw that they could then copy the new node unnoticed, so no node may have copied or been repaired.
+
+## Still laxer than it need be
+
+After a purge, the simulator excuses `STALESEQ` for any resend, even if each earlier try had been refused and so had left no reply to forget.
