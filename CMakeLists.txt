@@ -30,7 +30,7 @@ elseif(LOCKSTEP_SANITIZE_THREADS)
   add_compile_options(-fsanitize=thread)
   add_link_options(-fsanitize=thread)
   # Its functions are entered on one stack and left on another, which would unbalance the sanitizer's copies of them.
-  set_source_files_properties(src/node/machine/fiber.cc PROPERTIES SKIP_PRECOMPILE_HEADERS ON
+  set_source_files_properties(src/node/machine/run/fiber.cc PROPERTIES SKIP_PRECOMPILE_HEADERS ON
                               COMPILE_OPTIONS "-fno-sanitize=thread;-DLOCKSTEP_TELL_TSAN")
 else()
   add_link_options(-static-libstdc++ -static-libgcc)

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "common/io/interleave.h"
-#include "node/machine/fiber.h"
+#include "node/machine/run/fiber.h"
 #include "sim/turns.h"
 
 namespace lockstep::sim {

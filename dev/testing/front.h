@@ -13,7 +13,7 @@
 
 #include "node/machine/behaviour.h"
 #include "node/machine/instruments/instruments.h"
-#include "node/machine/snapshot.h"
+#include "node/machine/reads/snapshot.h"
 #include "node/resp/reply_parser.h"
 #include "node/server/server.h"
 #include "testing/session.h"

@@ -5,7 +5,7 @@
 
 #include "common/base/random.h"
 #include "common/io/interleave.h"
-#include "node/machine/fiber.h"
+#include "node/machine/run/fiber.h"
 
 namespace lockstep::testing {
 

@@ -5,7 +5,7 @@
 //   EXPECT_EQ(redis({"SET", "k", "a b"}), "OK");
 #pragma once
 
-#include "node/machine/runner.h"
+#include "node/machine/run/runner.h"
 #include "sim/world.h"
 #include "testing/memory_store.h"
 

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "log/feed/log_client.h"
-#include "node/machine/read_stamp.h"
+#include "node/machine/reads/read_stamp.h"
 
 namespace lockstep::machine {
 

@@ -3,8 +3,8 @@
 
 #include "log/feed/roster.h"
 #include "node/data/keyspace/catalog.h"
-#include "node/machine/allowances.h"
-#include "node/machine/links.h"
+#include "node/machine/admission/allowances.h"
+#include "node/machine/admission/links.h"
 #include "node/machine/watch_table.h"
 #include "node/storage/cache/cache.h"
 

@@ -6,8 +6,8 @@
 #include "common/base/planted.h"
 #include "node/machine/apply/applier.h"
 #include "node/machine/backend.h"
-#include "node/machine/long_reads.h"
-#include "node/machine/publisher.h"
+#include "node/machine/reads/long_reads.h"
+#include "node/machine/reads/publisher.h"
 #include "node/storage/cache/shared_snapshot.h"
 
 namespace lockstep::machine {

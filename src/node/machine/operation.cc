@@ -2,8 +2,8 @@
 
 #include "common/base/check.h"
 #include "common/base/codec.h"
-#include "node/machine/allowances.h"
-#include "node/machine/named_keys.h"
+#include "node/machine/admission/allowances.h"
+#include "node/machine/run/named_keys.h"
 
 namespace lockstep::machine {
 namespace {

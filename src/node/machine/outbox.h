@@ -4,10 +4,10 @@
 #include <deque>
 
 #include "log/feed/log_client.h"
+#include "node/machine/admission/submission.h"
+#include "node/machine/admission/write_window.h"
 #include "node/machine/instruments/write_stages.h"
 #include "node/machine/strain.h"
-#include "node/machine/submission.h"
-#include "node/machine/write_window.h"
 
 namespace lockstep::machine {
 

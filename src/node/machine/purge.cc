@@ -2,7 +2,7 @@
 
 #include "node/data/keyspace/garbage.h"
 #include "node/data/values/scrub.h"
-#include "node/machine/brief_once.h"
+#include "node/machine/once/brief_once.h"
 
 namespace lockstep::machine {
 namespace {

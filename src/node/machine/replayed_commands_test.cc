@@ -5,7 +5,7 @@
 
 #include "common/base/random.h"
 #include "node/machine/behaviour.h"
-#include "node/machine/first_run.h"
+#include "node/machine/skip/first_run.h"
 #include "testing/machine_rig.h"
 #include "testing/random_commands.h"
 #include "testing/session.h"

@@ -4,7 +4,7 @@
 #include "common/base/serial.h"
 #include "node/commands/command.h"
 #include "node/data/keyspace/upkeep.h"
-#include "node/machine/terms.h"
+#include "node/machine/admission/terms.h"
 
 namespace lockstep::machine {
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "node/machine/stragglers.h"
+#include "node/machine/admission/stragglers.h"
 
 namespace lockstep::machine {
 

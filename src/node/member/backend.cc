@@ -1,8 +1,8 @@
 // What a node does for its server.
 #include "node/machine/capacity.h"
-#include "node/machine/dump.h"
+#include "node/machine/reads/dump.h"
 #include "node/machine/request_parts.h"
-#include "node/machine/work_limits.h"
+#include "node/machine/run/work_limits.h"
 #include "node/member/node.h"
 
 namespace lockstep::node {

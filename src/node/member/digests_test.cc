@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "common/base/logging.h"
-#include "node/machine/dump.h"
+#include "node/machine/reads/dump.h"
 #include "sim/cluster/connection.h"
 #include "sim/cluster/new_node.h"
 #include "sim/cluster/seeds.h"

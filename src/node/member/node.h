@@ -4,8 +4,8 @@
 // serve, MemoryBudget how large the cache may be, and Skipper what to do about --skip.
 #pragma once
 
-#include "node/machine/cold_reads.h"
 #include "node/machine/instruments/instruments.h"
+#include "node/machine/reads/cold_reads.h"
 #include "node/member/brake.h"
 #include "node/member/copy.h"
 #include "node/member/disk_room.h"

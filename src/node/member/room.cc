@@ -3,7 +3,7 @@
 #include "common/base/logging.h"
 #include "common/base/size.h"
 #include "node/machine/capacity.h"
-#include "node/machine/dump.h"
+#include "node/machine/reads/dump.h"
 #include "node/member/node.h"
 
 namespace lockstep::node {

@@ -1,10 +1,10 @@
-// What a node does about --skip. It reads the log ahead (machine/skip_agreement.h), and skips an operation only if
+// What a node does about --skip. It reads the log ahead (machine/skip/skip_agreement.h), and skips an operation only if
 // every member has crashed on it. One that this process has yet to crash on is put *on trial*: it is run, with the log
 // held back behind it, and the flag is refused if the node survives.
 #pragma once
 
 #include "node/machine/machine.h"
-#include "node/machine/skip_agreement.h"
+#include "node/machine/skip/skip_agreement.h"
 #include "node/member/options.h"
 
 namespace lockstep::node {

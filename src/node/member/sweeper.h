@@ -7,7 +7,7 @@
 // while. It says so again for as long as it reads for the next one.
 #pragma once
 
-#include "node/machine/dry_run.h"
+#include "node/machine/run/dry_run.h"
 #include "node/member/shared_duty.h"
 
 namespace lockstep::node {

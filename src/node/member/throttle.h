@@ -1,9 +1,9 @@
 // Keeps the fastest nodes from writing faster than a large share of the nodes can apply.
 //
 // A serving node whose lag keeps growing says so through the log, which the nodes ahead of it read at once. If a large
-// share lags (machine/stragglers.h), those that are themselves busy applying, or are being loaded in bulk, take no
-// writes until it has caught up. Nodes that are out of service as too slow count toward that share, or an overload
-// would take the nodes out a few at a time. But they hold nobody back by themselves.
+// share lags (machine/admission/stragglers.h), those that are themselves busy applying, or are being loaded in bulk,
+// take no writes until it has caught up. Nodes that are out of service as too slow count toward that share, or an
+// overload would take the nodes out a few at a time. But they hold nobody back by themselves.
 //
 // For fewer nodes, only costly writes and bulk loads wait, and only if such a node has half of this one's speed
 // (speeds.h). A slower one falls behind, and gives up its clients.
@@ -12,7 +12,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "log/feed/entry.h"
-#include "node/machine/stragglers.h"
+#include "node/machine/admission/stragglers.h"
 #include "node/member/speeds.h"
 
 namespace lockstep::node {

@@ -16,7 +16,8 @@ constexpr commands::KeySpec kCountedKeys{.find = find_keys};
 void run_with_flags(commands::Call& call, const Program& program, Invocation invocation, std::optional<Flags> flags,
                     bool read_only_command);
 
-// Refuses for what the cluster has or lacks of scripts and functions. A replay then does so too (machine/first_run.h).
+// Refuses for what the cluster has or lacks of scripts and functions. A replay then does so too
+// (machine/skip/first_run.h).
 [[noreturn]] void turn_down(keyspace::Context& context, View error);
 
 void replace_space(keyspace::Context& context, keyspace::Space& space);  // by an empty one

@@ -2,7 +2,7 @@
 
 #include "common/base/check.h"
 #include "node/commands/arguments.h"
-#include "node/machine/plain_runner.h"
+#include "node/machine/run/plain_runner.h"
 #include "node/resp/reply_parser.h"
 #include "node/server/clients.h"
 

@@ -1,5 +1,6 @@
 // The file `crashes` in a node's directory: which of its starts ended in which operation. The log cannot tell a start
-// that crashed from one that survived, answered and was then killed, so --skip goes by this (machine/skip_agreement.h).
+// that crashed from one that survived, answered and was then killed, so --skip goes by this
+// (machine/skip/skip_agreement.h).
 #pragma once
 
 #include "common/io/disk.h"

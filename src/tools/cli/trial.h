@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "common/base/status.h"
-#include "node/machine/first_run.h"
+#include "node/machine/skip/first_run.h"
 
 namespace lockstep::cli {
 

@@ -3,7 +3,7 @@
 #include <ranges>
 
 #include "common/io/memory.h"
-#include "node/machine/skip_agreement.h"
+#include "node/machine/skip/skip_agreement.h"
 #include "tools/follow/shelf.h"
 
 namespace lockstep::follow {

@@ -6,7 +6,7 @@
 #pragma once
 
 #include "log/raft/types.h"
-#include "node/machine/first_run.h"
+#include "node/machine/skip/first_run.h"
 #include "tools/transfer/errand.h"
 
 namespace lockstep::follow {

@@ -2,7 +2,7 @@
 // which has no name.
 #pragma once
 
-#include "node/machine/first_run.h"
+#include "node/machine/skip/first_run.h"
 
 namespace lockstep::transfer {
 

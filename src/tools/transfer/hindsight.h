@@ -6,7 +6,7 @@
 
 #include <set>
 
-#include "node/machine/skip_agreement.h"
+#include "node/machine/skip/skip_agreement.h"
 #include "tools/transfer/archive.h"
 #include "tools/transfer/fates.h"
 

@@ -4,8 +4,8 @@
 #include <deque>
 
 #include "node/data/keyspace/effects.h"
-#include "node/machine/first_run.h"
 #include "node/machine/request_parts.h"
+#include "node/machine/skip/first_run.h"
 
 namespace lockstep::transfer {
 

@@ -3,7 +3,7 @@
 #include "common/base/check.h"
 #include "common/base/logging.h"
 #include "node/commands/arguments.h"
-#include "node/machine/runner.h"
+#include "node/machine/run/runner.h"
 
 namespace lockstep::transfer {
 namespace {

@@ -3,7 +3,7 @@
 #include "common/base/hash.h"
 #include "common/base/logging.h"
 #include "node/machine/machine.h"
-#include "node/machine/skip_agreement.h"
+#include "node/machine/skip/skip_agreement.h"
 #include "node/member/identity.h"
 #include "tools/transfer/archive.h"
 #include "tools/transfer/export.h"

@@ -7,7 +7,7 @@
 #include "common/io/address.h"
 #include "node/commands/arguments.h"
 #include "node/data/keyspace/catalog.h"
-#include "node/machine/once.h"
+#include "node/machine/once/once.h"
 #include "tools/transfer/effect.h"
 
 namespace lockstep::transfer {

@@ -38,7 +38,7 @@ struct Upheavals {
   FIELDS(swap, unlisted_removal)
 };
 
-// Where ONCE keeps its records (machine/once.h). A space is 0 until it is first needed.
+// Where ONCE keeps its records (machine/once/once.h). A space is 0 until it is first needed.
 struct OnceSpaces {
   struct Shelf {
     Space newer = 0;
@@ -52,7 +52,7 @@ struct OnceSpaces {
   FIELDS(ids, small_replies, large_replies, converted_to)
 };
 
-// The same for ONCE UNTIL (machine/brief_once.h).
+// The same for ONCE UNTIL (machine/once/brief_once.h).
 struct BriefOnce {
   Space numbers = 0;
   Space replies = 0;
@@ -90,7 +90,7 @@ struct Purge {
   bool under_way() const { return stage != Stage::kOver; }
 };
 
-// The operations that the nodes were told to skip (machine/skip_agreement.h).
+// The operations that the nodes were told to skip (machine/skip/skip_agreement.h).
 struct Skips {
   struct Made {
     uint64_t position = 0;

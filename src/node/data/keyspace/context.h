@@ -55,7 +55,7 @@ struct Context {
   bool only_loads = false;
   bool full = false;           // the cluster is at its limit of stored data: commands that can add data are refused
   bool met_full = false;       // one was, so the whole operation is undone: its OOM promises no effect
-  bool has_room = false;       // however much is stored, since it had when it first ran (machine/first_run.h)
+  bool has_room = false;       // however much is stored, since it had when it first ran (machine/skip/first_run.h)
   bool keeps_scripts = false;  // through a SCRIPT FLUSH, since that replay has calls to come
   bool is_skipped = false;     // so it only marks the libraries that it would remove, or adds databases
   bool lacked = false;         // the command was refused for its script or function, or for room in a share

@@ -1,6 +1,6 @@
 #include "node/machine/apply/accounting.h"
 
-#include "node/machine/backdating.h"
+#include "node/machine/admission/backdating.h"
 
 namespace lockstep::machine {
 

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "node/machine/apply/operation_queue.h"
-#include "node/machine/plain_runner.h"
+#include "node/machine/run/plain_runner.h"
 
 namespace lockstep::machine {
 

@@ -1,7 +1,7 @@
 #include "node/machine/apply/applier.h"
 
 #include "common/io/interleave.h"
-#include "node/machine/backdating.h"
+#include "node/machine/admission/backdating.h"
 #include "node/machine/capacity.h"
 
 namespace lockstep::machine {

@@ -3,7 +3,7 @@
 
 #include <set>
 
-#include "node/machine/first_run.h"
+#include "node/machine/skip/first_run.h"
 
 namespace lockstep::machine {
 

@@ -4,11 +4,11 @@
 
 #include "common/base/check.h"
 #include "common/base/planted.h"
+#include "node/machine/admission/backdating.h"
+#include "node/machine/admission/depths.h"
 #include "node/machine/apply/accounting.h"
-#include "node/machine/backdating.h"
 #include "node/machine/behaviour.h"
 #include "node/machine/capacity.h"
-#include "node/machine/depths.h"
 #include "node/machine/purge.h"
 
 namespace lockstep::machine {

@@ -1,14 +1,14 @@
 // Applies the first operation of the queue: runs it, at one go or in slices, charges it, and passes on what it did.
 #pragma once
 
-#include "node/machine/admission.h"
+#include "node/machine/admission/admission.h"
 #include "node/machine/apply/counters.h"
 #include "node/machine/apply/crash_suspects.h"
 #include "node/machine/apply/listener.h"
 #include "node/machine/apply/replay.h"
 #include "node/machine/apply/trail.h"
 #include "node/machine/request_parts.h"
-#include "node/machine/sliced.h"
+#include "node/machine/run/sliced.h"
 
 namespace lockstep::machine {
 

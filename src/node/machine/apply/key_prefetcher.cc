@@ -1,8 +1,8 @@
 #include "node/machine/apply/key_prefetcher.h"
 
 #include "common/base/prefetch.h"
-#include "node/machine/depths.h"
-#include "node/machine/named_keys.h"
+#include "node/machine/admission/depths.h"
+#include "node/machine/run/named_keys.h"
 
 namespace lockstep::machine {
 namespace {

@@ -4,7 +4,7 @@
 #include "common/base/codec.h"
 #include "common/base/planted.h"
 #include "common/base/prefetch.h"
-#include "node/machine/plain_runner.h"
+#include "node/machine/run/plain_runner.h"
 
 namespace lockstep::machine {
 namespace {

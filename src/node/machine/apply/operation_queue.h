@@ -5,8 +5,8 @@
 #include <deque>
 
 #include "node/machine/checkpoint.h"
-#include "node/machine/first_run.h"
 #include "node/machine/outbox.h"
+#include "node/machine/skip/first_run.h"
 #include "node/machine/vouchers.h"
 
 namespace lockstep::machine {

@@ -1,8 +1,8 @@
 #include "node/machine/apply/plain_executor.h"
 
 #include "common/io/interleave.h"
+#include "node/machine/admission/backdating.h"
 #include "node/machine/apply/accounting.h"
-#include "node/machine/backdating.h"
 
 namespace lockstep::machine {
 namespace {

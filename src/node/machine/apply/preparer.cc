@@ -2,9 +2,9 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "node/machine/admission/backdating.h"
 #include "node/machine/apply/accounting.h"
 #include "node/machine/apply/trail.h"
-#include "node/machine/backdating.h"
 
 namespace lockstep::machine {
 namespace {

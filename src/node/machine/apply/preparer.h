@@ -13,13 +13,13 @@
 // operations like the stalled one are *rehearsed*: run dry together, each on top of the last.
 #pragma once
 
+#include "node/machine/admission/depths.h"
 #include "node/machine/apply/counters.h"
 #include "node/machine/apply/crash_suspects.h"
 #include "node/machine/apply/key_prefetcher.h"
 #include "node/machine/apply/page_finder.h"
-#include "node/machine/depths.h"
-#include "node/machine/dry_run.h"
-#include "node/machine/plain_runner.h"
+#include "node/machine/run/dry_run.h"
+#include "node/machine/run/plain_runner.h"
 
 namespace lockstep::machine {
 

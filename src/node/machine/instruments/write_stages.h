@@ -6,7 +6,7 @@
 
 #include "common/base/histogram.h"
 #include "common/base/random.h"
-#include "node/machine/submission.h"
+#include "node/machine/admission/submission.h"
 
 namespace lockstep::machine {
 

@@ -1,7 +1,7 @@
 // The commands that keep their connection for long: blocking pops and reads.
 #include "common/base/hash.h"
 #include "node/commands/arguments.h"
-#include "node/machine/once.h"
+#include "node/machine/once/once.h"
 #include "node/resp/reply_parser.h"
 #include "node/server/clients.h"
 

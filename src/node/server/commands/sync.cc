@@ -1,7 +1,7 @@
 // As much of Redis's replication protocol as `redis-cli --rdb` speaks.
 #include "common/base/logging.h"
 #include "node/commands/arguments.h"
-#include "node/machine/dump.h"
+#include "node/machine/reads/dump.h"
 #include "node/server/clients.h"
 
 namespace lockstep::server {

@@ -1,6 +1,6 @@
 // What a connection does with the requests that come back from the log, and with those that do not.
 #include "node/machine/instruments/instruments.h"
-#include "node/machine/once.h"
+#include "node/machine/once/once.h"
 #include "node/server/clients.h"
 #include "node/server/connection/pipeline.h"
 

@@ -1,7 +1,7 @@
 #include "node/server/connection/coming_reads.h"
 
 #include "common/base/hash.h"
-#include "node/machine/plain_runner.h"
+#include "node/machine/run/plain_runner.h"
 #include "node/resp/request_parser.h"
 #include "node/server/limits.h"
 

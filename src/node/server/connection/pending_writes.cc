@@ -1,6 +1,6 @@
 #include "node/server/connection/pending_writes.h"
 
-#include "node/machine/named_keys.h"
+#include "node/machine/run/named_keys.h"
 #include "node/resp/request_parser.h"
 
 namespace lockstep::server {

@@ -10,7 +10,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "node/machine/read_stamp.h"
+#include "node/machine/reads/read_stamp.h"
 
 namespace lockstep::server {
 

@@ -2,7 +2,7 @@
 
 #include "common/base/hash.h"
 #include "common/base/prefetch.h"
-#include "node/machine/plain_runner.h"
+#include "node/machine/run/plain_runner.h"
 #include "node/server/buffers/budget.h"
 #include "node/server/connection/coming_reads.h"
 #include "node/server/limits.h"

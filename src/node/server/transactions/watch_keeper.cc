@@ -1,7 +1,7 @@
 #include "node/server/transactions/watch_keeper.h"
 
 #include "common/base/hash.h"
-#include "node/machine/named_keys.h"
+#include "node/machine/run/named_keys.h"
 #include "node/server/clients.h"
 
 namespace lockstep::server {

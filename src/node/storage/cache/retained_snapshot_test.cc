@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "node/machine/fiber.h"
+#include "node/machine/run/fiber.h"
 #include "testing/cache_rig.h"
 
 namespace lockstep::cache {
