@@ -66,7 +66,7 @@ unit-test: test-packages
 # Whole clusters on simulated machines: no seed may break a promise, and each planted bug must be found.
 SEEDS ?= 500
 FIRST_SEED ?= 1
-BUGS := ack-before-fsync no-deduplication vote-from-old-disk late-prefetch-wins lease-from-receipt expire-by-local-clock trial-always-stands threads-keep-old-runs offloaded-reads-keep-old-runs read-before-drain announced-a-round-early
+BUGS := ack-before-fsync no-deduplication vote-from-old-disk late-prefetch-wins lease-from-receipt expire-by-local-clock early-read-always-stands threads-keep-old-runs offloaded-reads-keep-old-runs read-before-drain announced-a-round-early
 simulate: test-packages
 	$(call compile,dev,simulate_bench)
 	build/dev/simulate_bench --jobs $(JOBS) --first $(FIRST_SEED) --seeds $(SEEDS)

@@ -95,11 +95,11 @@ Front::Node::Read Front::Node::read_plain(machine::PlainRead& plain, resp::Reply
   if (condition != feed::NodeState::kServing) return Read::kLong;
   ++plain_reads;
   machine::Outcome outcome;
-  const Read result = plain.thread == 0
-                          ? read(plain.request(), reply, waiter, outcome)
-                          : read_aside(plain.request(), plain.now, reply, plain.thread, nullptr, waiter, outcome);
+  const Read result = plain.thread == 0 ? read(plain.request(), reply, waiter, outcome)
+                                        : read_on_client_thread(plain.request(), plain.now, reply, plain.thread,
+                                                                nullptr, waiter, outcome);
   plain.take_from(outcome);
-  if (!plain.is_trial) plain.seen.units += read_time / 1us;  // a read that takes long has done much work
+  if (!plain.is_early) plain.seen.units += read_time / 1us;  // a read that takes long has done much work
   return result;
 }
 
@@ -120,12 +120,13 @@ size_t Front::Node::confirm(machine::ReadStamps stamps, bool timely) {
   return std::ranges::find_if_not(stamps, stands) - stamps.begin();
 }
 
-Front::Node::Read Front::Node::read_aside(const machine::Request& request, Instant now, resp::Reply& reply,
-                                          size_t thread, machine::ColdReads* /*cold_reads*/, Waiter& waiter,
-                                          machine::Outcome& outcome) {
+Front::Node::Read Front::Node::read_on_client_thread(const machine::Request& request, Instant now, resp::Reply& reply,
+                                                     size_t thread, machine::ColdReads* /*cold_reads*/, Waiter& waiter,
+                                                     machine::Outcome& outcome) {
   const View key = request.steps.empty() ? View() : request.steps[0].args[1];
-  if (!serves_aside(now, thread) || !parts.empty() || cold.contains(key) || due.contains(key)) return Read::kLong;
-  ++reads_aside;
+  if (!serves_on_client_thread(now, thread) || !parts.empty() || cold.contains(key) || due.contains(key))
+    return Read::kLong;
+  ++reads_on_client_threads;
   io::interleave();
   if (read(request, reply, waiter, outcome) == Read::kDone) return Read::kDone;
   waiter.hold.reset();

@@ -31,15 +31,18 @@ class Front {
     feed::NodeState state() override { return condition; }
     Read read(const machine::Request& request, resp::Reply& reply, Waiter& waiter, machine::Outcome& outcome) override;
     size_t confirm(machine::ReadStamps stamps, bool timely) override;
-    size_t confirm_aside(machine::ReadStamps stamps, bool timely, Instant /*now*/, size_t /*thread*/) override {
+    size_t confirm_on_client_thread(machine::ReadStamps stamps, bool timely, Instant /*now*/,
+                                    size_t /*thread*/) override {
       return confirm(stamps, timely);
     }
     machine::SnapshotPtr snapshot() override;
     void publish() override { published = applied(); }
     Read read_plain(machine::PlainRead& plain, resp::Reply& reply, Waiter& waiter) override;
-    Read read_aside(const machine::Request& request, Instant now, resp::Reply& reply, size_t thread,
-                    machine::ColdReads* cold_reads, Waiter& waiter, machine::Outcome& outcome) override;
-    bool serves_aside(Instant /*now*/, size_t /*thread*/) override { return condition == feed::NodeState::kServing; }
+    Read read_on_client_thread(const machine::Request& request, Instant now, resp::Reply& reply, size_t thread,
+                               machine::ColdReads* cold_reads, Waiter& waiter, machine::Outcome& outcome) override;
+    bool serves_on_client_thread(Instant /*now*/, size_t /*thread*/) override {
+      return condition == feed::NodeState::kServing;
+    }
     std::optional<machine::Refusal> refusal() override;
     size_t log_room() override {
       return (crowded_from - std::min(crowded_from, front_.log_.size())) * kBytesPerRequest;
@@ -93,7 +96,7 @@ class Front {
     std::function<Position()> vouched;
     bool hears_notes = true;
     bool tells_before_apply = true;
-    bool confirms = true;                // trials, if nothing has been written since
+    bool confirms = true;                // early reads, if nothing has been written since
     machine::SnapshotPtr next_snapshot;  // to be given in place of a new one
     bool reads_are_long = false;         // the cold ones: they are pinned and under way
     std::set<Bytes, std::less<>> cold;
@@ -101,9 +104,9 @@ class Front {
     std::deque<std::pair<Read, Bytes>> parts;  // while there are any, each read ends as the next says, and writes that
     Duration read_time{0};                     // by which each read moves the servers' clock
     uint64_t reads = 0;
-    uint64_t reads_aside = 0;    // of those
-    uint64_t plain_reads = 0;    // that were asked for as such
-    std::vector<Bytes> fetched;  // the cold keys that reads have met
+    uint64_t reads_on_client_threads = 0;  // of those
+    uint64_t plain_reads = 0;              // that were asked for as such
+    std::vector<Bytes> fetched;            // the cold keys that reads have met
     uint64_t submitted = 0;
     uint64_t barriers = 0;
     uint64_t snapshots = 0;

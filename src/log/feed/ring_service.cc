@@ -14,10 +14,10 @@ RingService::RingService(const Identity& self, const Inbox& inbox, const Branche
       self_(self.caller),
       inbox_(inbox),
       branches_(branches),
-      sweep_(loop_.alarm([this] { sweep(); })) {
+      silence_check_(loop_.alarm([this] { drop_silent_guests(); })) {
   endpoint_.serve(wire::Service::kRing, [this](std::unique_ptr<wire::Link> link) {
     guests_.emplace_back(*this, std::move(link));
-    if (!sweep_->pending()) sweep_->after(kDropAfter);
+    if (!silence_check_->pending()) silence_check_->after(kDropAfter);
   });
 }
 
@@ -42,9 +42,9 @@ void RingService::Guest::on_closed(const Status& /*cause*/) {
   service.guests_.remove_if([this](const Guest& guest) { return &guest == this; });
 }
 
-void RingService::sweep() {
+void RingService::drop_silent_guests() {
   guests_.remove_if([&](const Guest& guest) { return loop_.now() - guest.heard > kDropAfter; });
-  if (!guests_.empty()) sweep_->after(kDropAfter);
+  if (!guests_.empty()) silence_check_->after(kDropAfter);
 }
 
 }  // namespace lockstep::feed

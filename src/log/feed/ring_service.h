@@ -28,7 +28,7 @@ class RingService {
     Instant heard;
   };
 
-  void sweep();
+  void drop_silent_guests();
 
   io::Loop& loop_;
   wire::Endpoint& endpoint_;
@@ -36,7 +36,7 @@ class RingService {
   const Inbox& inbox_;
   const Branches& branches_;
   std::list<Guest> guests_;
-  std::unique_ptr<io::Alarm> sweep_;
+  std::unique_ptr<io::Alarm> silence_check_;
 };
 
 }  // namespace lockstep::feed

@@ -38,7 +38,7 @@ Driver::Driver(io::Env& env, wire::Endpoint& endpoint, const Options& options, S
       storage_(storage),
       counters_(counters),
       damaged_(std::move(damaged)),
-      home_(env, options, storage.cluster(), started),
+      move_check_(env, options, storage.cluster(), started),
       core_(options.address, stored.hard_state, std::move(stored.log), now(), env.loop.entropy(), planted(env.chaos)),
       peers_(env.loop, endpoint, core_, [this] { wake(); }),
       branches_(env.loop, endpoint, options.zone, core_.log().tail(), kStrandedAfter),
@@ -49,7 +49,7 @@ Driver::Driver(io::Env& env, wire::Endpoint& endpoint, const Options& options, S
       unread_through_(stored.unread_through),
       epoch_(core_.state().term().epoch) {
   core_.set_listed(options.replicas);
-  core_.recover_no_sooner_than(home_.settled_at());
+  core_.recover_no_sooner_than(move_check_.settled_at());
   check_unread_->next_turn();
   wake();
 }

@@ -5,8 +5,8 @@
 #include "log/feed/pulse.h"
 #include "log/replica/admin_protocol.h"
 #include "log/replica/forwarder.h"
-#include "log/replica/home.h"
 #include "log/replica/homing.h"
+#include "log/replica/move_check.h"
 #include "log/replica/node_service.h"
 #include "log/replica/peers.h"
 #include "log/replica/purger.h"
@@ -72,7 +72,7 @@ class Driver final : private NodeService::Host {
   Storage& storage_;
   Counters& counters_;
   Task damaged_;
-  Home home_;
+  MoveCheck move_check_;
   raft::Core core_;
   Census census_;
   Peers peers_;

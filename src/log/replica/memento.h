@@ -6,7 +6,8 @@
 
 namespace lockstep::log {
 
-// It is a lease on the address: a successor on another machine waits it out (home.h), within the time for a recovery.
+// It is a lease on the address: a successor on another machine waits it out (move_check.h), within the time for a
+// recovery.
 constexpr Duration kMementoLife = 7s;
 // From when the replicas have lost their leader, for each renews its memento until it notices that.
 constexpr Duration kMementosExpireWithin = kMementoLife + 1s;

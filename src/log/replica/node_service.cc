@@ -8,7 +8,7 @@
 namespace lockstep::log {
 namespace {
 
-constexpr Duration kSweepInterval = 500ms;
+constexpr Duration kSilenceCheckPeriod = 500ms;
 constexpr Duration kDropAfter = 2s;
 // Further reads wait their turn. One counts as the longest until it is made, and then with its own length, so that a
 // few readers who are slow or paused hold up nobody.
@@ -56,11 +56,11 @@ NodeService::NodeService(io::Loop& loop, wire::Endpoint& endpoint, raft::Core& c
       options_(options),
       host_(host),
       rng_(loop.entropy()),
-      sweep_(loop.alarm([this] { sweep(); })) {
+      silence_check_(loop.alarm([this] { drop_silent_guests(); })) {
   endpoint_.serve(wire::Service::kNodes, [this](std::unique_ptr<wire::Link> link) {
     const uint64_t number = ++guests_seen_;
     guests_.try_emplace(number, *this, number, std::move(link));
-    if (!sweep_->pending()) sweep_->after(kSweepInterval);
+    if (!silence_check_->pending()) silence_check_->after(kSilenceCheckPeriod);
   });
 }
 
@@ -357,14 +357,14 @@ void NodeService::drop(Guest& guest, Farewell farewell) {
   start_reads();
 }
 
-void NodeService::sweep() {
+void NodeService::drop_silent_guests() {
   for (auto next = guests_.begin(); next != guests_.end();) {
     Guest& guest = (next++)->second;
     const size_t backlog = guest.channel.backlog();
     if (std::exchange(guest.backlog_before, backlog) != backlog) guest.heard = loop_.now();
     if (loop_.now() - guest.heard > kDropAfter && (guest.reading || !guest.wants)) drop(guest, Farewell::kSilent);
   }
-  if (!guests_.empty()) sweep_->after(kSweepInterval);
+  if (!guests_.empty()) silence_check_->after(kSilenceCheckPeriod);
 }
 
 }  // namespace lockstep::log

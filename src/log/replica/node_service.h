@@ -48,7 +48,7 @@ class NodeService {
     feed::Channel channel;
     Instant heard;
     feed::Caller caller;
-    size_t backlog_before = 0;  // at the last sweep: a slow reader is not a dead one
+    size_t backlog_before = 0;  // at the last check: a slow reader is not a dead one
     bool in_lobby = false;
     bool lacks_copy = false;  // by its own word
     Position checkpointed = 0;
@@ -78,7 +78,7 @@ class NodeService {
   void finish_reading(Guest& guest);
   feed::Donors donors_for(const feed::Caller& caller);
   void drop(Guest& guest, Farewell farewell);
-  void sweep();
+  void drop_silent_guests();
 
   io::Loop& loop_;
   wire::Endpoint& endpoint_;
@@ -93,7 +93,7 @@ class NodeService {
   uint64_t guests_seen_ = 0;
   std::deque<uint64_t> read_queue_;  // one item a guest
   size_t read_bytes_ = 0;            // of all guests
-  std::unique_ptr<io::Alarm> sweep_;
+  std::unique_ptr<io::Alarm> silence_check_;
 };
 
 }  // namespace lockstep::log

@@ -25,7 +25,7 @@ class ReadHold {
   virtual bool is_long() const { return false; }
   // Such a read has proved to be of a huge collection or a whole keyspace, and so has no deadline.
   virtual bool is_huge() const { return false; }
-  virtual bool keeps_others_waiting() const { return false; }  // for a turn, a lane or a checkpoint
+  virtual bool keeps_others_waiting() const { return false; }  // for a read slot, a lane or a checkpoint
   virtual size_t ready_bytes() const { return 0; }             // of such a read's reply
 };
 
@@ -69,8 +69,8 @@ struct PlainRead {
             .database = database,
             .privilege = privilege,
             .protocol = protocol,
-            .brief = is_trial,
-            .trial = is_trial,
+            .brief = is_early,
+            .is_early = is_early,
             .timely = is_timely};
   }
   void take_from(const Outcome& outcome) {
@@ -81,7 +81,7 @@ struct PlainRead {
   int database = 0;
   commands::Privilege privilege = commands::Privilege::kReadOnly;
   resp::Protocol protocol = resp::Protocol::kResp2;
-  bool is_trial = false;  // these two: see Request
+  bool is_early = false;  // these two: see Request
   bool is_timely = false;
   Instant now;  // both clocks were read after it had arrived
   UnixMs wall = 0;
@@ -138,20 +138,23 @@ class Backend {
   virtual SnapshotPtr snapshot() { return nullptr; }
   // Lets client threads see all that has been applied. It must be called before a write's reply may leave.
   virtual void publish() {}
-  // How many trials, from the first on, have the replies that their reads would give now. Now and then it is too few.
+  // How many early reads, from the first on, have the replies that their reads would give now. Now and then it is too
+  // few.
   virtual size_t confirm(ReadStamps stamps, bool timely) = 0;
-  virtual size_t confirm_aside(ReadStamps stamps, bool timely, Instant now, size_t thread) = 0;
+  virtual size_t confirm_on_client_thread(ReadStamps stamps, bool timely, Instant now, size_t thread) = 0;
   // Whether the node serves, as far as a client thread can tell.
-  virtual bool serves_aside(Instant /*now*/, size_t /*thread*/) { return false; }
+  virtual bool serves_on_client_thread(Instant /*now*/, size_t /*thread*/) { return false; }
   // As `read`, on a client thread, for a request that arrived before `now`. It is kDone or kCold if the node serves and
   // the read is short and draws nothing. Otherwise it is kLong, has no hold, and is for the loop, as are all cold reads
   // without `cold_reads`. The waiter is woken on the same thread, and its hold is of no use to `read`, nor that one's
   // here.
-  virtual Read read_aside(const Request& /*request*/, Instant /*now*/, resp::Reply& /*reply*/, size_t /*thread*/,
-                          ColdReads* /*cold_reads*/, Waiter& /*waiter*/, Outcome& /*outcome*/) {
+  virtual Read read_on_client_thread(const Request& /*request*/, Instant /*now*/, resp::Reply& /*reply*/,
+                                     size_t /*thread*/, ColdReads* /*cold_reads*/, Waiter& /*waiter*/,
+                                     Outcome& /*outcome*/) {
     return Read::kLong;
   }
-  // As `read` on the loop, and as `read_aside` on a client thread. On either it is kLong unless the node serves.
+  // As `read` on the loop, and as `read_on_client_thread` on a client thread. On either it is kLong unless the node
+  // serves.
   virtual Read read_plain(PlainRead& read, resp::Reply& reply, Waiter& waiter) = 0;
   // For the client thread with this loop. It must end before the backend and that loop do, and may be null.
   virtual std::shared_ptr<ColdReads> cold_reads(io::Loop& /*loop*/) { return nullptr; }

@@ -148,7 +148,7 @@ size_t Machine::confirm(ReadStamps stamps, UnixMs latest_time, size_t thread) {
       const bool stands = stamp->is_complete && std::max(latest_time, state.time) <= stamp->valid_until &&
                           stamp->version <= state.version &&
                           state.catalog.upheavals[stamp->database].swap <= stamp->version &&
-                          (strikes(trials_always_stand_) || std::ranges::none_of(stamp->keys, has_changed));
+                          (strikes(early_reads_always_stand_) || std::ranges::none_of(stamp->keys, has_changed));
       if (!stands) break;
       shared_counts_[thread].add({stamp->hits, stamp->misses});
       ++count;
@@ -200,23 +200,23 @@ Backend::Read Machine::await_sweep(Backend::Waiter& waiter) {
 }
 
 template <typename Run>
-bool Machine::run_aside(const Aside& aside, Run run) {
-  std::unique_ptr<ClientThread>& own = client_threads_[aside.thread];
+bool Machine::run_on_thread(const Reader& reader, Run run) {
+  std::unique_ptr<ClientThread>& own = client_threads_[reader.thread];
   if (!own) own = std::make_unique<ClientThread>(cache_);
   const auto run_on = [&](Snapshot* snapshot) {
     if (snapshot != nullptr && snapshot->records.revoked()) return false;
-    if (!own->records.read_from(snapshot != nullptr ? &snapshot->records : nullptr, aside.cold_records)) return false;
+    if (!own->records.read_from(snapshot != nullptr ? &snapshot->records : nullptr, reader.cold_records)) return false;
     own->runner.read_from(own->records, snapshot != nullptr ? snapshot->catalog : state_.catalog);
     if (!run(*own, snapshot)) return false;
-    shared_counts_[aside.thread].add(std::exchange(own->runner.counts(), {}));
+    shared_counts_[reader.thread].add(std::exchange(own->runner.counts(), {}));
     return true;
   };
-  if (aside.thread == 0) return run_on(aside.snapshot);
+  if (reader.thread == 0) return run_on(reader.snapshot);
   for (int runs = 0; runs < kOvertakenRunsMax; ++runs) {
-    const cache::Epochs::Guard guard(cache_.epochs(), aside.thread);
+    const cache::Epochs::Guard guard(cache_.epochs(), reader.thread);
     Snapshot* latest = publisher_.latest(guard);
     if (latest == nullptr) return false;
-    if (aside.snapshot != nullptr) return run_on(aside.snapshot);
+    if (reader.snapshot != nullptr) return run_on(reader.snapshot);
     if (const auto generation = latest->records.generation();
         generation && *generation != cache_.locks().generation()) {
       io::spin_until([&] { return publisher_.latest(guard) != latest; });
@@ -229,11 +229,11 @@ bool Machine::run_aside(const Aside& aside, Run run) {
   return false;
 }
 
-bool Machine::read_aside(const Request& request, const Aside& aside, resp::Reply& reply, Outcome& outcome) {
-  if (aside.thread != 0 && !request.watches.empty()) return false;
-  return run_aside(aside, [&](ClientThread& own, const Snapshot* snapshot) {
+bool Machine::read_on_thread(const Request& request, const Reader& reader, resp::Reply& reply, Outcome& outcome) {
+  if (reader.thread != 0 && !request.watches.empty()) return false;
+  return run_on_thread(reader, [&](ClientThread& own, const Snapshot* snapshot) {
     Runner::Run how = how_to_read(snapshot);
-    if (!request.timely) how.set_clock(aside.clock, aside.clock_doubt_ms);
+    if (!request.timely) how.set_clock(reader.clock, reader.clock_doubt_ms);
     how.patience = kBriefPatience;
     if (own.plain_runner.read(request, how, reply, outcome, no_hold) != Runner::End::kDone) return false;
     outcome.version = std::max(outcome.version, own.records.version_seen());
@@ -241,13 +241,13 @@ bool Machine::read_aside(const Request& request, const Aside& aside, resp::Reply
   });
 }
 
-bool Machine::read_aside(PlainRead& read, const Aside& aside, resp::Reply& reply) {
-  return run_aside(aside, [&](ClientThread& own, Snapshot* snapshot) {
+bool Machine::read_on_thread(PlainRead& read, const Reader& reader, resp::Reply& reply) {
+  return run_on_thread(reader, [&](ClientThread& own, Snapshot* snapshot) {
     keyspace::Context context{.txn = own.runner.txn(),
                               .catalog = snapshot->catalog,
                               .now = snapshot->time,
-                              .clock = read.is_timely ? snapshot->time : std::max(aside.clock, snapshot->time),
-                              .clock_doubt_ms = read.is_timely ? 0 : aside.clock_doubt_ms,
+                              .clock = read.is_timely ? snapshot->time : std::max(reader.clock, snapshot->time),
+                              .clock_doubt_ms = read.is_timely ? 0 : reader.clock_doubt_ms,
                               .version = snapshot->version,
                               .can_await_sweep = false};
     const PlainRunner::Run how{
@@ -255,7 +255,7 @@ bool Machine::read_aside(PlainRead& read, const Aside& aside, resp::Reply& reply
     if (own.plain_runner.try_read(how, context, reply, no_hold) != PlainRunner::End::kDone) return false;
     read.seen = {std::max(context.version, own.records.version_seen()), context.valid_until, context.counts,
                  context.txn.units()};
-    if (!read.is_trial) own.runner.counts().add(context.counts);
+    if (!read.is_early) own.runner.counts().add(context.counts);
     return true;
   });
 }

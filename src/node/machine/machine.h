@@ -42,15 +42,15 @@ class Machine final : private Applier::Listener {
   }
   std::shared_ptr<Snapshot> snapshot() { return lender_.take(); }
   // These two are for any thread. Thread 0 is the loop, which reads the latest state and needs no snapshot.
-  struct Aside {
+  struct Reader {
     size_t thread = 0;
     UnixMs clock = 0;
     int64_t clock_doubt_ms = 0;
     Snapshot* snapshot = nullptr;  // as Backend::Waiter::snapshot. Null: the latest that is published
     cache::ColdRecords* cold_records = nullptr;
   };
-  bool read_aside(const Request& request, const Aside& aside, resp::Reply& reply, Outcome& outcome);
-  bool read_aside(PlainRead& read, const Aside& aside, resp::Reply& reply);
+  bool read_on_thread(const Request& request, const Reader& reader, resp::Reply& reply, Outcome& outcome);
+  bool read_on_thread(PlainRead& read, const Reader& reader, resp::Reply& reply);
   void expect_keys(int database, std::span<const uint64_t> hashes, size_t thread);
   void set_clock_doubt(int64_t ms) { clock_doubt_ms_ = ms; }  // see keyspace::Context
   // On any thread. Log time may have reached `latest_time`.
@@ -86,7 +86,7 @@ class Machine final : private Applier::Listener {
     bool waiting() const override { return parked || (hold && hold->waiting()); }
 
     std::optional<cache::Hold> hold;
-    bool parked = false;  // for a sweep, or its turn
+    bool parked = false;  // for a sweep, or a read slot
     Backend::Wake wake = nullptr;
     void* owner = nullptr;
   };
@@ -130,7 +130,7 @@ class Machine final : private Applier::Listener {
   Runner& runner_for(Snapshot* snapshot);
   // `run` takes the thread's own parts, which are set to read a snapshot, and that snapshot. It says if it is done.
   template <typename Run>
-  bool run_aside(const Aside& aside, Run run);
+  bool run_on_thread(const Reader& reader, Run run);
 
   Backend::Read run_read(const Request& request, UnixMs clock, resp::Reply& reply, Backend::Waiter& waiter,
                          Outcome& outcome);
@@ -163,7 +163,7 @@ class Machine final : private Applier::Listener {
   ColdReads cold_reads_;
   ColdReads awaiting_sweep_;
   bool swept_ = false;
-  const bool trials_always_stand_ = env_.chaos.planted("trial-always-stands");
+  const bool early_reads_always_stand_ = env_.chaos.planted("early-read-always-stands");
 
   std::vector<Callback<void(SnapshotPtr)>> checkpoint_waiters_;
   bool checkpoint_wanted_ = false;

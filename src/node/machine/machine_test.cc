@@ -52,7 +52,7 @@ TEST(Machine, EveryTryAtAReadDrawsAlike) {
   };
   const Bytes first = try_it();
   EXPECT_EQ(try_it(), first);
-  draw.request.trial = draw.request.brief = true;
+  draw.request.is_early = draw.request.brief = true;
   EXPECT_EQ(try_it(), first);
 }
 
@@ -68,7 +68,8 @@ TEST(Machine, AClientThreadGivesUpALargeReplyAndDoesNotFailIt) {
     Bytes out;
     resp::Reply reply(out, resp::Protocol::kResp2);
     Outcome outcome;
-    const bool done = rig.machine->read_aside(testing::Parsed({split(command += " k")}).request, {}, reply, outcome);
+    const bool done =
+        rig.machine->read_on_thread(testing::Parsed({split(command += " k")}).request, {}, reply, outcome);
     ASSERT_EQ(out.substr(0, 1), done ? "*" : "") << keys;
     answered += done ? 1 : 0;
   }
@@ -85,8 +86,8 @@ TEST(Machine, AClientThreadKeepsNoDraw) {
   Bytes out;
   resp::Reply reply(out, resp::Protocol::kResp2);
   Outcome outcome;
-  EXPECT_TRUE(rig.machine->read_aside(testing::Parsed({split("SCARD set")}).request, {}, reply, outcome));
-  EXPECT_FALSE(rig.machine->read_aside(testing::Parsed({split("SRANDMEMBER set")}).request, {}, reply, outcome));
+  EXPECT_TRUE(rig.machine->read_on_thread(testing::Parsed({split("SCARD set")}).request, {}, reply, outcome));
+  EXPECT_FALSE(rig.machine->read_on_thread(testing::Parsed({split("SRANDMEMBER set")}).request, {}, reply, outcome));
   EXPECT_EQ(out, ":3\r\n");
 }
 

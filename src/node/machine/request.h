@@ -65,7 +65,7 @@ struct Request {
   bool is_modest = false;      // it asks for commands::kModestScale, and so bounces if it writes much
   bool follows_reads = false;  // of its connection, which are unanswered, and so need `Observer::before_apply`
   bool brief = false;          // a read that is given up unless it is short
-  bool trial = false;          // a read whose hits and misses count only if it is confirmed
+  bool is_early = false;       // a read whose hits and misses count only if it is confirmed
   bool timely = false;  // a read that was sent before the last entry applied, whose time is therefore late enough
 };
 

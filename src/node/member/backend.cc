@@ -68,17 +68,17 @@ Node::Read Node::read(const machine::Request& request, resp::Reply& reply, Waite
   return result;
 }
 
-Node::Read Node::read_aside(const machine::Request& request, Instant now, resp::Reply& reply, size_t thread,
-                            machine::ColdReads* cold_reads, Waiter& waiter, machine::Outcome& outcome) {
+Node::Read Node::read_on_client_thread(const machine::Request& request, Instant now, resp::Reply& reply, size_t thread,
+                                       machine::ColdReads* cold_reads, Waiter& waiter, machine::Outcome& outcome) {
   const SharedCopy::Reader copy(shared_copy_, thread);
   const UnixMs wall = wall_at(now, thread);
   if (!copy || !copy->lease.is_current(now, wall)) {
     waiter.hold.reset();
     return Read::kLong;
   }
-  const machine::Machine::Aside aside{thread, copy->lease.log_time(now), copy->lease.log_time_doubt_ms(now, wall),
-                                      waiter.snapshot.get(), cold_reads};
-  const auto run = [&] { return copy->machine->read_aside(request, aside, reply, outcome); };
+  const machine::Machine::Reader reader{thread, copy->lease.log_time(now), copy->lease.log_time_doubt_ms(now, wall),
+                                        waiter.snapshot.get(), cold_reads};
+  const auto run = [&] { return copy->machine->read_on_thread(request, reader, reply, outcome); };
   if (cold_reads != nullptr) return cold_reads->run(copy->machine->store(), waiter, run);
   return run() ? Read::kDone : Read::kLong;
 }
@@ -99,10 +99,10 @@ Node::Read Node::read_plain(machine::PlainRead& read, resp::Reply& reply, Waiter
     waiter.hold.reset();
     return Read::kLong;
   }
-  const machine::Machine::Aside aside{read.thread, copy->lease.log_time(read.now),
-                                      copy->lease.log_time_doubt_ms(read.now, read.wall), nullptr, read.cold_reads};
+  const machine::Machine::Reader reader{read.thread, copy->lease.log_time(read.now),
+                                        copy->lease.log_time_doubt_ms(read.now, read.wall), nullptr, read.cold_reads};
   return read.cold_reads->run(copy->machine->store(), waiter,
-                              [&] { return copy->machine->read_aside(read, aside, reply); });
+                              [&] { return copy->machine->read_on_thread(read, reader, reply); });
 }
 
 std::shared_ptr<machine::ColdReads> Node::cold_reads(io::Loop& loop) {
@@ -113,7 +113,7 @@ std::shared_ptr<machine::ColdReads> Node::cold_reads(io::Loop& loop) {
   });
 }
 
-bool Node::serves_aside(Instant now, size_t thread) {
+bool Node::serves_on_client_thread(Instant now, size_t thread) {
   const SharedCopy::Reader copy(shared_copy_, thread);
   clock_readings_[thread] = {Instant::min()};
   return copy && copy->lease.is_current(now, wall_at(now, thread));
@@ -131,7 +131,7 @@ size_t Node::confirm(machine::ReadStamps stamps, bool timely) {
   return copy_->machine().confirm(stamps, latest_time, 0);
 }
 
-size_t Node::confirm_aside(machine::ReadStamps stamps, bool timely, Instant now, size_t thread) {
+size_t Node::confirm_on_client_thread(machine::ReadStamps stamps, bool timely, Instant now, size_t thread) {
   const SharedCopy::Reader copy(shared_copy_, thread);
   if (!copy) return 0;
   const UnixMs latest_time =

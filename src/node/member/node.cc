@@ -292,9 +292,9 @@ void Node::apply(feed::Entry entry) {
 
 void Node::go_past_skip() {
   if (refused_ || !usable() || !outbox_) return;
-  if (skipper_.has_survived_trial(applied())) {
+  if (skipper_.has_survived_suspect(applied())) {
     refused_ = true;
-    skipper_.end_trial(copy_->machine(), *outbox_, [this](const Status& cause) { on_fatal_(cause); });
+    skipper_.clear_suspect(copy_->machine(), *outbox_, [this](const Status& cause) { on_fatal_(cause); });
   } else if (skipper_.may_go_on() && applied() >= received_ && recovery_.is_idle()) {
     skipper_.go_on(copy_->machine(), *outbox_);
     recovery_.read_log_again();

@@ -51,11 +51,11 @@ class Node final : public machine::Backend,
     if (copy_) copy_->machine().publish();
   }
   size_t confirm(machine::ReadStamps stamps, bool timely) override;
-  size_t confirm_aside(machine::ReadStamps stamps, bool timely, Instant now, size_t thread) override;
-  bool serves_aside(Instant now, size_t thread) override;
+  size_t confirm_on_client_thread(machine::ReadStamps stamps, bool timely, Instant now, size_t thread) override;
+  bool serves_on_client_thread(Instant now, size_t thread) override;
   Read read_plain(machine::PlainRead& read, resp::Reply& reply, Waiter& waiter) override;
-  Read read_aside(const machine::Request& request, Instant now, resp::Reply& reply, size_t thread,
-                  machine::ColdReads* cold_reads, Waiter& waiter, machine::Outcome& outcome) override;
+  Read read_on_client_thread(const machine::Request& request, Instant now, resp::Reply& reply, size_t thread,
+                             machine::ColdReads* cold_reads, Waiter& waiter, machine::Outcome& outcome) override;
   std::shared_ptr<machine::ColdReads> cold_reads(io::Loop& loop) override;
   void expect_keys(int database, std::span<const uint64_t> hashes, size_t thread) override;
   std::optional<machine::Refusal> refusal() override;

@@ -19,11 +19,11 @@ struct Crash {
 // See skipper.h.
 struct SkipOptions {
   std::set<machine::OperationId> wanted;
-  std::set<machine::OperationId> crashed;            // those of them that have crashed this node in a trial
+  std::set<machine::OperationId> crashed;            // those of them that have crashed this node as suspects
   std::vector<Crash> earlier_crashes;                // on this directory
   std::set<std::pair<Position, Position>> given_up;  // the first and last of positions that may have been answered
-  // For whoever watches the process. The first is told whenever the operation on trial starts or stops running.
-  std::function<void(machine::OperationId, bool running)> on_trial = [](machine::OperationId, bool) {};
+  // For whoever watches the process. The first is told whenever the crash suspect starts or stops running.
+  std::function<void(machine::OperationId, bool running)> on_suspect = [](machine::OperationId, bool) {};
   std::function<void()> on_nothing_to_try = [] {};
   std::function<void(ClusterId, feed::Incarnation)> on_joined = [](ClusterId, feed::Incarnation) {};
   std::function<void(Position applied)> on_copy_closed = [](Position) {};

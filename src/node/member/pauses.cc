@@ -13,7 +13,7 @@ std::optional<Cause> Node::why_writes_are_held(Instant now) {
   if (log_->intake() == feed::LogClient::Intake::kFull) return Cause::kLogFull;
   machine::Machine& machine = copy_->machine();
   if (machine.cache().nearly_congested()) return Cause::kOwnDisk;
-  if (machine.admission().holds_writes(now) || machine.admission().holds_still()) return Cause::kHeavyTurn;
+  if (machine.admission().holds_writes(now) || machine.admission().holds_still()) return Cause::kHeavyWrite;
   if (copy_->holds_writes(now) || copy_->gives_way(now, 0)) return Cause::kOtherNodes;
   return std::nullopt;
 }

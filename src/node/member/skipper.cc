@@ -11,7 +11,7 @@ using machine::SkipAgreement;
 
 Status Skipper::prepare(machine::Machine& machine) {
   RETURN_IF_ERROR(SkipAgreement::check(machine.state(), options_.skips.wanted));
-  on_trial_.reset();
+  suspect_.reset();
   if (skip_agreement_.emplace(machine.state(), options_.skips.wanted).is_needed()) {
     machine.applier().follow(&*skip_agreement_);
   } else {
@@ -52,8 +52,8 @@ Result<bool> Skipper::holds_back(const feed::Entry& entry, machine::Machine& mac
   }
   if (!skip_agreement_) return false;
   if (!skip_agreement_->is_reading()) {
-    const bool is_behind_trial = on_trial_ && entry.position > on_trial_->position;
-    return !skip_agreement_->has_gone_on() || entry.position != received + 1 || is_behind_trial;
+    const bool is_behind_suspect = suspect_ && entry.position > suspect_->position;
+    return !skip_agreement_->has_gone_on() || entry.position != received + 1 || is_behind_suspect;
   }
   const bool admitted = skip_agreement_->admits(entry.position);
   skip_agreement_->read(entry, incarnation_);
@@ -65,8 +65,8 @@ Result<bool> Skipper::holds_back(const feed::Entry& entry, machine::Machine& mac
 Status Skipper::weigh() {
   RETURN_IF_ERROR(skip_agreement_->obstacle());
   RETURN_IF_ERROR(skip_agreement_->check_given_up(options_.skips.given_up));
-  if (!on_trial_) on_trial_ = skip_agreement_->drop_untried(options_.skips.crashed);
-  if (!on_trial_) options_.skips.on_nothing_to_try();
+  if (!suspect_) suspect_ = skip_agreement_->drop_untried(options_.skips.crashed);
+  if (!suspect_) options_.skips.on_nothing_to_try();
   for (const OperationId& id : options_.skips.crashed) {
     if (skip_agreement_->may_announce(id) && announced_.insert(id).second)
       outbox_->add_signal(machine::Kind::kPlace, SkipAgreement::announcement_of(id));
@@ -87,16 +87,16 @@ void Skipper::go_on(machine::Machine& machine, machine::Outbox& outbox) {
     log_warning("skipping operation {}, as told", id);
     outbox.add_signal(machine::Kind::kPlace, SkipAgreement::confirmation_of(id));
   }
-  if (on_trial_) {
-    log_warning("running operation {} first, to see whether it crashes this node", *on_trial_);
-    applier.put_on_trial(*on_trial_, std::bind_front(options_.skips.on_trial, *on_trial_));
+  if (suspect_) {
+    log_warning("running operation {} first, to see whether it crashes this node", *suspect_);
+    applier.watch_suspect(*suspect_, std::bind_front(options_.skips.on_suspect, *suspect_));
   }
 }
 
 // The node has survived. It saves its copy, since the others may need that to get past, and tells those that wait.
-void Skipper::end_trial(machine::Machine& machine, machine::Outbox& outbox, Callback<void(const Status&)> fail) {
-  outbox.add_signal(machine::Kind::kPlace, SkipAgreement::survival_of(*on_trial_));
-  machine.checkpoint([fail = std::move(fail), id = *on_trial_](const auto& /*snapshot*/) mutable {
+void Skipper::clear_suspect(machine::Machine& machine, machine::Outbox& outbox, Callback<void(const Status&)> fail) {
+  outbox.add_signal(machine::Kind::kPlace, SkipAgreement::survival_of(*suspect_));
+  machine.checkpoint([fail = std::move(fail), id = *suspect_](const auto& /*snapshot*/) mutable {
     fail(failure(
         "operation {} does not crash this node, which has now applied it, so it cannot be skipped. Take --skip off "
         "every node. To undo a mistake, use `lockstep restore --skip`",

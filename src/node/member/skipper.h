@@ -1,6 +1,6 @@
 // What a node does about --skip. It reads the log ahead (machine/skip/skip_agreement.h), and skips an operation only if
-// every member has crashed on it. One that this process has yet to crash on is put *on trial*: it is run, with the log
-// held back behind it, and the flag is refused if the node survives.
+// every member has crashed on it. One that this process has yet to crash on is a *crash suspect*: it is run, with the
+// log held back behind it, and the flag is refused if the node survives.
 #pragma once
 
 #include "node/machine/machine.h"
@@ -26,10 +26,10 @@ class Skipper {
   bool may_go_on() const { return has_read_ahead() && !skip_agreement_->has_gone_on(); }
   void go_on(machine::Machine& machine, machine::Outbox& outbox);
 
-  bool has_survived_trial(Position applied) const {
-    return has_read_ahead() && on_trial_ && applied >= on_trial_->position;
+  bool has_survived_suspect(Position applied) const {
+    return has_read_ahead() && suspect_ && applied >= suspect_->position;
   }
-  void end_trial(machine::Machine& machine, machine::Outbox& outbox, Callback<void(const Status&)> fail);
+  void clear_suspect(machine::Machine& machine, machine::Outbox& outbox, Callback<void(const Status&)> fail);
 
  private:
   bool has_read_ahead() const { return skip_agreement_ && !skip_agreement_->is_reading(); }
@@ -41,7 +41,7 @@ class Skipper {
   std::set<machine::OperationId> announced_;              // by this incarnation
   std::optional<machine::SkipAgreement> skip_agreement_;  // the copy's applier refers to it
   std::vector<Bytes> awaited_;                            // the nodes that have yet to agree, as last logged
-  std::optional<machine::OperationId> on_trial_;
+  std::optional<machine::OperationId> suspect_;
 };
 
 }  // namespace lockstep::node

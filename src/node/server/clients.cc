@@ -11,14 +11,14 @@ using machine::Refusal;
 // Each start numbers its connections from a random place, so that an id which is carried to another node names nobody
 // there. JavaScript's numbers hold these exactly.
 constexpr uint64_t kFirstIdMax = uint64_t{1} << 52;
-constexpr Duration kIdleSweepPeriod = 1s;
+constexpr Duration kIdleDeadlineTick = 1s;
 static_assert(kWriteWaitMax == machine::WriteStages::kRequestLifetime);
 // These run from when a node begins to stop. Connections that never fall idle are refused from the first time on, and
 // closed at the second.
 constexpr Duration kDrainServing = 1s;
 constexpr Duration kDrainMax = kDrainServing + kWriteReplyMax + 500ms;
 // Until this one it answers no probe. So whoever asks for a node waits for the news, and is not sent here.
-constexpr Duration kDrainSilence = kDrainServing + 2 * kSweepPeriod;
+constexpr Duration kDrainSilence = kDrainServing + 2 * kDeadlineTick;
 static_assert(kDrainSilence < Liveness::kDownAfter);
 // And the node ends at this one, unless a client is reading the replies to its writes, with no longer pause than that.
 constexpr Duration kDeliveryMax = 8s;
@@ -41,7 +41,7 @@ bool may_keep_receiving(const Session& session, const PubSub& pubsub) {
 }  // namespace
 
 Clients::Clients(io::Env& environment, machine::Backend& node, Options chosen)
-    : Home(environment.loop, 0),
+    : ServingThread(environment.loop, 0),
       backend(node),
       options(std::move(chosen)),
       started(loop.now()),
@@ -67,7 +67,7 @@ Clients::Clients(io::Env& environment, machine::Backend& node, Options chosen)
             }),
       threads(*this, environment.chaos),
       network_(environment.network),
-      sweep_alarm_(loop.alarm([this] { sweep(); })),
+      tick_alarm_(loop.alarm([this] { on_deadline_tick(); })),
       coarse_now_(started),
       rate_since_(started),
       last_id_(run_id % kFirstIdMax) {}
@@ -85,7 +85,7 @@ Status Clients::start() {
     RETURN_IF_ERROR(listener.status());
     listeners_.push_back(*std::move(listener));
   }
-  sweep_alarm_->after(kIdleSweepPeriod);
+  tick_alarm_->after(kIdleDeadlineTick);
   return absl::OkStatus();
 }
 
@@ -212,8 +212,8 @@ void Clients::submit(Connection& connection, const machine::Request& request, ui
 }
 
 uint64_t Clients::issue_ticket(Connection& connection, const Tickets::Holder& holder) {
-  sweeping_until_ = running_time() + kReplyMax + kWriterSpan;
-  sweep_often();
+  ticking_until_ = running_time() + kReplyMax + kWriterSpan;
+  tick_often();
   ++connection.placement.tickets;
   return tickets_.add(holder);
 }
@@ -248,7 +248,7 @@ void Clients::run_woken() {
     }
   }
   awaiting_room_.splice(awaiting_room_.begin(), too_large);
-  Home::run_woken();
+  ServingThread::run_woken();
 }
 
 std::pair<Connection*, uint64_t> Clients::holder_of(uint64_t ticket) {
@@ -404,17 +404,17 @@ void Clients::on_sample(View operation) {
   if (!read_refusal()) hot_keys.count_writes(operation);
 }
 
-void Clients::sweep_often() {
-  if (!std::exchange(sweeping_often_, true)) sweep_alarm_->after(kSweepPeriod);
+void Clients::tick_often() {
+  if (!std::exchange(ticking_often_, true)) tick_alarm_->after(kDeadlineTick);
 }
 
 // One timer keeps every connection's deadlines, so that a request sets none.
-void Clients::sweep() {
+void Clients::on_deadline_tick() {
   const Instant now = loop.now();
-  const Duration period = sweeping_often_ ? now - coarse_now() : 0us;
-  running_time_ = running_time() + (sweeping_often_ ? std::min(period, kRunningStepMax) : kIdleSweepPeriod);
+  const Duration period = ticking_often_ ? now - coarse_now() : 0us;
+  running_time_ = running_time() + (ticking_often_ ? std::min(period, kRunningStepMax) : kIdleDeadlineTick);
   coarse_now_ = now;
-  if (sweeping_often_) lateness_.on_sweep(period);
+  if (ticking_often_) lateness_.on_deadline_tick(period);
   runs_late_ = lateness_.haste() > 0us;
   haste = std::min({lateness_.haste() + backend.coming_pause(), haste + kHasteStepMax, kHasteOfWaitingMax});
   if (now - rate_since_ >= 1s) {
@@ -426,11 +426,11 @@ void Clients::sweep() {
   if (draining()) continue_draining();
   const bool serving = !read_refusal();
   if (serving && write_refusal().value_or(Refusal::kTryAgain) == Refusal::kTryAgain) served_at_ = now;
-  each_followed([&](Connection& connection) { connection.sweep(now, period, serving); });
+  each_followed([&](Connection& connection) { connection.on_deadline_tick(now, period, serving); });
   on_progress();
-  memory.sweep();
-  sweeping_often_ = running_time() < sweeping_until_ || !followed().empty() || draining();
-  sweep_alarm_->after(sweeping_often_ ? kSweepPeriod : kIdleSweepPeriod);
+  memory.on_deadline_tick();
+  ticking_often_ = running_time() < ticking_until_ || !followed().empty() || draining();
+  tick_alarm_->after(ticking_often_ ? kDeadlineTick : kIdleDeadlineTick);
   if (draining() && !liveness.has_left() && may_tell_clients_to_move()) liveness.leave();
   if (!drained_ || !connections_.empty() || !liveness.has_left() || liveness.is_leaving()) return;
   farewells_.drop_all();
@@ -446,7 +446,7 @@ void Clients::drain(Task done) {
   draining_since_ = loop.now();
   drained_ = std::move(done);
   for (auto& [id, connection] : connections_) wake(connection);
-  sweep_alarm_->after(1ms);
+  tick_alarm_->after(1ms);
 }
 
 // At that news, libraries close their connections and send again whatever was unanswered. So it comes last: when no

@@ -1,4 +1,4 @@
-// All connections and what they share. It is also the home of those that are on the loop.
+// All connections and what they share. It is also the serving thread of those that are on the loop.
 //
 // A connection on a client thread may use only what is const or Relaxed here, or is changed under a
 // ClientThreads::Hold.
@@ -33,7 +33,7 @@
 
 namespace lockstep::server {
 
-class Clients final : public Home, private machine::Submitter, private machine::Observer {
+class Clients final : public ServingThread, private machine::Submitter, private machine::Observer {
  public:
   Clients(io::Env& environment, machine::Backend& node, Options chosen);
   ~Clients() override;
@@ -108,11 +108,11 @@ class Clients final : public Home, private machine::Submitter, private machine::
   size_t requests_in_flight() const override { return tickets_.size(); }
   bool keeps_all_on_loop() { return pause.holds_any() || diagnostics.monitored() || draining() || read_refusal(); }
   bool draining() const { return draining_since_.has_value(); }
-  Instant served_at() const { return served_at_; }    // the last sweep that found no outage
+  Instant served_at() const { return served_at_; }    // the last tick that found no outage
   bool refuses_all() const { return refusing_all_; }  // since it has been draining for a while
-  Instant coarse_now() const { return coarse_now_; }  // as of the last sweep: at most a second old
+  Instant coarse_now() const { return coarse_now_; }  // as of the last tick: at most a second old
   bool runs_late() const { return runs_late_; }       // so input may have waited long in its socket. For any thread
-  // For any thread. Each sweep adds the time since the last, up to a limit. So a clock that jumps ahead cannot hurry
+  // For any thread. Each tick adds the time since the last, up to a limit. So a clock that jumps ahead cannot hurry
   // it, and nor can a pause of the process. For kWriterSpan after a write, that limit is kRunningStepMax.
   Duration running_time() const { return running_time_; }
   uint64_t commands_per_second() const { return commands_per_second_; }
@@ -149,14 +149,14 @@ class Clients final : public Home, private machine::Submitter, private machine::
   void await(Connection& connection, Wait reason) override;
   void count_key(const HotKeys::Key& key) override { hot_keys.count_read(key); }
   void follow_request_limits();
-  void sweep_often() override;
-  void sweep();
+  void tick_often() override;
+  void on_deadline_tick();
   void continue_draining();
   bool may_tell_clients_to_move();
 
   io::Network& network_;
   std::vector<std::unique_ptr<io::Listener>> listeners_;
-  std::unique_ptr<io::Alarm> sweep_alarm_;
+  std::unique_ptr<io::Alarm> tick_alarm_;
 
   Queue awaiting_room_;
   Queue awaiting_progress_;
@@ -166,9 +166,9 @@ class Clients final : public Home, private machine::Submitter, private machine::
   Lateness lateness_;
   Relaxed<bool> runs_late_;
   Relaxed<Instant> coarse_now_;
-  bool sweeping_often_ = false;
+  bool ticking_often_ = false;
   Relaxed<Duration> running_time_;
-  Duration sweeping_until_{0};  // by that
+  Duration ticking_until_{0};  // by that
   Instant served_at_ = Instant::min();
   Instant rate_since_;
   uint64_t rate_commands_ = 0;

@@ -20,7 +20,7 @@ struct Counters {
   uint64_t write_wait_us = 0;
   uint64_t slow_writes = 0;
   uint64_t passed_reads = 0;    // behind a write in the log, which let later requests start
-  uint64_t repeated_reads = 0;  // of those: their trials did not stand
+  uint64_t repeated_reads = 0;  // of those: their early reads did not stand
   uint64_t snapshot_reads = 0;  // of those: they were unanswered when the next write was applied
   uint64_t reads_in_doubt = 0;
   uint64_t unplaced_subscriptions = 0;  // taken without the log

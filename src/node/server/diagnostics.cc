@@ -103,11 +103,11 @@ std::vector<Bytes> Brief::words() const {
 
 Duration Diagnostics::note_applied(const Connection& connection, const InFlight& request,
                                    const machine::Outcome& outcome) {
-  Batch& batch = connection.home().applied_batch;
+  Batch& batch = connection.thread().applied_batch;
   if (!batch.time || *batch.time < stall_ended_at_.get()) batch.time = loop_.now();
   const Duration duration = std::max(*batch.time, request.arrival) - request.arrival;
   if (outcome.blocked) return duration;
-  connection.home().own(*request.tally).add_time(duration, 1);
+  connection.thread().own(*request.tally).add_time(duration, 1);
   note_spike(kLoggedEvent, duration);
   if (!is_slow(duration)) return duration;
   std::unique_lock lock(mutex_);

@@ -80,12 +80,12 @@ std::optional<Bytes> objection(const Call& call, const Handler& handler) {
   const Session& session = call.session;
   if (!session.logged_in && !handler.has(kAnonymous)) return "NOAUTH Authentication required.";
   if (std::optional<Bytes> error = objection_of_port(call)) return error;
-  if (call.command->has(commands::kSince6) && !call.command->is_known_in(call.connection.home().behaviour()) &&
+  if (call.command->has(commands::kSince6) && !call.command->is_known_in(call.connection.thread().behaviour()) &&
       !call.connection.read_refusal()) {
     return fmt::format("ERR unknown command '{}' until every node has been upgraded", call.command->name);
   }
   if (session.database >= keyspace::kDatabasesMin && call.command->name != "select" && !handler.has(kAnonymous) &&
-      session.database >= call.connection.home().databases() && !call.connection.read_refusal()) {
+      session.database >= call.connection.thread().databases() && !call.connection.read_refusal()) {
     return "ERR DB index is out of range";  // SELECT could not tell yet
   }
   if (session.subscribed && session.protocol == resp::Protocol::kResp2 && !handler.has(kSubscribed)) {
@@ -116,17 +116,17 @@ bool is_long_report(View name) {
 }
 
 // Only the loop knows for certain that a command or a database is not there.
-bool is_new_to_home(const Call& call) {
-  const Home& home = call.connection.home();
+bool is_new_to_thread(const Call& call) {
+  const ServingThread& thread = call.connection.thread();
   const int64_t database =
       call.command->name == "select" ? parse_integer(call.args[1]).value_or(0) : call.session.database;
-  return (database >= keyspace::kDatabasesMin && database >= home.databases()) ||
-         (call.command->has(commands::kSince6) && !call.command->is_known_in(home.behaviour()));
+  return (database >= keyspace::kDatabasesMin && database >= thread.databases()) ||
+         (call.command->has(commands::kSince6) && !call.command->is_known_in(thread.behaviour()));
 }
 
 // It may just have been added through another node, and what follows a refused SELECT runs in the wrong database.
 bool selects_unknown_database(const Call& call) {
-  if (call.command->name != "select" || !is_new_to_home(call)) return false;
+  if (call.command->name != "select" || !is_new_to_thread(call)) return false;
   return parse_integer(call.args[1]) < keyspace::kDatabasesMax && !call.connection.read_refusal();
 }
 
@@ -138,24 +138,24 @@ Flow route(Call& call, const commands::Command* command) {
   if (call.connection.has_written()) return handler.stepwise(call);
   Redirection* redirection = call.session.redirection.get();
   const bool holds_much = call.session.transaction && call.session.transaction->is_large();
-  const bool is_ordinary = route.reach == Reach::kData && !holds_much && !is_new_to_home(call) &&
+  const bool is_ordinary = route.reach == Reach::kData && !holds_much && !is_new_to_thread(call) &&
                            (redirection == nullptr || redirection->lets_stay(call));
   if (!is_ordinary && !call.connection.require_loop(Wait::kLoopToBegin)) return Flow::kLater;
   if (is_ordinary) redirection = nullptr;
-  Home& home = call.connection.home();
+  ServingThread& thread = call.connection.thread();
   if (const auto error = objection(call, handler)) {
-    ++home.own(route.tally).rejected;
+    ++thread.own(route.tally).rejected;
     return reject(call, *error);
   }
   const bool awaits_barrier = is_strict_look(call, handler) && !call.connection.has_job();
   call.monitored = call.clients.diagnostics.monitored();
-  call.strict = call.strict || home.defaults_to_strict(call.session);
+  call.strict = call.strict || thread.defaults_to_strict(call.session);
   if (call.connection.first_try() || (redirection != nullptr && redirection->holds(*call.command))) {
-    if (home.is_loop() && call.clients.pause.holds(call) && call.connection.can_be_held())
+    if (thread.is_loop() && call.clients.pause.holds(call) && call.connection.can_be_held())
       return call.connection.wait(Wait::kPause);
     if (const std::optional<Flow> flow = redirection != nullptr ? redirection->route(call) : std::nullopt) return *flow;
-    ++home.own(route.tally).calls;
-    home.sample_keys(*call.command, call.args, call.session.database);
+    ++thread.own(route.tally).calls;
+    thread.sample_keys(*call.command, call.args, call.session.database);
     call.session.last_command = call.command;
     call.session.tally = &route.tally;
     if (call.monitored) call.clients.diagnostics.show(call, handler.has(kSecret));
@@ -176,7 +176,8 @@ Flow route(Call& call, const commands::Command* command) {
   }
   const std::optional<ClientThreads::Hold> hold = call.clients.threads.hold_for(*call.command);
   if (handler.stepwise != nullptr) return handler.stepwise(call);
-  Diagnostics::Stopwatch stopwatch(call.clients.diagnostics, home.own(route.tally), call.command->has(commands::kFast));
+  Diagnostics::Stopwatch stopwatch(call.clients.diagnostics, thread.own(route.tally),
+                                   call.command->has(commands::kFast));
   call.run(handler.at_once);
   stopwatch.stop(call, handler.has(kSecret));
   return Flow::kDone;
@@ -191,7 +192,7 @@ Flow strict(Call& call) {
 // A node that does not serve may not know yet that all have been upgraded, so it only refuses for now.
 std::optional<Flow> keep_until_from_old_nodes(Call& call) {
   Connection& connection = call.connection;
-  if (connection.home().behaviour() >= 6 || connection.has_written() || connection.has_job()) return std::nullopt;
+  if (connection.thread().behaviour() >= 6 || connection.has_written() || connection.has_job()) return std::nullopt;
   if (!connection.require_loop(Wait::kLoopToBegin)) return Flow::kLater;
   const std::optional<machine::Refusal> refusal = connection.read_refusal();
   if (!refusal) return reject(call, "ERR ONCE UNTIL needs every node at release 0.7.0");
@@ -246,7 +247,7 @@ Flow dispatch(Connection& connection, const commands::Command* command, resp::Ar
     return route(call, command);
   } catch (const CommandError& error) {
     call.clients.denials.on_error(connection, call.command, error.text);
-    connection.home().count_error(error.text, call.session.tally);
+    connection.thread().count_error(error.text, call.session.tally);
     connection.reply().error(error.text);
     return Flow::kDone;
   }
@@ -259,7 +260,7 @@ Flow reject(Connection& connection, View error) {
   if (Tracker::Client* client = session.tracking ? connection.clients().tracker.find(session.id) : nullptr;
       client != nullptr && client->mode == Tracker::Mode::kOptOut)
     client->exception = false;
-  connection.home().count_error(error, nullptr);
+  connection.thread().count_error(error, nullptr);
   connection.reply().error(error);
   return Flow::kDone;
 }

@@ -48,7 +48,7 @@ void Farewells::drop_older_than(Duration age) {
   std::erase_if(all_, [&](const Farewell& each) { return each.since <= latest && each.socket->undelivered() == 0; });
 }
 
-void Farewells::sweep() {
+void Farewells::tick() {
   drop_older_than(kTimeToRead);
   const Instant now = loop_.now();
   for (Farewell& each : all_) {

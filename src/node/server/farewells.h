@@ -14,7 +14,7 @@ namespace lockstep::server {
 
 class Farewells {
  public:
-  explicit Farewells(io::Loop& loop) : loop_(loop), alarm_(loop.alarm([this] { sweep(); })) {}
+  explicit Farewells(io::Loop& loop) : loop_(loop), alarm_(loop.alarm([this] { tick(); })) {}
 
   struct Client {
     bool has_written = false;
@@ -45,7 +45,7 @@ class Farewells {
   };
 
   void drop_older_than(Duration age);
-  void sweep();
+  void tick();
 
   io::Loop& loop_;
   std::list<Farewell> all_;

@@ -39,12 +39,12 @@ Takes by_xadd(const Call& call, resp::Args args) {
   if (!number) return Takes::kNothing;
   if (commands::is_word(*word, "maxlen")) return by_trimming_to(call, *number);
   const bool goes_by_clock = std::ranges::count(rest.first(std::min<size_t>(rest.size(), 6)), "*") > 0;
-  return goes_by_clock && *number < call.connection.home().loop.wall_ms() - kClaimMs ? Takes::kNothing
-                                                                                     : Takes::kPerhaps;
+  return goes_by_clock && *number < call.connection.thread().loop.wall_ms() - kClaimMs ? Takes::kNothing
+                                                                                       : Takes::kPerhaps;
 }
 
 Takes by_expiry(const Call& call, View name, resp::Args args) {
-  const UnixMs earliest = kClaimMs + (name.ends_with("at") ? call.connection.home().loop.wall_ms() : 0);
+  const UnixMs earliest = kClaimMs + (name.ends_with("at") ? call.connection.thread().loop.wall_ms() : 0);
   return surely_if(parse_integer(args[2]) < (name.starts_with('p') ? earliest : (earliest + 999) / 1000));
 }
 
@@ -135,7 +135,7 @@ std::optional<Wait> wait_for_own_push(Call& call) {
     if (bits != 0 || pushes.keys.size() >= kNotedPushesMax) return Wait::kReplies;
   } else {
     if (bits != 0 && !connection.has_job() && connection.waited() < kClaimWaitMax &&
-        (!connection.home().is_loop() || waiters.handing_over_any(bits)))
+        (!connection.thread().is_loop() || waiters.handing_over_any(bits)))
       return Wait::kProgress;
     if (endangered.by_guess != 0) pushes.guessed_until = connection.received_bytes();
     const bool may_await_claim = bits == 0 && waiters.handing_over(call.clients.coarse_now());
@@ -156,7 +156,7 @@ bool would_overtake_claim(Call& call) {
     if (any || !waiters.may_hand_over(call.args[index], call.clients.coarse_now())) return;
     const bool takes = takes_elements(call, {call.command, call.args}, index) == Takes::kSurely;
     if (call.command->has(commands::kWrite) && !takes) return;
-    any = !call.connection.home().is_loop() || waiters.handing_over(call.session.database, call.args[index], takes);
+    any = !call.connection.thread().is_loop() || waiters.handing_over(call.session.database, call.args[index], takes);
   });
   return any && call.connection.waited() < kClaimWaitMax;
 }

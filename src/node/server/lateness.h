@@ -11,13 +11,13 @@ namespace lockstep::server {
 
 class Lateness {
  public:
-  void on_sweep(Duration period) { periods_[sweeps_++ % periods_.size()] = period; }
+  void on_deadline_tick(Duration period) { periods_[ticks_++ % periods_.size()] = period; }
 
   // It goes by the median, so that a stall or two shortens no deadline.
   Duration haste() const {
     auto sorted = periods_;
     std::ranges::sort(sorted);
-    const Duration late = sorted[sorted.size() / 2] - kSweepPeriod;
+    const Duration late = sorted[sorted.size() / 2] - kDeadlineTick;
     return late < kHarmless ? 0us : std::min(kTimesLate * late, kHasteMax);
   }
 
@@ -27,7 +27,7 @@ class Lateness {
   static constexpr Duration kHasteMax = kHasteInFlightMax;
 
   std::array<Duration, 9> periods_{};
-  size_t sweeps_ = 0;
+  size_t ticks_ = 0;
 };
 
 }  // namespace lockstep::server

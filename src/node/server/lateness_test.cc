@@ -58,7 +58,7 @@ TEST(Lateness, KnownFaultNotIfBothAreSo) {
 
 TEST(Lateness, OneStallShortensNoDeadline) {
   Lateness lateness;
-  lateness.on_sweep(1s);
+  lateness.on_deadline_tick(1s);
   EXPECT_EQ(lateness.haste(), 0us);
 }
 

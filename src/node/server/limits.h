@@ -39,19 +39,20 @@ constexpr size_t kInFlightMax = 16384;
 constexpr size_t kInFlightWhileCrowded = 16;
 constexpr size_t kRequestBytesWhileCrowded = 4 * kKiB;
 
-// These run from when a request was sent, or from later headway (reply_clock.h), and are noticed up to one sweep late.
-constexpr Duration kSweepPeriod = 50ms;
-constexpr Duration kWriteWaitMax = 1500ms;   // a write that is not in the log by then is refused
+// These run from when a request was sent, or from later headway (reply_clock.h), and are noticed up to one tick late.
+constexpr Duration kDeadlineTick = 50ms;    // how often a busy thread looks over its connections' deadlines and buffers
+constexpr Duration kWriteWaitMax = 1500ms;  // a write that is not in the log by then is refused
 constexpr Duration kWriteReplyMax = 1800ms;  // and one that is, but has not been applied, is in doubt
 constexpr Duration kReplyMax = 4500ms;       // for everything else
-// See Home::haste. It grows by steps, since a write that admission holds has to be refused there before it is in doubt.
+// See ServingThread::haste. It grows by steps, since a write that admission holds has to be refused there before it is
+// in doubt.
 constexpr Duration kHasteOfWaitingMax = 1200ms;
 constexpr Duration kHasteInFlightMax = 600ms;
-constexpr Duration kHasteStepMax = kWriteReplyMax - kWriteWaitMax - kSweepPeriod;
-static_assert(kWriteReplyMax + 2 * kSweepPeriod < 2s && kReplyMax + 2 * kSweepPeriod < 5s);
+constexpr Duration kHasteStepMax = kWriteReplyMax - kWriteWaitMax - kDeadlineTick;
+static_assert(kWriteReplyMax + 2 * kDeadlineTick < 2s && kReplyMax + 2 * kDeadlineTick < 5s);
 // After the reply to a write, a client of the strict or cluster port is not led to send anything again for so long.
 constexpr Duration kWriterSpan = 10s;
-constexpr Duration kRunningStepMax = 4 * kSweepPeriod;  // see Clients::running_time
+constexpr Duration kRunningStepMax = 4 * kDeadlineTick;  // see Clients::running_time
 
 constexpr Duration kForever = 24h * 365 * 100;  // longer timeouts are cut to this
 constexpr Duration kLoginMax = 30s;

@@ -64,7 +64,7 @@ Waiters::Local::~Local() {
 
 void Waiters::Local::listen(int database, const std::vector<Bytes>& keys) {
   lacks_room_ = !waiters_.add({kHere, attempt_.waiter}, 0, {.kind = attempt_.kind, .listeners = true}, database, keys);
-  turn_ = true;  // for what may have changed since it looked
+  has_go_ahead_ = true;  // for what may have changed since it looked
 }
 
 bool Waiters::Local::stays_in_line(Duration overtime) {
@@ -74,19 +74,19 @@ bool Waiters::Local::stays_in_line(Duration overtime) {
   return std::ranges::any_of(found->second.queues, [&](const Queue* entry) {
     const Queue& queue = *entry;
     return !queue.listeners && queue.ready_since &&
-           (overtime < kOvertimeMax || turn_ || !waiters_.count_elements(queue));
+           (overtime < kOvertimeMax || has_go_ahead_ || !waiters_.count_elements(queue));
   });
 }
 
-void Waiters::Local::give_turn() {
-  if (std::exchange(turn_, true)) return;
-  turn_since_ = waiters_.loop_.now();
+void Waiters::Local::give_go_ahead() {
+  if (std::exchange(has_go_ahead_, true)) return;
+  go_ahead_since_ = waiters_.loop_.now();
   connection_.wake();
 }
 
 // It cannot try while its client does not read what it has been sent.
-bool Waiters::Local::neglects_turn(Instant now) const {
-  return connection_.in_flight() == 0 && (connection_.awaits_reader() || now - turn_since_ >= kGrace);
+bool Waiters::Local::neglects_go_ahead(Instant now) const {
+  return connection_.in_flight() == 0 && (connection_.awaits_reader() || now - go_ahead_since_ >= kGrace);
 }
 
 Waiters::Waiters(io::Loop& loop, machine::Backend& backend, Announcer& announcer, size_t bytes_max)
@@ -94,7 +94,7 @@ Waiters::Waiters(io::Loop& loop, machine::Backend& backend, Announcer& announcer
       backend_(backend),
       announcer_(announcer),
       bytes_max_(bytes_max),
-      alarm_(loop.alarm([this] { give_turns(); })),
+      alarm_(loop.alarm([this] { give_go_aheads(); })),
       states_alarm_(loop.alarm([this] { drop_unused_states(); })),
       round_trips_(loop, backend, announcer) {}
 
@@ -134,7 +134,7 @@ void Waiters::on_attempt(feed::Incarnation origin, const Attempt& attempt, const
   if (name.first == kHere) {
     const auto local = locals_.find(attempt.waiter);
     if (local == locals_.end()) return announcer_.depart(attempt.waiter);
-    local->second->turn_ = false;
+    local->second->has_go_ahead_ = false;
     local->second->attempt_.absent.clear();
   }
   if (attempt.kind == keyspace::kStream && attempt.group.empty()) return;  // XREAD under ONCE, from 0.5.0 or older
@@ -154,7 +154,7 @@ void Waiters::on_attempt(feed::Incarnation origin, const Attempt& attempt, const
 void Waiters::wake_copies(const machine::Once& once) {
   const uint64_t hash = hash_of(once);
   for (auto next = by_once_.lower_bound({hash, 0}); next != by_once_.end() && next->first == hash; ++next) {
-    locals_.at(next->second)->give_turn();
+    locals_.at(next->second)->give_go_ahead();
   }
 }
 
@@ -329,7 +329,7 @@ void Waiters::keep_state_for(const Queue& listeners) {
 // Writes pay for each state that is kept, so a client that does not read may keep none.
 void Waiters::drop_unused_states() {
   for (const auto& [number, local] : locals_) {
-    if (local->changed_state_ && local->neglects_turn(loop_.now())) local->changed_state_.reset();
+    if (local->changed_state_ && local->neglects_go_ahead(loop_.now())) local->changed_state_.reset();
     if (local->changed_state_ && !states_alarm_->pending()) states_alarm_->after(kGrace);
   }
 }
@@ -364,11 +364,11 @@ void Waiters::mark_ready(Queue& queue, View key) {
   alarm_->this_turn();
 }
 
-void Waiters::give_turns() {
+void Waiters::give_go_aheads() {
   states_this_turn_ = 0;
   const Instant now = loop_.now();
   std::erase_if(ready_, [&](Queue* queue) {
-    if (queue->ready_since) give_turns(*queue, now);
+    if (queue->ready_since) give_go_aheads(*queue, now);
     queue->listed = queue->ready_since && !queue->listeners;
     if (queue->listed && overdue_ > 0) hurry_overdue(*queue, now);
     return !queue->listed;
@@ -376,12 +376,12 @@ void Waiters::give_turns() {
   if (!ready_.empty()) alarm_->after(kLookPeriod);
 }
 
-void Waiters::give_turns(Queue& queue, Instant now) {
-  size_t turns = 1;
+void Waiters::give_go_aheads(Queue& queue, Instant now) {
+  size_t go_aheads = 1;
   if (queue.listeners) {
-    turns = SIZE_MAX;
+    go_aheads = SIZE_MAX;
   } else if (queue.served >= kLongLine && queue.by_age.begin()->second.first == kHere) {
-    turns = std::max<size_t>(count_elements(queue).value_or(queue.served), 1);
+    go_aheads = std::max<size_t>(count_elements(queue).value_or(queue.served), 1);
   }
   std::vector<feed::Incarnation> ahead;
   size_t given = 0;
@@ -393,9 +393,9 @@ void Waiters::give_turns(Queue& queue, Instant now) {
       continue;
     }
     Local& local = *locals_.at(name.second);
-    if (!local.turn_) local.attempt_.absent = ahead;
-    local.give_turn();
-    if (!local.neglects_turn(now) && ++given == turns) return;
+    if (!local.has_go_ahead_) local.attempt_.absent = ahead;
+    local.give_go_ahead();
+    if (!local.neglects_go_ahead(now) && ++given == go_aheads) return;
   }
 }
 
@@ -416,7 +416,7 @@ void Waiters::hurry_overdue(Queue& queue, Instant now) {
   size_t elements = count_elements(queue).value_or(0);
   for (auto next = queue.by_age.begin(); next != queue.by_age.end() && elements > 0; ++next, --elements) {
     const auto [node, number] = next->second;
-    if (node == kHere && locals_.at(number)->is_overdue_) locals_.at(number)->give_turn();
+    if (node == kHere && locals_.at(number)->is_overdue_) locals_.at(number)->give_go_ahead();
   }
 }
 
@@ -429,7 +429,7 @@ std::optional<size_t> Waiters::count_elements(const Queue& queue) {
   resp::Reply reply(text, resp::Protocol::kResp2);
   machine::Backend::Waiter unused;
   machine::Outcome outcome;
-  const machine::Request request{.steps = {&step, 1}, .database = queue.database, .brief = true, .trial = true};
+  const machine::Request request{.steps = {&step, 1}, .database = queue.database, .brief = true, .is_early = true};
   unused.wake = [](void*) {};
   if (backend_.read(request, reply, unused, outcome) != machine::Backend::Read::kDone || !text.starts_with(':'))
     return std::nullopt;

@@ -1,6 +1,6 @@
 // Who is blocked on which key, across the cluster.
 //
-// Nothing is ever popped for a waiter: it runs its command again when it thinks that its turn has come, so one that has
+// Nothing is ever popped for a waiter: it runs its command again when it is given the *go-ahead*, so one that has
 // died takes nothing with it. Every node sees each try in the log and keeps the same queue, oldest first. When a key
 // gets data the oldest waiter tries; if it has not done so after a grace period, the next one goes ahead.
 //
@@ -33,30 +33,30 @@ class Waiters {
     Local(const Local&) = delete;
     Local& operator=(const Local&) = delete;
 
-    bool has_turn() const { return turn_; }
+    bool has_go_ahead() const { return has_go_ahead_; }
     bool lacks_room() const { return lacks_room_; }  // for its places, so it cannot wait
     bool stays_in_line(Duration overtime);  // so long past its timeout, for a key that may have an element for it
     Bytes note() const { return serialize(Note(attempt_)); }  // for a try that goes through the log
-    // For a command that takes nothing away, and so need not queue: it gets a turn at each change of these keys.
+    // For a command that takes nothing away, and so need not queue: it gets a go-ahead at each change of these keys.
     void listen(int database, const std::vector<Bytes>& keys);
-    // Gives the state just after the change, since its entry may be gone by now. It then has a turn for the present
+    // Gives the state just after the change, since its entry may be gone by now. It then has a go-ahead for the present
     // too.
-    machine::SnapshotPtr take_turn() {
-      turn_ = changed_state_ != nullptr;
+    machine::SnapshotPtr take_go_ahead() {
+      has_go_ahead_ = changed_state_ != nullptr;
       return std::move(changed_state_);
     }
 
    private:
     friend class Waiters;
-    void give_turn();
-    bool neglects_turn(Instant now) const;
+    void give_go_ahead();
+    bool neglects_go_ahead(Instant now) const;
 
     Waiters& waiters_;
     Connection& connection_;
     Attempt attempt_;
     std::optional<uint64_t> once_;  // a hash of its id and number
-    bool turn_ = true;
-    Instant turn_since_;
+    bool has_go_ahead_ = true;
+    Instant go_ahead_since_;
     machine::SnapshotPtr changed_state_;
     bool lacks_room_ = false;
     bool is_overdue_ = false;
@@ -134,8 +134,8 @@ class Waiters {
   void keep_state_for(const Queue& listeners);
   void drop_unused_states();
   void mark_ready(Queue& queue, View key);
-  void give_turns();
-  void give_turns(Queue& queue, Instant now);
+  void give_go_aheads();
+  void give_go_aheads(Queue& queue, Instant now);
   bool may_pass(Queue& queue, std::span<const feed::Incarnation> ahead, Instant now);
   void hurry_overdue(Queue& queue, Instant now);
   std::optional<size_t> count_elements(const Queue& queue);

@@ -36,11 +36,11 @@ class Auditor {
       op.stamp = wall_stamp();
       write_read(data_, op, request);
     };
-    return run_sweep(target_, {.connections = std::max<uint32_t>(kConnections / cursors_.size(), 1),
-                               .depth = kDepth,
-                               .next = [&](uint32_t node, Op& op) { return next(cursors_[node], op); },
-                               .write = write,
-                               .read = read});
+    return run_bulk_job(target_, {.connections = std::max<uint32_t>(kConnections / cursors_.size(), 1),
+                                  .depth = kDepth,
+                                  .next = [&](uint32_t node, Op& op) { return next(cursors_[node], op); },
+                                  .write = write,
+                                  .read = read});
   }
 
   Audit found;

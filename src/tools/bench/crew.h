@@ -3,8 +3,8 @@
 #pragma once
 
 #include "common/base/serial.h"
+#include "tools/bench/bulk_job.h"
 #include "tools/bench/ledger.h"
-#include "tools/bench/sweep.h"
 
 namespace lockstep::bench {
 

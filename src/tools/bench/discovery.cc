@@ -3,7 +3,7 @@
 #include "common/base/logging.h"
 #include "common/base/numbers.h"
 #include "common/io/address.h"
-#include "tools/bench/sweep.h"
+#include "tools/bench/bulk_job.h"
 
 namespace lockstep::bench {
 namespace {

@@ -20,11 +20,11 @@ Status load_share(const Target& target, const Dataset& data, Share share, std::a
     if (op.kind == Kind::kAddScore) members += kGuildSize;
     return Status();
   };
-  return run_sweep(target, {.connections = std::max<uint32_t>(kConnections / target.endpoints.size(), 1),
-                            .depth = kDepth,
-                            .next = [&](uint32_t, Op& op) { return loader.next(op); },
-                            .write = [&](Op& op, Request& request) { loader.write(op, request); },
-                            .read = read});
+  return run_bulk_job(target, {.connections = std::max<uint32_t>(kConnections / target.endpoints.size(), 1),
+                               .depth = kDepth,
+                               .next = [&](uint32_t, Op& op) { return loader.next(op); },
+                               .write = [&](Op& op, Request& request) { loader.write(op, request); },
+                               .read = read});
 }
 
 Result<Bytes> read_manifest(const Target& target) {

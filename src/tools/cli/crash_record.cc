@@ -28,7 +28,7 @@ struct Record {
 // What the signal handler needs to know.
 struct Start {
   Bytes path;
-  bool is_trial = false;
+  bool is_watched_child = false;
   std::atomic<ClusterId> cluster = 0;
   std::atomic<feed::Incarnation> incarnation = 0;
   std::atomic<Position> passed = 0;  // by copies that have been closed. The next may apply the same entries again
@@ -68,12 +68,12 @@ void keep_crash_record(io::Disk& disk, View directory, node::SkipOptions& skips)
   skips.on_joined = [&start](ClusterId cluster, feed::Incarnation incarnation) {
     start.cluster = cluster;
     start.incarnation = incarnation;
-    if (start.is_trial) append(start, {});
+    if (start.is_watched_child) append(start, {});
   };
   skips.on_copy_closed = [&start](Position applied) { start.passed = std::max(start.passed.load(), applied); };
 }
 
-void record_as_trial() { this_start().is_trial = true; }
+void record_as_watched_child() { this_start().is_watched_child = true; }
 
 void record_crash(machine::OperationId operation_id) {
   const Start& start = this_start();

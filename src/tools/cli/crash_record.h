@@ -13,7 +13,7 @@ namespace lockstep::cli {
 void keep_crash_record(io::Disk& disk, View directory, node::SkipOptions& skips);
 
 // This process will answer nothing, however it ends. So it is recorded as it joins, as ended before every operation.
-void record_as_trial();
+void record_as_watched_child();
 
 // Safe in a signal handler. Does nothing unless this process keeps a record, and its node has joined.
 void record_crash(machine::OperationId operation_id);

@@ -9,8 +9,8 @@
 
 #include "common/base/logging.h"
 #include "tools/cli/skipping.h"
-#include "tools/cli/trial.h"
 #include "tools/cli/verb.h"
+#include "tools/cli/watched_child.h"
 #include "tools/transfer/examine.h"
 
 namespace lockstep::cli {
@@ -75,10 +75,10 @@ class Restore final : public Verb, private transfer::Guard {
       if (missing) return failure("$TMPDIR is not a directory: give --scratch-dir");
     }
     if (options_.skipped.empty()) return restore(nullptr);
-    const Result<Trial::Side> side = trial_.emplace().split();
+    const Result<WatchedChild::Side> side = child_.emplace().split();
     RETURN_IF_ERROR(side.status());
-    if (*side == Trial::Side::kChild) return restore(this);
-    if (const std::optional<int> status = trial_->status()) return *status;
+    if (*side == WatchedChild::Side::kChild) return restore(this);
+    if (const std::optional<int> status = child_->status()) return *status;
     log_warning("what is to be skipped crashes or hangs here too, so the restore begins again without trying it");
     std::error_code error;
     if (!options_.directory.empty()) std::filesystem::remove_all(options_.directory + "/store", error);
@@ -101,11 +101,11 @@ class Restore final : public Verb, private transfer::Guard {
     return 0;
   }
 
-  void set_at_risk(std::optional<machine::OperationId> cause) override { trial_->set_at_risk(cause); }
-  void set_timed(bool timed) override { Trial::set_timed(timed); }
+  void set_at_risk(std::optional<machine::OperationId> cause) override { child_->set_at_risk(cause); }
+  void set_timed(bool timed) override { WatchedChild::set_timed(timed); }
 
   transfer::RestoreOptions options_;
-  std::optional<Trial> trial_;
+  std::optional<WatchedChild> child_;
   Bytes command_;
   Position position_ = 0;
   Flag position_given_;

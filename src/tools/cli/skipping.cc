@@ -7,17 +7,17 @@
 
 #include "common/base/logging.h"
 #include "tools/cli/crash_record.h"
-#include "tools/cli/trial.h"
+#include "tools/cli/watched_child.h"
 
 namespace lockstep::cli {
 namespace {
 
 constexpr int kNothingToTry = 100;  // the exit status of such a child
 
-void report_to_parent(node::SkipOptions& skips, const std::shared_ptr<Trial>& trial) {
-  skips.on_trial = [trial, begun = false](machine::OperationId operation_id, bool running) mutable {
-    if (!std::exchange(begun, true)) Trial::set_timed(true);
-    trial->set_at_risk(running ? std::optional(operation_id) : std::nullopt);
+void report_to_parent(node::SkipOptions& skips, const std::shared_ptr<WatchedChild>& child) {
+  skips.on_suspect = [child, begun = false](machine::OperationId operation_id, bool running) mutable {
+    if (!std::exchange(begun, true)) WatchedChild::set_timed(true);
+    child->set_at_risk(running ? std::optional(operation_id) : std::nullopt);
   };
   skips.on_nothing_to_try = [] { _exit(kNothingToTry); };  // a node may be killed at any time
 }
@@ -77,20 +77,20 @@ void explain_crashes() {
 
 Result<std::optional<int>> try_skips(node::SkipOptions& skips) {
   while (skips.crashed != skips.wanted) {
-    const auto trial = std::make_shared<Trial>();
-    const Result<Trial::Side> side = trial->split();
+    const auto child = std::make_shared<WatchedChild>();
+    const Result<WatchedChild::Side> side = child->split();
     RETURN_IF_ERROR(side.status());
-    if (*side == Trial::Side::kChild) {
+    if (*side == WatchedChild::Side::kChild) {
       log_info("process {} tries what is to be skipped", getpid());
-      report_to_parent(skips, trial);
-      record_as_trial();
+      report_to_parent(skips, child);
+      record_as_watched_child();
       break;
     }
-    const std::optional<int> status = trial->status();
-    if (status == kNothingToTry && !trial->was_stopped()) break;
+    const std::optional<int> status = child->status();
+    if (status == kNothingToTry && !child->was_stopped()) break;
     if (status) return status == kNothingToTry ? 0 : status;
-    log_warning("operation {} crashes or hangs this node, which starts again to skip it", trial->culprit());
-    skips.crashed.insert(trial->culprit());
+    log_warning("operation {} crashes or hangs this node, which starts again to skip it", child->culprit());
+    skips.crashed.insert(child->culprit());
   }
   return std::nullopt;
 }

@@ -144,7 +144,7 @@ void Hindsight::on_outcome(machine::OperationId operation_id, const Attempt& att
   if (vague_.contains(attempt)) forget_fence(attempt);
 }
 
-void Hindsight::on_turn(machine::OperationId operation_id, keyspace::Version version, keyspace::ToldTime& told) {
+void Hindsight::before_apply(machine::OperationId operation_id, keyspace::Version version, keyspace::ToldTime& told) {
   if (!is_known(operation_id) || std::exchange(turn_, version) == version) return;
   if (rehearsal_) {
     if (told.version != told_.version || told.microseconds != told_.microseconds)

@@ -52,7 +52,7 @@ class Hindsight final : public machine::FirstRun {
     if (rehearsal_ && is_known(operation_id)) fates_.add({attempt.version, fate});
   }
   void on_outcome(machine::OperationId operation_id, const Attempt& attempt, const machine::Outcome& outcome) override;
-  void on_turn(machine::OperationId operation_id, keyspace::Version version, keyspace::ToldTime& told) override;
+  void before_apply(machine::OperationId operation_id, keyspace::Version version, keyspace::ToldTime& told) override;
   bool is_known(machine::OperationId id) const { return first_skipped_ <= id && id < first_unsure_; }
   const FirstRun& nodes() const { return *nodes_; }
   void check_effect(machine::OperationId operation_id, const machine::Outcome& outcome);

@@ -29,7 +29,7 @@ constexpr mode_t kDirectoryMode = 0750;
 constexpr size_t kPipeBytesMax = kMiB;
 constexpr Duration kSlowCall = 1ms;
 constexpr Duration kSlownessTolerated = 2ms;  // in all, beyond that for each call
-constexpr int kRoundsBetweenTrials = 16;
+constexpr int kRoundsBetweenAttempts = 16;
 constexpr size_t kOverlapMax = 24;
 constexpr size_t kOverlapStackBytes = kMiB;  // so that the C library keeps them all for the next time
 
@@ -184,13 +184,13 @@ class LocalDisk final : public Disk {
   // one at a time show which this is: those made together also wait for each other.
   void overlap(size_t count, Visitor<void(size_t)> call) override {
     std::atomic<size_t> next = 0;
-    if (rounds_until_trial_ > 0) {
-      --rounds_until_trial_;
+    if (rounds_until_attempt_ > 0) {
+      --rounds_until_attempt_;
     } else {
       auto due = std::chrono::steady_clock::now() + kSlownessTolerated;
       for (; next < count && std::chrono::steady_clock::now() < due; due += kSlowCall) call(next++);
       if (next == count) return;
-      rounds_until_trial_ = kRoundsBetweenTrials;
+      rounds_until_attempt_ = kRoundsBetweenAttempts;
     }
     auto work = [&] {
       for (size_t index = next++; index < count; index = next++) call(index);
@@ -282,7 +282,7 @@ class LocalDisk final : public Disk {
   std::atomic<bool> lacks_direct_io_ = false;
   DeviceQueue device_;
   std::once_flag device_found_;
-  std::atomic<int> rounds_until_trial_ = 0;  // of `overlap`, in which it uses threads without trying to do without
+  std::atomic<int> rounds_until_attempt_ = 0;  // of `overlap`, in which it uses threads without trying to do without
   std::mutex mutex_;
   std::map<Bytes, Descriptor> pipes_;
   std::vector<std::pair<Bytes, Descriptor>> locks_;

@@ -74,11 +74,11 @@ struct Context {
   UnixMs valid_until = kNever;
   Events* events = nullptr;                   // null when nobody here listens
   Effects* effects = nullptr;                 // null but in a follower of the log
-  RecentRemovals* recent_removals = nullptr;  // these two only in the log's turn
+  RecentRemovals* recent_removals = nullptr;  // these two only in apply
   WatchedRemovals* watched_removals = nullptr;
   Stretch* stretch = nullptr;  // only for a local read of one command and no script, since it differs between nodes
   commands::EffectDetector* detector = nullptr;
-  // Only in the log's turn, and only to read ahead by: how many operations behind this one name that key.
+  // Only in apply, and only to read ahead by: how many operations behind this one name that key.
   Callback<size_t(View key)>* followers = nullptr;
   // Told before a command finds or makes a key, or with none, before it flushes or swaps the database.
   const Visitor<void(int database, std::optional<View> key)>* before_use = nullptr;

@@ -42,7 +42,7 @@ Admission::Admission(const DryRun::Ground& ground, Listener& listener)
       state_(ground.state),
       listener_(listener),
       chaos_(ground.env.chaos),
-      turns_(ground, *this),
+      heavy_slots_(ground, *this),
       preflighter_(
           ground, [this] { alarm_->this_turn(); }, [this] { return are_all_nodes_warm(); }),
       draws_(ground.state),
@@ -102,7 +102,7 @@ bool Admission::submit_encoded(const EncodedRequest& request, uint64_t ticket, I
 
 // A client thread may have accepted a write just before the halt.
 bool Admission::must_queue(uint32_t connection, Instant now) const {
-  return queues_.contains(connection) || turns_.is_still() || is_halted(now);
+  return queues_.contains(connection) || heavy_slots_.is_still() || is_halted(now);
 }
 
 uint8_t Admission::first_scale(uint8_t wanted) {
@@ -279,7 +279,7 @@ void Admission::on_voided(Submission& own, View operation) {
 }
 
 void Admission::on_heavy(feed::Incarnation origin, Duration took) {
-  turns_.on_turn_over(origin, took);
+  heavy_slots_.on_slot_over(origin, took);
   const Instant now = loop_.now();
   last_heavy_at_ = now;
   margins_.on_heavy(std::max(took, now - held_up_since_.value_or(now)), now);
@@ -292,7 +292,7 @@ void Admission::on_word(feed::Incarnation origin, Word word) {
     warm_nodes_.on_told(loop_.now(), origin, state_.roster);
     if (warm->asks && origin != incarnation()) tell_if_warm(false);
   }
-  turns_.on_word(origin, std::move(word));
+  heavy_slots_.on_word(origin, std::move(word));
   if (!queues_.empty()) alarm_->this_turn();
 }
 
@@ -333,7 +333,7 @@ void Admission::advance() {
     const Instant now = loop_.now();
     fence_bounces(*outbox);
     for (auto& [connection, queue] : queues_) find_room(queue);
-    if (longest_waiting(true) != nullptr) turns_.call();
+    if (longest_waiting(true) != nullptr) heavy_slots_.call();
     const bool waits = listener_.waits_for_slower_nodes(queues_.size() > 1);
     send_ordinary(*outbox, waits);
     const Duration linger = kLinger + margins_.of_ordinary(now, queues_.size());
@@ -360,7 +360,7 @@ void Admission::plan_first(Queue& queue) {
   const DryRun::Findings& found = *Preflighter::source_of(first.preflight)->findings;
   queue.cost = found.units + found.disk_units;
   const uint64_t units = std::max(found.units, found.disk_units);
-  // Only in a turn are records read ahead as the write runs. Else the log would wait for each that could not be kept.
+  // Only in a slot are records read ahead as the write runs. Else the log would wait for each that could not be kept.
   const bool is_bulky = may_meet_cold_records() && found.records > Links::kPendingMax &&
                         found.bytes > std::min(kPrepareLimit.bytes, preflighter_.ground().cache.work_bytes());
   const bool heavy = is_bulky || found.records > Allowances::kOrdinaryRecords || units > Allowances::kOrdinaryUnits ||
@@ -391,7 +391,7 @@ void Admission::fence_bounces(Outbox& outbox) {
 }
 
 bool Admission::is_halted(Instant now) const {
-  return turns_.is_halted(now) || (held_up_since_ && turns_.has_halted());
+  return heavy_slots_.is_halted(now) || (held_up_since_ && heavy_slots_.has_halted());
 }
 
 bool Admission::holds_writes(Instant now) const {
@@ -401,8 +401,8 @@ bool Admission::holds_writes(Instant now) const {
 // A small one has lost nothing by trying, and may be a bystander that has only waited for others to hold still.
 Duration Admission::margin_of(const Queue& queue, Instant now) const {
   if (queue.waiting.front().submission.scale > Terms::kOrdinaryScale) {
-    // Between regions the halt takes long. If that counted, a write that had its turn in time might never run.
-    if (turns_.awaits_halts()) return 0us;
+    // Between regions the halt takes long. If that counted, a write that had its slot in time might never run.
+    if (heavy_slots_.awaits_halts()) return 0us;
     return queue.moved_at >= last_heavy_at_ ? margins_.of_lone_heavy(now) : margins_.of_heavy(now);
   }
   if (!queue.costly && link_units(queue) <= Allowances::kSmallUnits) return 0us;
@@ -502,8 +502,8 @@ Admission::Queue* Admission::longest_waiting(bool heavy) {
 
 void Admission::send_ordinary(Outbox& outbox, bool waits) {
   const Instant now = loop_.now();
-  if (turns_.is_still() || holds_writes(now)) return;
-  const bool holds_back = turns_.has_right_of_way(now);
+  if (heavy_slots_.is_still() || holds_writes(now)) return;
+  const bool holds_back = heavy_slots_.has_right_of_way(now);
   const uint64_t unapplied = slower_nodes_.unapplied_units(now);
   // If all went up step by step, a crowd of heavy requests would run out of time before any had proved heavy.
   const bool probes = !probing_ && !holds_back && !waits && unapplied == 0 && longest_waiting(true) == nullptr;
@@ -575,14 +575,14 @@ std::optional<Bytes> Admission::footprint_of_quiet_preflight() {
   return chosen->findings ? std::optional(chosen->findings->footprint) : std::nullopt;
 }
 
-bool Admission::can_take_turn() {
+bool Admission::can_take_slot() {
   if (listener_.outbox() == nullptr) return false;
   refuse_the_late();
-  return taker_of_turn() != nullptr;
+  return taker_of_slot() != nullptr;
 }
 
-// One that has no footprint can use any turn.
-Admission::Queue* Admission::taker_of_turn() {
+// One that has no footprint can use any slot.
+Admission::Queue* Admission::taker_of_slot() {
   const Preflighter::PreflightPtr chosen = chosen_.lock();
   Queue* taker = nullptr;
   const auto is_chosen = [&](const Queue& queue) {
@@ -597,9 +597,9 @@ Admission::Queue* Admission::taker_of_turn() {
   return taker;
 }
 
-bool Admission::take_turn() {
+bool Admission::take_slot() {
   Outbox* outbox = listener_.outbox();
-  Queue* taker = taker_of_turn();
+  Queue* taker = taker_of_slot();
   if (outbox == nullptr || taker == nullptr) return false;
   const Preflighter::PreflightPtr chosen = chosen_.lock();
   ++counters_.heavy_writes;

@@ -1,13 +1,14 @@
 // Decides when each of this node's requests goes to the log, and on what terms (allowances.h).
 //
 // Nearly all go at once. When one bounces, its connection gets a *queue*, where it waits with those behind it. It is
-// sent again with a larger allowance, with the names of its records if it met too many (preflighter.h), or in a turn of
-// its own (turns.h) once it has proved heavy or has left its plan; or when there is room for its reply or its links.
-// Queues are served cheapest first, by what their requests were measured to cost, with a bounded amount of work on its
-// way at a time. A queue is refused only when its connection has had no reply for too long.
+// sent again with a larger allowance, with the names of its records if it met too many (preflighter.h), or in a slot of
+// its own (heavy_write_slots.h) once it has proved heavy or has left its plan; or when there is room for its reply or
+// its links. Queues are served cheapest first, by what their requests were measured to cost, with a bounded amount of
+// work on its way at a time. A queue is refused only when its connection has had no reply for too long.
 #pragma once
 
 #include "node/machine/admission/draws.h"
+#include "node/machine/admission/heavy_write_slots.h"
 #include "node/machine/admission/link_needs.h"
 #include "node/machine/admission/margins.h"
 #include "node/machine/admission/pace.h"
@@ -15,13 +16,12 @@
 #include "node/machine/admission/room_needs.h"
 #include "node/machine/admission/senders.h"
 #include "node/machine/admission/slower_nodes.h"
-#include "node/machine/admission/turns.h"
 #include "node/machine/admission/warm_nodes.h"
 #include "node/machine/outbox.h"
 
 namespace lockstep::machine {
 
-class Admission final : private Turns::Owner {
+class Admission final : private HeavyWriteSlots::Owner {
  public:
   class Listener {
    public:
@@ -69,7 +69,7 @@ class Admission final : private Turns::Owner {
   }
   // A write that waits outside the log can be refused. In it, behind an operation that does not end, it is in doubt.
   bool holds_writes(Instant now) const;
-  bool holds_still() const { return turns_.is_still(); }  // see Turns
+  bool holds_still() const { return heavy_slots_.is_still(); }  // see HeavyWriteSlots
 
   // Then this node waits more than it works, and may yet outrun others.
   bool paces_links(Instant now) const { return now < paces_links_until_; }
@@ -111,9 +111,9 @@ class Admission final : private Turns::Owner {
   bool next_needs_quiet_preflight() override;
   void begin_quiet_preflight() override;
   std::optional<Bytes> footprint_of_quiet_preflight() override;
-  bool can_take_turn() override;
-  bool take_turn() override;
-  Queue* taker_of_turn();
+  bool can_take_slot() override;
+  bool take_slot() override;
+  Queue* taker_of_slot();
 
   static bool is_measured(const Submission& own) { return own.kind || own.is_from_queue(); }
   void measure(const Submission& own, uint64_t units, uint32_t links);
@@ -157,11 +157,11 @@ class Admission final : private Turns::Owner {
   const Checkpoint& state_;
   Listener& listener_;
   io::Chaos& chaos_;
-  Turns turns_;
+  HeavyWriteSlots heavy_slots_;
   Preflighter preflighter_;
   Draws draws_;
   keyspace::RecentRemovals recent_removals_;
-  std::weak_ptr<Preflighter::Preflight> chosen_;  // of the write whose turn is coming
+  std::weak_ptr<Preflighter::Preflight> chosen_;  // of the write whose slot is coming
   Depths strays_;                                 // kinds that had better be preflighted at once
   LinkNeeds link_needs_;
   RoomNeeds room_needs_;

@@ -139,7 +139,7 @@ TEST_F(Admitted, WritesGoOnInTheMiddleOfAClientsLongMatch) {
   EXPECT_GT(writes, 10);
 }
 
-TEST_F(Admitted, AQuickScriptOverManyLargeHotKeysNeedsNoTurn) {
+TEST_F(Admitted, AQuickScriptOverManyLargeHotKeysNeedsNoSlot) {
   rig.outbox.add(testing::Parsed({{"EVAL", "for i = 1, 1000 do redis.call('SETBIT', i, 120000, 1) end", "0"}}).request,
                  0);
   ASSERT_TRUE(world.run_until([&] { return replies.contains(0); }, 10s));

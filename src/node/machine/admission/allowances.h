@@ -1,7 +1,7 @@
 // The replicated half of admission: it bounds the work that can pile up in the log, however many nodes send it.
 //
 // Every request gets a small allowance of units, for the processor and again for the disk. It gets the larger one that
-// it asks for only if little such work was done between its sending and its turn, so the bound follows the speed of the
+// it asks for only if little such work was done between its sending and its run, so the bound follows the speed of the
 // nodes and needs no clock. A request that runs out *bounces*: it is undone, and the later requests of its connection
 // are void, until its node has logged a *fence* behind them. So does one that meets many more records than its node
 // foresaw, since they may be cold, and a script that leaves its cache::FootprintLimit. That node then sends them again
@@ -49,7 +49,7 @@ class Allowances {
  private:
   static constexpr uint64_t kUnitsPerMark = 4096;
 
-  uint64_t spent_ = 0;  // ever, beyond small allowances. Heavy requests take turns, and do not count
+  uint64_t spent_ = 0;  // ever, beyond small allowances. Heavy requests have slots, and do not count
   std::map<feed::Incarnation, Bounces> bounces_;
 };
 

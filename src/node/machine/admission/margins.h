@@ -26,7 +26,7 @@ class Margins {
   }
 
   Duration of_heavy(Instant now) const { return std::clamp<Duration>(2 * heavy_.at(now) - kGrace, 300ms, kMax); }
-  // One that has waited for no other has only been getting its turn, which it would have to do again after a refusal.
+  // One that has waited for no other has only been getting its slot, which it would have to do again after a refusal.
   Duration of_lone_heavy(Instant now) const {
     return std::clamp<Duration>(heavy_.at(now) * 5 / 4 - kGrace, 300ms, kLoneMax);
   }

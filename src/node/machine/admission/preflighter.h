@@ -88,7 +88,7 @@ class Preflighter {
   // Its holder has been refused. If nobody else waits for it and it has drawn, returns its seed, which it is then kept
   // for.
   std::optional<uint64_t> leave(const PreflightPtr& preflight);
-  // The one that has made its findings. It alone has their footprint and filter, and a turn knows its write by it. Null
+  // The one that has made its findings. It alone has their footprint and filter, and a slot knows its write by it. Null
   // gives null.
   static PreflightPtr source_of(const PreflightPtr& preflight) {
     return preflight && preflight->lender_ ? preflight->lender_ : preflight;

@@ -8,7 +8,7 @@
 namespace lockstep::machine {
 
 struct Terms {
-  static constexpr uint8_t kOrdinaryScale = 17;  // the most that may be asked for without a turn
+  static constexpr uint8_t kOrdinaryScale = 17;  // the most that may be asked for without a slot
   static constexpr uint8_t kUnlimitedScale = 63;
 
   uint32_t connection = 0;  // never 0. When a request bounces, so do the later ones of its node with this number
@@ -22,7 +22,7 @@ struct Terms {
   struct Plan {
     uint64_t records = 0;
     uint64_t seed = 0;                           // it draws with this, as it did then. 32 bits until behaviour 3
-    View footprint;                              // a heavy request's has been fetched in its turn instead
+    View footprint;                              // a heavy request's has been fetched in its slot instead
     cache::FootprintLimit::Preflight preflight;  // from behaviour 3, if it hides keys
     UnixMs time = 0;  // of its preflight, if all held still for that. It may be backdated to this
   };

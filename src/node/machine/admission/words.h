@@ -21,7 +21,7 @@ struct Warm {
   FIELDS(asks)
 };
 
-// The rest belong to turns.h. A call is known by its version.
+// The rest belong to heavy_write_slots.h. A call is known by its version.
 struct Call {};
 struct List {
   keyspace::Version call = 0;
@@ -40,11 +40,11 @@ struct Still {  // from behaviour 3
   keyspace::Version call = 0;
   FIELDS(call)
 };
-struct Halt {  // from behaviour 5. Its node logs no further write until the turn is over
+struct Halt {  // from behaviour 5. Its node logs no further write until the slot is over
   keyspace::Version call = 0;
   FIELDS(call)
 };
-struct Pass {};  // the caller has no use for its turn
+struct Pass {};  // the caller has no use for its slot
 
 using Word = std::variant<Fence, Call, Ready, Pass, List, Reading, Still, Halt, Warm>;
 

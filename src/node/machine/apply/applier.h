@@ -23,8 +23,8 @@ class Applier {
   void prepare_afresh() { preparer_.start_afresh(); }
   void skip(std::set<OperationId> ids) { suspects_.skip(std::move(ids)); }
   // Tells `watch` whenever that operation starts or stops running. Neither it nor any behind it is run dry.
-  void put_on_trial(OperationId id, Callback<void(bool running)> watch) {
-    suspects_.put_on_trial(id, std::move(watch));
+  void watch_suspect(OperationId id, Callback<void(bool running)> watch) {
+    suspects_.watch_suspect(id, std::move(watch));
   }
   // A node that is smaller than all the members applies what was logged under their limits. It stops for good at an
   // operation that it has no room for.

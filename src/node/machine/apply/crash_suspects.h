@@ -15,22 +15,22 @@ class CrashSuspects {
   ~CrashSuspects() { running_id() = {}; }
 
   void skip(std::set<OperationId> ids) { skipped_ = std::move(ids); }
-  bool any() const { return !skipped_.empty() || watch_trial_; }
+  bool any() const { return !skipped_.empty() || watch_; }
   bool is_skipped(OperationId id) const { return skipped_.contains(id); }
 
   // Tells `watch` whenever that operation starts or stops running.
-  void put_on_trial(OperationId id, Callback<void(bool running)> watch) {
-    on_trial_ = id;
-    watch_trial_ = std::move(watch);
+  void watch_suspect(OperationId id, Callback<void(bool running)> watch) {
+    watched_ = id;
+    watch_ = std::move(watch);
   }
-  // A crash must not be laid to the operation on trial unless that crashed as it was applied.
-  bool may_run_dry(OperationId id) const { return id < on_trial_ && !is_skipped(id); }
+  // A crash must not be laid to the watched operation unless that crashed as it was applied.
+  bool may_run_dry(OperationId id) const { return id < watched_ && !is_skipped(id); }
 
   // Position 0 means that nothing is running.
   static OperationId running() { return running_id(); }
   void set_running(OperationId id) {
     const OperationId before = std::exchange(running_id(), id);
-    if (before == on_trial_ || id == on_trial_) watch_trial_(id == on_trial_);
+    if (before == watched_ || id == watched_) watch_(id == watched_);
   }
 
  private:
@@ -40,8 +40,8 @@ class CrashSuspects {
   }
 
   std::set<OperationId> skipped_;
-  OperationId on_trial_{UINT64_MAX};
-  Callback<void(bool running)> watch_trial_;
+  OperationId watched_{UINT64_MAX};
+  Callback<void(bool running)> watch_;
 };
 
 }  // namespace lockstep::machine

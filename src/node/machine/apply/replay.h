@@ -17,7 +17,7 @@ class Replay {
   void recall(const QueuedOperation& queued, const Operation& operation) {
     fate_ = FirstRun::Fate::kOpen;
     if (!is_under_way()) return;
-    first_run_->on_turn(queued.id, queued.version, state_.catalog.since3.told_time);
+    first_run_->before_apply(queued.id, queued.version, state_.catalog.since3.told_time);
     if (operation.kind == Kind::kRequest) recall_request(queued, operation.request);
   }
   // Cuts a skipped operation down to what must stay of it: the scripts that later calls need, the databases that it

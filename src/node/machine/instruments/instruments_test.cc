@@ -89,7 +89,7 @@ TEST_F(Pauses, AProcessThatStoodStillSaysSo) {
 }
 
 TEST_F(Pauses, TheLongestCommandIsNamedWithItsUserAndNoData) {
-  pass(1500ms, {.hold = Cause::kHeavyTurn, .has_entries = true, .applied = 5});
+  pass(1500ms, {.hold = Cause::kHeavyWrite, .has_entries = true, .applied = 5});
   testing::Parsed culprit({{"FCALL", "sweep\nup", "1", "secret-key", "secret-value"}});
   culprit.request.user = "night\njob";
   log_.on_stall(culprit.request, 1200ms);

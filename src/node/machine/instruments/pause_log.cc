@@ -23,7 +23,7 @@ View text_of(Cause cause) {
       return "the log was full";
     case Cause::kOwnDisk:
       return "this node's disk was slow to take changed records";
-    case Cause::kHeavyTurn:
+    case Cause::kHeavyWrite:
       return "all nodes made way for a heavy write";
     case Cause::kOtherNodes:
       return "this node waited for others, which were behind or short of disk";

@@ -17,7 +17,7 @@ class PauseLog {
     kClocks,
     kLogFull,
     kOwnDisk,
-    kHeavyTurn,
+    kHeavyWrite,
     kOtherNodes,
     // And these follow from what has not moved between two looks.
     kStoodStill,

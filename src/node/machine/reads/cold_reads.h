@@ -53,7 +53,7 @@ class ColdReads final : public cache::ColdRecords, private store::PointReads::Ow
   ~ColdReads() override;
 
   // Makes one run of a read, which looks for its cold records here and says whether it is done. Returns kDone, kCold or
-  // kLong, as Backend::read_aside does.
+  // kLong, as Backend::read_on_client_thread does.
   Backend::Read run(const store::Store& store, Backend::Waiter& waiter, Visitor<bool()> read);
 
  private:

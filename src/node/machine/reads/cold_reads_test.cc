@@ -67,7 +67,7 @@ class ThreadsColdReads : public ::testing::Test {
     resp::Reply reply(client.reply, resp::Protocol::kResp2);
     Outcome outcome;
     return reads.run(rig.machine->store(), client.waiter, [&] {
-      return rig.machine->read_aside(parsed.request, {.thread = 1, .cold_records = &reads}, reply, outcome);
+      return rig.machine->read_on_thread(parsed.request, {.thread = 1, .cold_records = &reads}, reply, outcome);
     });
   }
   void await(Client& client) {

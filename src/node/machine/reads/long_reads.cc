@@ -12,10 +12,10 @@ constexpr Duration kSliceMin = 250us;
 constexpr Duration kSliceMax = 1ms;
 constexpr Duration kMemoryPollPeriod = 2ms;
 constexpr int kWaitsBeforeSuspending = 16;
-constexpr size_t kBudgetBytesPerTurn = 64 * kMiB;
+constexpr size_t kBudgetBytesPerReadSlot = 64 * kMiB;
 constexpr size_t kBudgetBytesPerLane = 2 * kMiB;
 constexpr size_t kLanesMin = 8;
-constexpr size_t kLightBytes = kMiB;  // a read that streams and holds no more waits without a turn
+constexpr size_t kLightBytes = kMiB;  // a read that streams and holds no more waits without a slot
 constexpr uint64_t kHugeRecords = 4096;
 // A walk through a collection or a keyspace is known by what neither the command's arguments nor its bytes explain.
 constexpr cache::WorkLimit kWalk{.units = 1024, .records = 128};
@@ -91,7 +91,7 @@ class LongReads::Read final : public ReadHold {
   bool keeps_others_waiting() const override {
     if (reads_ == nullptr) return false;
     if (frozen_ && !reads_->wanting_checkpoint_.empty() && reads_->frozen_copies_are_taken()) return true;
-    return !reads_->awaiting_turn_.empty() && (has_turn || (lane_ && reads_->lanes_are_taken()));
+    return !reads_->awaiting_read_slot_.empty() && (has_read_slot || (lane_ && reads_->lanes_are_taken()));
   }
   size_t ready_bytes() const override { return waiting() ? 0 : reply_.size(); }
 
@@ -99,7 +99,7 @@ class LongReads::Read final : public ReadHold {
     if (is_revoked()) return finish(Runner::End::kGaveUp);
     if (hold_->waiting() || progress_ == Progress::kPart) return;
     if (!frozen_ && !lane_ && reads_->env_.chaos.sometimes("a long read is overtaken")) return abandon();
-    if (!reads_->take_turn(*this)) return;
+    if (!reads_->take_read_slot(*this)) return;
     if (!lane_) start();
     const Lane::Stop stop = lane_->advance(deadline);
     huge_ = huge_ || proves_huge();
@@ -108,13 +108,13 @@ class LongReads::Read final : public ReadHold {
       case Lane::Stop::kOver:
         return on_end(end_);
       case Lane::Stop::kSliceEnded:
-        share_turn();
+        share_read_slot();
         return reads_->schedule(*this);
       case Lane::Stop::kShortOfMemory:
         reads_->memory_poll_->after(kMemoryPollPeriod);
         return reads_->awaiting_memory_.push_back(place);
       case Lane::Stop::kWaits:
-        share_turn();
+        share_read_slot();
         if (progress_ == Progress::kPart) wake_(owner_);
         return;
     }
@@ -137,11 +137,11 @@ class LongReads::Read final : public ReadHold {
   }
 
   void finish(Runner::End end) {
-    // A large reply keeps its turn until it is taken, or such replies would pile up.
+    // A large reply keeps its slot until it is taken, or such replies would pile up.
     const bool holds_much = end == Runner::End::kDone && reply_.size() >= kLightBytes;
     const bool failed = has_sent_ && snapshot_ && !snapshot_->records.revoked();
     holds_much || (end == Runner::End::kDone && is_in_mid_reply()) ? stop_running() : leave();
-    if (reads_ != nullptr && !holds_much) reads_->end_turn(*this);
+    if (reads_ != nullptr && !holds_much) reads_->free_read_slot(*this);
     progress_ = end == Runner::End::kDone         ? Progress::kDone
                 : end == Runner::End::kNeedsTime  ? Progress::kNeedsTime
                 : end == Runner::End::kNeedsSweep ? Progress::kNeedsSweep
@@ -159,8 +159,8 @@ class LongReads::Read final : public ReadHold {
   bool is_in_mid_reply() const { return rehearsed_ && !rehearsing_ && has_sent_; }
   bool is_frozen() const { return frozen_ != nullptr; }
 
-  Place place{.read = this};  // among those that are ready, or wait for a turn, memory or a checkpoint
-  bool has_turn = false;
+  Place place{.read = this};  // among those that are ready, or wait for a slot, memory or a checkpoint
+  bool has_read_slot = false;
   bool outlasts_source = false;
 
  private:
@@ -174,7 +174,7 @@ class LongReads::Read final : public ReadHold {
     lane_ = reads_->take_lane(frozen_.get());
     lane_->enter(*snapshot_);
     if (!std::exchange(set_apart_, true)) {
-      // Unless it streams, it keeps its turn while it waits for the disk, so few such holds compete for room.
+      // Unless it streams, it keeps its slot while it waits for the disk, so few such holds compete for room.
       make_hold();
       hold_->set_apart();
     }
@@ -182,9 +182,9 @@ class LongReads::Read final : public ReadHold {
   }
 
   // Any other read needs all that it has touched until it ends, and several such would evict each other's records.
-  void share_turn() {
+  void share_read_slot() {
     const cache::Txn& txn = lane_->runner().txn();
-    if (txn.streams() && txn.bytes() + reply_.size() < kLightBytes) reads_->end_turn(*this);
+    if (txn.streams() && txn.bytes() + reply_.size() < kLightBytes) reads_->free_read_slot(*this);
   }
 
   bool is_lone_command() const { return machine::is_lone_command(operation_.request); }
@@ -194,7 +194,7 @@ class LongReads::Read final : public ReadHold {
            LongReads::is_huge(operation_.request, lane_->runner().txn(), spilled_bytes_ + reply_.size());
   }
 
-  // A read that streams keeps what its cold runs have gathered, though it shares its turn. The node's cache bounds that
+  // A read that streams keeps what its cold runs have gathered, though it shares its slot. The node's cache bounds that
   // for all reads together, which the frozen copies' caches cannot. So on those it has no cold runs.
   bool suspends() const {
     if (frozen_ && takes_parts_ && is_lone_command()) return true;
@@ -258,7 +258,7 @@ class LongReads::Read final : public ReadHold {
   void leave() {
     if (reads_ == nullptr) return;
     stop_running();
-    reads_->end_turn(*this);
+    reads_->free_read_slot(*this);
     member_.unlink();
     reads_ = nullptr;
   }
@@ -445,18 +445,18 @@ bool LongReads::lanes_are_taken() const {
   return lanes_in_use_ >= std::max(budget_bytes() / kBudgetBytesPerLane, kLanesMin);
 }
 
-bool LongReads::take_turn(Read& read) {
-  if (read.has_turn) return true;
+bool LongReads::take_read_slot(Read& read) {
+  if (read.has_read_slot) return true;
   const bool has_lane = read.has_lane() || !lanes_are_taken();
-  read.has_turn = has_lane && turns_ < std::max<size_t>(budget_bytes() / kBudgetBytesPerTurn, 1);
-  turns_ += read.has_turn ? 1 : 0;
-  if (!read.has_turn) awaiting_turn_.push_back(read.place);
-  return read.has_turn;
+  read.has_read_slot = has_lane && read_slots_taken_ < std::max<size_t>(budget_bytes() / kBudgetBytesPerReadSlot, 1);
+  read_slots_taken_ += read.has_read_slot ? 1 : 0;
+  if (!read.has_read_slot) awaiting_read_slot_.push_back(read.place);
+  return read.has_read_slot;
 }
 
-void LongReads::end_turn(Read& read) {
-  turns_ -= std::exchange(read.has_turn, false) ? 1 : 0;
-  while (!awaiting_turn_.empty()) schedule(*awaiting_turn_.front().read);
+void LongReads::free_read_slot(Read& read) {
+  read_slots_taken_ -= std::exchange(read.has_read_slot, false) ? 1 : 0;
+  while (!awaiting_read_slot_.empty()) schedule(*awaiting_read_slot_.front().read);
 }
 
 std::unique_ptr<Lane> LongReads::take_lane(FrozenCopy* frozen) {

@@ -3,9 +3,9 @@
 // One that writes have overtaken, or whose reply leaves at its client's pace, runs on a frozen copy instead. All that
 // wait for a checkpoint together share one.
 //
-// They run in slices, and since each may take as much memory as the work limit allows, only a few have a *turn* at
+// They run in slices, and since each may take as much memory as the work limit allows, only a few have a *read slot* at
 // once. A long reply of a lone command is handed over in parts as it is made; such a read has no limit on its size. It
-// holds little, so it gives up its turn after each slice and whenever it waits for the disk or its client.
+// holds little, so it gives up its slot after each slice and whenever it waits for the disk or its client.
 //
 // A node has one of these for all its copies in turn, so a reply that has begun to leave outlasts the copy that it is
 // of.
@@ -85,8 +85,8 @@ class LongReads {
   bool frozen_copies_are_taken() const;
   void freeze_if_wanted();
   bool lanes_are_taken() const;
-  bool take_turn(Read& read);
-  void end_turn(Read& read);
+  bool take_read_slot(Read& read);
+  void free_read_slot(Read& read);
   std::unique_ptr<Lane> take_lane(FrozenCopy* frozen);
   void give_back(std::unique_ptr<Lane> lane, const FrozenCopy* frozen);
 
@@ -96,7 +96,7 @@ class LongReads {
   FrozenCopy::Workers workers_;
   Places all_;
   Places ready_;
-  Places awaiting_turn_;
+  Places awaiting_read_slot_;
   Places awaiting_memory_;
   Places wanting_checkpoint_;
   Places awaiting_checkpoint_;  // the one under way
@@ -105,7 +105,7 @@ class LongReads {
   uint64_t frozen_steps_ = 0;
   Instant moved_at_;  // a part has left, or a source has gone
   Instant patient_until_;
-  size_t turns_ = 0;
+  size_t read_slots_taken_ = 0;
   size_t lanes_in_use_ = 0;
   std::vector<std::unique_ptr<Lane>> idle_lanes_;
   Instant rested_at_;

@@ -114,13 +114,13 @@ void race(uint64_t seed, View bug, Tally& tally) {
     Bytes out;
     resp::Reply reply(out, resp::Protocol::kResp2);
     Outcome outcome;
-    if (!rig.machine->read_aside(testing::Parsed({split(Bytes(kReads.at(which)))}).request, {.thread = thread}, reply,
-                                 outcome))
+    if (!rig.machine->read_on_thread(testing::Parsed({split(Bytes(kReads.at(which)))}).request, {.thread = thread},
+                                     reply, outcome))
       return;
     const State& state = states.at(outcome.version);
     // A WATCH is a read of nothing. With an earlier version, what its client has just seen would count as a change.
     tally.wrong += outcome.version < std::exchange(seen.at(thread), outcome.version) ? 1 : 0;
-    if (Outcome watch; rig.machine->read_aside({}, {.thread = thread}, reply, watch))
+    if (Outcome watch; rig.machine->read_on_thread({}, {.thread = thread}, reply, watch))
       tally.wrong += watch.version < outcome.version ? 1 : 0;
     ++tally.answers;
     tally.of_unpublished_states += outcome.version > acknowledged ? 1 : 0;

@@ -35,7 +35,7 @@ class Snapshots : public ::testing::Test {
     Bytes out;
     resp::Reply reply(out, resp::Protocol::kResp2);
     Outcome outcome;
-    rig_.machine->read_aside(testing::Parsed({split(command)}).request, {.thread = 1}, reply, outcome);
+    rig_.machine->read_on_thread(testing::Parsed({split(command)}).request, {.thread = 1}, reply, outcome);
     return out;
   }
   bool is_unchanged_by(View key, const Bytes& command) {
@@ -203,7 +203,7 @@ TEST_F(Snapshots, ThatAreTakenWhileAWritesEventsArePassedOnHaveItsVersion) {
   SnapshotPtr lent;
   subscriber.hear = [&] {
     resp::Reply reply(seen, resp::Protocol::kResp2);
-    rig_.machine->read_aside(testing::Parsed({split("GET stock")}).request, {.thread = 1}, reply, on_thread);
+    rig_.machine->read_on_thread(testing::Parsed({split("GET stock")}).request, {.thread = 1}, reply, on_thread);
     lent = rig_.machine->snapshot();
   };
   rig_.observed_by = &subscriber;

@@ -77,7 +77,7 @@ Runner::End PlainRunner::read(const Request& request, const Runner::Run& how, re
       case End::kDone:
         report(plain, context, outcome = {});
         if (has_drawn_) outcome.drawn_with = how.seed;
-        if (!request.trial) runner_.counts().add(context.counts);
+        if (!request.is_early) runner_.counts().add(context.counts);
         return Runner::End::kDone;
       case End::kCold:
         return Runner::End::kCold;

@@ -234,7 +234,7 @@ Runner::End Runner::try_run(const Request* request, const Run& how, resp::Reply&
     outcome.valid_until = context.valid_until;
     outcome.counts = context.counts;
     outcome.units = txn_.units();
-    if (request == nullptr || !request->trial) counts_.add(context.counts);
+    if (request == nullptr || !request->is_early) counts_.add(context.counts);
     return End::kDone;
   }
   reply.rewind(start);

@@ -5,14 +5,14 @@
 
 namespace lockstep::machine {
 
-// A dry run that goes on for longer than this is left for its turn: running it twice would cost more than it saves.
+// A dry run that goes on for longer than this is left for apply: running it twice would cost more than it saves.
 constexpr cache::WorkLimit kPrepareLimit{.units = 8192, .bytes = 12 * kMiB};
 
 class Runner {
  public:
   enum class Purpose : uint8_t {
     kRead,     // changes nothing
-    kApply,    // the operation's turn in the log
+    kApply,    // the one run that counts, in log order
     kPrepare,  // a short dry run ahead of that, only to find what is cold
     kPlan,     // a whole dry run, before the operation is in the log
   };

@@ -54,7 +54,7 @@ bool Lane::take_room() {
   cache::Txn& txn = runner_.txn();
   if (!txn.tracks_working_set() || txn.peak_bytes() <= std::max(cache_.work_bytes() / 3 * 2, cache_.budget_bytes() / 8))
     return true;
-  while (*cache_.large_operation != nullptr && !txn.fetcher().in_turn()) {
+  while (*cache_.large_operation != nullptr && !txn.fetcher().in_apply()) {
     if (!stop(Stop::kShortOfMemory)) return false;
   }
   *cache_.large_operation = this;

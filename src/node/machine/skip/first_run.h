@@ -82,7 +82,8 @@ class FirstRun {
   // If it is run.
   virtual void on_outcome(OperationId /*operation_id*/, const Attempt& /*attempt*/, const Outcome& /*outcome*/) {}
   // Before each operation. What TIME tells, and when scripts run, depend on which of the earlier ones asked for it.
-  virtual void on_turn(OperationId /*operation_id*/, keyspace::Version /*version*/, keyspace::ToldTime& /*told*/) {}
+  virtual void before_apply(OperationId /*operation_id*/, keyspace::Version /*version*/, keyspace::ToldTime& /*told*/) {
+  }
   virtual void on_entry_applied(Position /*position*/, keyspace::Skips& /*skips*/) {}
 
  protected:

@@ -481,7 +481,7 @@ TEST_F(Memory, AlsoThoseThatHaveJustWritten) {
   while (subscribers.size() < 10) (*subscribers.emplace_back(&front_.connect()))("SET a 1; SUBSCRIBE map");
   front_.connect()("PUBLISH map " + large_);
   expect_all_get(subscribers, fmt::format(R"(["message", "map", "{}"])", large_));
-  run_for(2 * kSweepPeriod);  // a charge may outlast its reply by one
+  run_for(2 * kDeadlineTick);  // a charge may outlast its reply by one
   EXPECT_EQ(front_.node().figure("mem_clients_normal"), 0);
 }
 
@@ -625,7 +625,7 @@ TEST(Limits, PackedRefusalsLeaveAtTheirClientsPace) {
   front.world.run_for(5s);
   front.world.network().timing().window_bytes = 16 * kMiB;
   client.stop_reading(false);
-  EXPECT_TRUE(front.world.run_until([&] { return client.replies.size() == count; }, 4 * kSweepPeriod));
+  EXPECT_TRUE(front.world.run_until([&] { return client.replies.size() == count; }, 4 * kDeadlineTick));
 }
 
 TEST(Limits, AReplyWithNoRoomLeavesAsItIsMadeUnlessAWriteIsBehindIt) {

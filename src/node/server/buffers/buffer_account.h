@@ -22,7 +22,7 @@ class BufferAccount {
     size_t unsent = 0;
     bool held_up = false;  // by the node, so its client is not to blame
   };
-  void sample(const Sample& sample, Instant now);  // at each sweep
+  void sample(const Sample& sample, Instant now);  // at each tick
   // It holds memory, and for that long its client has sent and read next to nothing.
   bool is_stalled(Instant now, Duration length) const { return is_counted() && now - moved_at_ >= length; }
 

@@ -16,7 +16,7 @@ class BufferPool {
   Spool& spool() { return spool_; }
   const Spool& spool() const { return spool_; }
   virtual void charge(size_t from_bytes, size_t to_bytes) { count(from_bytes, to_bytes); }
-  // The same from any thread. What follows from it has to wait for the loop's next sweep.
+  // The same from any thread. What follows from it has to wait for the loop's next tick.
   void count(size_t from_bytes, size_t to_bytes) { budget_.change(from_bytes, to_bytes); }
 
  private:

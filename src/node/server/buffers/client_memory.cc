@@ -34,7 +34,7 @@ size_t ClientMemory::reply_room(size_t spool_room) const {
   return room - std::min(room, clients_.in_flight.promised_bytes.get());
 }
 
-void ClientMemory::sweep() {
+void ClientMemory::on_deadline_tick() {
   share();
   if (clients_.coarse_now() - largest_at_ > kLargeValueSpan) largest_bytes_ = 0;
   if (unseen_bytes() + kReportStepBytes <= reported_unseen_bytes_) report();

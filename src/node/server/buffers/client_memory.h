@@ -14,7 +14,7 @@ class ClientMemory final : public BufferPool {
   void charge(size_t from_bytes, size_t to_bytes) override;
   void note_growth();                  // the node is told once it adds up
   void await(Connection& connection);  // room for its reply
-  void sweep();
+  void on_deadline_tick();
   // In memory and in the spool, that has not been promised to a request in the log. For any thread.
   size_t reply_room(size_t spool_room) const;
 

@@ -137,7 +137,7 @@ void ReplyBuffer::start_queue() {
 }
 
 void ReplyBuffer::sample() {
-  was_unread_ = std::exchange(sent_at_sweep_, socket_.sent()) == socket_.sent() && socket_.unsent() > 0;
+  was_unread_ = std::exchange(sent_at_tick_, socket_.sent()) == socket_.sent() && socket_.unsent() > 0;
 }
 
 bool ReplyBuffer::may_spool() const {

@@ -77,9 +77,9 @@ class ReplyBuffer {
   bool is_queued() const { return queue_ != nullptr; }
   void start_queue();
   bool queue_has_room() const { return !queue_ || queue_->tail().size() <= Budget::kSmallBytes; }
-  void sample();  // at each sweep
-  // The client has taken nothing since before the last sweep.
-  bool is_unread() const { return was_unread_ && socket_.sent() == sent_at_sweep_; }
+  void sample();  // at each tick
+  // The client has taken nothing since before the last tick.
+  bool is_unread() const { return was_unread_ && socket_.sent() == sent_at_tick_; }
 
   // When memory is short.
 
@@ -110,7 +110,7 @@ class ReplyBuffer {
   std::unique_ptr<PushQueue> late_shared_;  // these follow those
   size_t pushed_bytes_ = 0;                 // since it was last settled
   size_t held_before_packing_ = SIZE_MAX;   // by the queue
-  uint64_t sent_at_sweep_ = 0;
+  uint64_t sent_at_tick_ = 0;
   bool was_unread_ = false;
 };
 

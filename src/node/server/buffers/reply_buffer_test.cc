@@ -173,7 +173,7 @@ TEST_F(Buffers, ASubscriberMayFallBehindByHalfOfThePoolAndThenLosesOnlyItsLastMe
   EXPECT_TRUE(read_all() == '>' + Bytes(100 * kKiB, 'm'));
 }
 
-TEST_F(Buffers, AClientIsNotReadingOnceASweepFindsThatItHasTakenNothing) {
+TEST_F(Buffers, AClientIsNotReadingOnceATickFindsThatItHasTakenNothing) {
   replies.sample();
   EXPECT_FALSE(replies.is_unread());
   reply("ab");

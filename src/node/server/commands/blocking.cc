@@ -56,7 +56,7 @@ class BlockingJob final : public Job {
     for (;;) {
       if (!trying_) {
         // After a stall, the push can be seen before the close that came first. A pop then would lose its element.
-        const bool pops = takes(call) && (waiter_.has_turn() || timed_out_);
+        const bool pops = takes(call) && (waiter_.has_go_ahead() || timed_out_);
         if (blocks() && (connection_.hung_up() || (pops && connection_.is_hanging_up()))) {
           return end_with_connection();
         }
@@ -68,9 +68,9 @@ class BlockingJob final : public Job {
           if (checks_log_ && !connection_.strict_barrier_passed()) return connection_.wait(Wait::kBarrier);
           if (timed_out_ && !call.once) return finish(timeout_reply_);
           last_try_ = timed_out_;
-          if (!last_try_ && !waiter_.has_turn()) return connection_.wait(Wait::kSignal);
+          if (!last_try_ && !waiter_.has_go_ahead()) return connection_.wait(Wait::kSignal);
         }
-        if (!takes(call)) take_turn(call.session);
+        if (!takes(call)) take_go_ahead(call.session);
       }
       std::optional<Answer> answer = attempt(call);
       trying_ = !answer;
@@ -99,8 +99,8 @@ class BlockingJob final : public Job {
  private:
   static bool takes(const Call& call) { return call.command->has(commands::kWrite) || call.once; }
 
-  void take_turn(const Session& session) {
-    machine::SnapshotPtr state = waiter_.take_turn();
+  void take_go_ahead(const Session& session) {
+    machine::SnapshotPtr state = waiter_.take_go_ahead();
     if (session.tracking) cached_state_ = state;
     connection_.ask_next_on(std::move(state));
   }

@@ -138,8 +138,8 @@ struct Change {
     const Bytes name = lower_name(given_name);
     const auto shared = keyspace::all_settings(call.clients.backend.behaviour());
     if (const auto setting = std::ranges::find(shared, View(name), &keyspace::Setting::name); setting != shared.end()) {
-      keyspace::Settings trial;
-      if (const View wrong = setting->set(trial, value); !wrong.empty()) refuse_value(name, wrong);
+      keyspace::Settings scratch;
+      if (const View wrong = setting->set(scratch, value); !wrong.empty()) refuse_value(name, wrong);
       logged.insert(logged.end(), {Bytes(setting->name), Bytes(value)});
     } else if (const auto* own = std::ranges::find(kNodeSettings, View(name), &NodeSetting::name);
                own != std::end(kNodeSettings)) {

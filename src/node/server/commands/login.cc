@@ -71,7 +71,7 @@ void hello(Call& call) {
 Flow ping(Call& call) {
   if (call.args.size() > 2) refuse(commands::wrong_arity("ping"));
   if (const auto cause = call.connection.read_refusal()) return call.connection.refuse(*cause);
-  Diagnostics::Stopwatch stopwatch(call.clients.diagnostics, call.connection.home().own(*call.session.tally), true);
+  Diagnostics::Stopwatch stopwatch(call.clients.diagnostics, call.connection.thread().own(*call.session.tally), true);
   resp::Reply reply = call.reply();
   if (call.session.subscribed && call.session.protocol == resp::Protocol::kResp2) {
     reply.array(2);
@@ -90,10 +90,10 @@ void echo(Call& call) { call.reply().bulk(call.args[1]); }
 
 // A node that has yet to serve may not know how many there are, and after an error some libraries go on in database 0.
 void select(Call& call) {
-  const Home& home = call.connection.home();
-  const bool is_unsure = home.is_loop() && !call.clients.backend.has_served();
+  const ServingThread& thread = call.connection.thread();
+  const bool is_unsure = thread.is_loop() && !call.clients.backend.has_served();
   const int64_t databases =
-      is_unsure ? keyspace::kDatabasesMax : std::max<int64_t>(home.databases(), keyspace::kDatabasesMin);
+      is_unsure ? keyspace::kDatabasesMax : std::max<int64_t>(thread.databases(), keyspace::kDatabasesMin);
   call.session.database = commands::to_database(call.args[1], databases);
   call.reply().ok();
 }

@@ -97,7 +97,7 @@ Flow watch(Call& call) {
   if (now->failed()) return call.forward(*now);
   add_watches(call, keys, now->version, now->time);
   if (TellsPoint) {
-    call.reply().bulk(fmt::format("{}-{}-{}", now->version, now->time, call.connection.home().history()));
+    call.reply().bulk(fmt::format("{}-{}-{}", now->version, now->time, call.connection.thread().history()));
   } else {
     if (Transaction& transaction = *call.session.transaction; !std::exchange(transaction.bound, true)) {
       transaction.first_watch_at = call.connection.input_offset();
@@ -151,9 +151,9 @@ Flow run_watched(Call& call, const machine::Request& request, const Intent& inte
 }
 
 // A point of another history may lie past changes that came after it. So its keys count as changed.
-std::vector<keyspace::Watch> watches_of(const Transaction& transaction, const Home& home) {
+std::vector<keyspace::Watch> watches_of(const Transaction& transaction, const ServingThread& thread) {
   std::vector<keyspace::Watch> watches = transaction.watches();
-  if (transaction.history && *transaction.history != home.history()) {
+  if (transaction.history && *transaction.history != thread.history()) {
     for (keyspace::Watch& watch : watches) watch = {watch.database, watch.key, keyspace::Watch::kOfOtherHistory, 0};
   }
   return watches;
@@ -168,7 +168,7 @@ Flow run_transaction(Call& call, const Transaction& transaction) {
   if ((merges || transaction.lacks_watch()) && !call.connection.require_loop()) return Flow::kLater;
   if (const auto flow = call.connection.has_written() ? std::nullopt : turn_down(call, transaction, steps))
     return *flow;
-  const std::vector<keyspace::Watch> watches = watches_of(transaction, call.connection.home());
+  const std::vector<keyspace::Watch> watches = watches_of(transaction, call.connection.thread());
   machine::Request request = call.request(steps);
   request.transaction = true;
   request.watches = watches;
@@ -225,7 +225,7 @@ Flow queue_in_transaction(Call& call, const Handler& handler) {
   if (is_too_large && call.connection.read_refusal() != machine::Refusal::kLoading)
     return reject(call.connection, too_large(limits));
   const bool is_too_new =
-      call.command->has(commands::kSince6) && !call.command->is_known_in(call.connection.home().behaviour());
+      call.command->has(commands::kSince6) && !call.command->is_known_in(call.connection.thread().behaviour());
   if (is_too_large || is_too_new) transaction.shed();
   if (call.command->has(commands::kLocal) && transaction.local_steps() >= kLocalStepsMax) {
     return reject(

@@ -54,13 +54,13 @@ void Pipeline::on_all_refused(Refusal cause) {
 void Pipeline::end_overdue(Instant now) {
   if (has_due_read()) {
     // The time does not run while the client keeps it waiting, nor for a huge read.
-    const machine::ReadHold* hold = static_cast<TriedRead&>(unanswered_.first()).waiter.hold.get();
+    const machine::ReadHold* hold = static_cast<EarlyRead&>(unanswered_.first()).waiter.hold.get();
     if (wait_ == Wait::kDrain || (hold != nullptr && hold->is_huge())) note_headway(now);
   }
   while (!unanswered_.empty()) {
     const bool is_read = has_due_read();
     const Started& first = is_read ? unanswered_.first() : *unanswered_.in_log().front();
-    if (now + std::min(home_->haste, kHasteInFlightMax) < start_of(first) + first.patience) return;
+    if (now + std::min(thread_->haste, kHasteInFlightMax) < start_of(first) + first.patience) return;
     is_read ? give_up_first_read() : give_up_logged_before(unanswered_.in_log().front()->number + 1);
     go_on_after_replies();
   }
@@ -83,7 +83,7 @@ void Pipeline::complete(InFlight& request, View reply, const machine::Outcome& o
   } else {
     note_applied(request, outcome);
     if (const Publication* publication = request.publication.get();
-        publication != nullptr && home_->is_loop() && publication->counted_at != clients_.census.changes()) {
+        publication != nullptr && thread_->is_loop() && publication->counted_at != clients_.census.changes()) {
       if (const auto count = clients_.census.count_quickly(*publication->command, publication->channel))
         request.receivers = count;
     }
@@ -99,7 +99,7 @@ void Pipeline::complete(InFlight& request, View reply, const machine::Outcome& o
 
 void Pipeline::note_applied(const InFlight& request, const machine::Outcome& outcome) {
   const Duration waited = clients_.diagnostics.note_applied(connection_, request, outcome);
-  Counters& counters = home_->counters;
+  Counters& counters = thread_->counters;
   if (request.writes) {
     ++counters.writes;
     counters.write_wait_us += waited.count();
@@ -142,7 +142,7 @@ void Pipeline::give_up_first_read() {
 // Ends these requests without their commands' own replies. One with no write behind it is refused, and since a refusal
 // speaks for all that is behind it, `end` must then be null.
 void Pipeline::give_up(Started& start, const Started* end) {
-  const Refusal cause = home_->write_refusal().value_or(Refusal::kTryAgain);
+  const Refusal cause = thread_->write_refusal().value_or(Refusal::kTryAgain);
   for (Started* next = &start; next != end;) {
     Started& request = *std::exchange(next, unanswered_.after(*next));
     if (request.is_settled) continue;
@@ -151,7 +151,7 @@ void Pipeline::give_up(Started& start, const Started* end) {
       cover_received(cause);  // it cannot be placed before or after this write any more
       unanswered_.note_irrevocable(static_cast<InFlight&>(request));
       doubted_ = true;
-      ++home_->counters.in_doubt;
+      ++thread_->counters.in_doubt;
       clients_.watch_keeper.on_doubt(connection_);
       fail(request, error_reply(refusals_.marked(kWriteInDoubt)));
     } else if (unanswered_.has_write_behind(request)) {
@@ -179,7 +179,7 @@ void Pipeline::settle(Started& request, View reply, const machine::Outcome* outc
   unanswered_.settle(request);
   request.is_headway = is_headway(reply, outcome);
   if (&request == &unanswered_.first() && !unanswered_.awaits_fate(request)) return send_first(reply, outcome);
-  if (!request.is_logged) static_cast<TriedRead&>(request).waiter = {};
+  if (!request.is_logged) static_cast<EarlyRead&>(request).waiter = {};
   if (reply.data() != request.reply.data()) request.reply = {arena_, reply};
   unanswered_.recount(request);
   if (reply.size() > Budget::kLeastBytes) account();
@@ -188,10 +188,10 @@ void Pipeline::settle(Started& request, View reply, const machine::Outcome* outc
 void Pipeline::send_first(View reply, const machine::Outcome* outcome) {
   const std::unique_ptr<Started> request = unanswered_.take_first();
   if (reply.starts_with('-')) {
-    home_->count_error(reply.substr(1), request->tally);
+    thread_->count_error(reply.substr(1), request->tally);
     clients_.denials.on_error(connection_, nullptr, reply.substr(1));
   }
-  if (request->is_in_doubt) ++home_->counters.reads_in_doubt;
+  if (request->is_in_doubt) ++thread_->counters.reads_in_doubt;
   const bool is_silent = request->asked || (request->is_logged && static_cast<InFlight&>(*request).tells_time);
   if (!is_silent && request->is_headway) made_headway_ = true;
   if (request->asked) keep_answer(Bytes(reply), outcome != nullptr ? *outcome : machine::Outcome());
@@ -207,7 +207,7 @@ void Pipeline::send_settled() {
     send_first(unanswered_.first().reply.view(), nullptr);
   }
   if (may_be_stale && session_.tracking) clients_.tracker.invalidate_for(session_.id);
-  if (std::exchange(made_headway_, false)) note_headway(home_->loop.now());
+  if (std::exchange(made_headway_, false)) note_headway(thread_->loop.now());
 }
 
 void Pipeline::go_on_after_replies() {

@@ -22,7 +22,7 @@ constexpr size_t kLeastAppetite = Budget::kLeastBytes / 4;
 constexpr size_t kArgumentsKept = 4096;
 
 // Beyond these a connection belongs on the loop, which keeps the deadlines and shares out the memory.
-constexpr uint8_t kStillSweepsMax = 5;
+constexpr uint8_t kStillTicksMax = 5;
 constexpr size_t kThreadInputBytesMax = 512 * kKiB;
 
 constexpr size_t kBytesWorthMoving = 16 * kKiB;
@@ -39,13 +39,13 @@ Connection::Connection(Clients& clients, std::unique_ptr<io::Socket> socket)
 
 void Connection::on_data_coming(View bytes) {
   prefetch_bytes(this, sizeof *this);
-  home().coming_reads.note(bytes, session().database);
+  thread().coming_reads.note(bytes, session().database);
 }
 
 void Connection::on_data(View bytes) {
-  home().coming_reads.warm(clients().backend, home().number);
+  thread().coming_reads.warm(clients().backend, thread().number);
   if (phase_ != Phase::kOpen) return;
-  if (is_idle_ && bytes.size() < kLeastAppetite && !WaitHook::is_linked() && !home().turn_is_over() &&
+  if (is_idle_ && bytes.size() < kLeastAppetite && !WaitHook::is_linked() && !thread().turn_is_over() &&
       !clients().runs_late()) {
     const Lone lone = run_lone_read(bytes);
     if (lone == Lone::kAnswered) return clients().threads.place(*this);
@@ -68,7 +68,7 @@ void Connection::on_closed(const Status& cause) {
   was_owed_nothing_ = session().transaction_history && in_flight() == 0 && inbox().rest().empty() &&
                       replies_.unsent() == 0 && socket_->undelivered() == 0;
   // Some libraries finish sending first, and a moment later drop what is unread. That decides whether a watch ends.
-  if (was_owed_nothing_ && session().transaction_history->has_sent_watched) sweeps_to_await_reset_ = 2;
+  if (was_owed_nothing_ && session().transaction_history->has_sent_watched) ticks_to_await_reset_ = 2;
   if (!cause.ok()) phase_ = Phase::kDead;
   advance();
 }
@@ -89,7 +89,7 @@ void Connection::advance() {
 
 void Connection::go_on() {
   WaitHook::unlink();
-  if (home().is_loop() && placement.has_leftovers) clients().threads.writes.submit_leftovers(*this);
+  if (thread().is_loop() && placement.has_leftovers) clients().threads.writes.submit_leftovers(*this);
   end_wait(!paused_);
   replies_.release_invalidations();
   if (replies_.is_queued()) replies_.flush();
@@ -99,12 +99,12 @@ void Connection::go_on() {
 
 void Connection::end_advance() {
   keep_input();
-  if (home().arguments.views.capacity() > kArgumentsKept) home().arguments.views = std::vector<View>();
-  if (!home().discarded.empty()) Bytes().swap(home().discarded);
-  if (home().is_loop() && finished()) return clients().remove(*this);
+  if (thread().arguments.views.capacity() > kArgumentsKept) thread().arguments.views = std::vector<View>();
+  if (!thread().discarded.empty()) Bytes().swap(thread().discarded);
+  if (thread().is_loop() && finished()) return clients().remove(*this);
   account();
-  if (home().is_loop() && finished()) return clients().remove(*this);  // that has sent its last reply
-  if (home().is_loop()) abandon_overdue_upload();
+  if (thread().is_loop() && finished()) return clients().remove(*this);  // that has sent its last reply
+  if (thread().is_loop()) abandon_overdue_upload();
   clients().threads.place(*this);
 }
 
@@ -115,7 +115,7 @@ void Connection::abandon_overdue_upload() {
 
 bool Connection::needs_loop() const {
   return phase_ != Phase::kOpen || hung_up_ || waits_for() == Wait::kPause || waits_for() >= Wait::kRoom ||
-         still_sweeps_ == kStillSweepsMax || inbox().rest().size() > kThreadInputBytesMax ||
+         still_ticks_ == kStillTicksMax || inbox().rest().size() > kThreadInputBytesMax ||
          (paused_ && waits_for() == Wait::kInput) || (account_.is_counted() && clients().memory.budget().crowded());
 }
 
@@ -128,30 +128,30 @@ void Connection::note_need_of_loop() {
 }
 
 bool Connection::can_leave_loop() const {
-  return placement.stay.is_over(session().commands, unanswered()) && is_ordinary() && still_sweeps_ <= 1 &&
+  return placement.stay.is_over(session().commands, unanswered()) && is_ordinary() && still_ticks_ <= 1 &&
          !was_jammed_ && !cornered_ && !replies_.is_queued() && !replies_.has_draft() && !UploadHook::is_linked() &&
          !clients().memory.favoured(*this);
 }
 
-void Connection::leave_home() {
-  forget_home();
+void Connection::leave_thread() {
+  forget_thread();
   socket_->flush();
   socket_->leave_loop();
   WaitHook::unlink();
-  SweepHook::unlink();
+  TickHook::unlink();
 }
 
-void Connection::enter(Home& home) {
-  set_home(home);
-  account_.set_on_loop(home.is_loop());
-  socket_->join_loop(home.loop);
-  if (in_flight() > 0) home.read_refusal();  // which sets the clock that its reads go by
+void Connection::enter(ServingThread& thread) {
+  set_thread(thread);
+  account_.set_on_loop(thread.is_loop());
+  socket_->join_loop(thread.loop);
+  if (in_flight() > 0) thread.read_refusal();  // which sets the clock that its reads go by
   wake();
 }
 
 size_t Connection::take_replies() {
   size_t bytes = 0;
-  home().applied_batch = {};
+  thread().applied_batch = {};
   for (Exchange::Reply& reply : placement.exchange.take_replies()) {
     const Point point{.is_past = true, .snapshot = std::move(reply.snapshot)};
     reply.is_announcement ? before_apply(reply.number, point)
@@ -161,18 +161,18 @@ size_t Connection::take_replies() {
   return bytes;
 }
 
-void Connection::sample_progress(int64_t sweeps) {
-  if (!home().is_loop()) socket_->flush();
-  const bool has_sent = std::exchange(sent_at_sweep_, socket_->sent()) != socket_->sent();
-  still_sweeps_ = has_sent && replies_.unsent() == 0 ? 0 : std::min<int64_t>(still_sweeps_ + sweeps, kStillSweepsMax);
+void Connection::sample_progress(int64_t ticks) {
+  if (!thread().is_loop()) socket_->flush();
+  const bool has_sent = std::exchange(sent_at_tick_, socket_->sent()) != socket_->sent();
+  still_ticks_ = has_sent && replies_.unsent() == 0 ? 0 : std::min<int64_t>(still_ticks_ + ticks, kStillTicksMax);
 }
 
-bool Connection::can_spool() const { return home().is_loop(); }
+bool Connection::can_spool() const { return thread().is_loop(); }
 
 void Connection::run_requests() {
   if (inbox().rest().empty() && !has_due_read()) return;
   // Throwing a refused request away costs less than keeping it for another turn.
-  if (home().turn_is_over() && !is_skipping()) return void(wait(was_quick_ ? Wait::kQuickSlice : Wait::kSlice));
+  if (thread().turn_is_over() && !is_skipping()) return void(wait(was_quick_ ? Wait::kQuickSlice : Wait::kSlice));
   const Instant started = now();
   const bool had_due_read = has_due_read();
   const bool may_start = run_due_reads(cornered_);
@@ -235,7 +235,7 @@ void Connection::on_replies_lost() {
 }
 
 void Connection::evict() {
-  ++home().counters.evicted;
+  ++thread().counters.evicted;
   phase_ = Phase::kDead;
   wake();
 }
@@ -301,7 +301,7 @@ bool Connection::finished() const {
   if (in_flight() > 0 || replies_.unsent() > 0) return false;
   if (waits_for() == Wait::kQuickSlice || waits_for() == Wait::kSlice) return false;
   if (phase_ == Phase::kClosing) return !leaving_ || inbox().rest().empty() || waits_for() == Wait::kInput;
-  if (hung_up_) return waits_for() == Wait::kInput && sweeps_to_await_reset_ == 0;
+  if (hung_up_) return waits_for() == Wait::kInput && ticks_to_await_reset_ == 0;
   if (session().in_multi() || session().is_watching()) return false;  // EXEC would go on unguarded
   return inbox().rest().empty();
 }
@@ -314,11 +314,11 @@ bool Connection::has_delivered_replies() {
 void Connection::account() {
   if (replies_.is_queued() && (cornered_ || is_jammed())) replies_.spool();
   // With memory to spare, a reply leaves at the end of the turn, perhaps on another core. Its charge may outlast it by
-  // a sweep.
+  // a tick.
   const bool leisurely = waits_for() != Wait::kDrain && replies_.can_wait();
   if (!leisurely && (replies_.is_queued() || output_bytes() > Budget::kSmallBytes)) replies_.flush();
   const size_t output = replies_.held_bytes();
-  account_.set(request_held_bytes() + output + replies_.draft_bytes(), [this] { return home().loop.now(); });
+  account_.set(request_held_bytes() + output + replies_.draft_bytes(), [this] { return thread().loop.now(); });
   const bool ending = phase_ != Phase::kOpen || hung_up_ || clients().draining();
   if (((output > 0 && !leisurely) || waits_for() == Wait::kDrain || ending) &&
       (replies_.unsent() > 0 || waits_for() == Wait::kDrain) && !replies_.awaits_spool()) {
@@ -329,12 +329,12 @@ void Connection::account() {
     if (!pause) on_reading_resumed(socket_->unread() > 0);
   }
   if (account_.is_counted() || in_flight() > 0 || waits_for() != Wait::kInput || paused_ || !session().logged_in ||
-      sweeps_to_await_reset_ > 0) {
-    home().follow(*this);
+      ticks_to_await_reset_ > 0) {
+    thread().follow(*this);
     is_idle_ = false;
   } else {
-    SweepHook::unlink();
-    still_sweeps_ = 0;
+    TickHook::unlink();
+    still_ticks_ = 0;
     is_idle_ = !ending && !replies_.is_queued() && is_idle();
   }
 }
@@ -354,24 +354,24 @@ bool Connection::may_read() {
     return in_flight() == 0 && backlog < kLookAheadBytes && clients().memory.budget().calm() &&
            waited() >= kLookAheadAfter;
   }
-  return uploading && home().is_loop() && clients().memory.may_upload(*this);
+  return uploading && thread().is_loop() && clients().memory.may_upload(*this);
 }
 
-void Connection::sweep(Instant now, Duration period, bool serving) {
+void Connection::on_deadline_tick(Instant now, Duration period, bool serving) {
   set_now(now);
-  if (sweeps_to_await_reset_ == 1) wake();
-  if (sweeps_to_await_reset_ > 0) --sweeps_to_await_reset_;
+  if (ticks_to_await_reset_ == 1) wake();
+  if (ticks_to_await_reset_ > 0) --ticks_to_await_reset_;
   replies_.sample();
   if (replies_.unsent() > 0) note_replies_unsent();
-  if (socket_->sent() != sent_at_sweep_) sent_at_ = now;
+  if (socket_->sent() != sent_at_tick_) sent_at_ = now;
   // The kernel takes more only once a good part of its buffer has left, which may be megabytes.
   if (clients().draining()) {
     const size_t undelivered = socket_->undelivered();
-    if (undelivered < std::exchange(undelivered_at_sweep_, undelivered)) sent_at_ = now;
+    if (undelivered < std::exchange(undelivered_at_tick_, undelivered)) sent_at_ = now;
   }
   sample_progress();
   // No reply could reach a client that has yet to read the earlier ones, so that time does not count.
-  if (replies_.is_unread() || waits_for() == Wait::kDrain) excuse(std::min(period, 2 * kSweepPeriod));
+  if (replies_.is_unread() || waits_for() == Wait::kDrain) excuse(std::min(period, 2 * kDeadlineTick));
   end_overdue(now);
   const size_t unsent = replies_.unsent();
   const bool held_up = (unsent == 0 && (paused_ || waits_for() != Wait::kInput)) || replies_.awaits_spool();
@@ -392,7 +392,7 @@ void Connection::sweep(Instant now, Duration period, bool serving) {
   if (!cornered) replies_.end_packing();
   if (std::exchange(cornered_, cornered) != cornered) return wake();
   abandon_overdue_upload();
-  if ((waits_for() == Wait::kSlice || waits_for() == Wait::kQuickSlice) && is_pressed()) return home().hurry(*this);
+  if ((waits_for() == Wait::kSlice || waits_for() == Wait::kQuickSlice) && is_pressed()) return thread().hurry(*this);
   const bool timed = waits_for() >= Wait::kDisk && waits_for() <= Wait::kProgress;
   if ((timed && has_waited(kWriteWaitMax)) || (waits_for() >= Wait::kDisk && !serving)) return wake();
   was_jammed_ = (was_jammed_ && replies_.is_unread()) || is_jammed();

@@ -15,11 +15,11 @@ template <int Number>
 using Hook = boost::intrusive::list_base_hook<boost::intrusive::tag<std::integral_constant<int, Number>>,
                                               boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
 using WaitHook = Hook<0>;    // in the queue for what it waits for
-using SweepHook = Hook<1>;   // has a deadline, or holds memory
+using TickHook = Hook<1>;    // has a deadline, or holds memory
 using UploadHook = Hook<2>;  // may not read on for lack of memory
 
 class Connection final : public WaitHook,
-                         public SweepHook,
+                         public TickHook,
                          public UploadHook,
                          public Pipeline,
                          private io::Socket::Handler,
@@ -47,7 +47,7 @@ class Connection final : public WaitHook,
   // For Clients.
 
   void advance();  // may destroy it, or hand it to another thread
-  void sweep(Instant now, Duration period, bool serving);
+  void on_deadline_tick(Instant now, Duration period, bool serving);
   bool stalled(Instant now, Duration length = kStall) const { return account_.is_stalled(now, length); }
   // Replies to writes wait for its client, which has read some within that time.
   bool is_reading_after_write(Instant now, Duration time) const {
@@ -72,10 +72,10 @@ class Connection final : public WaitHook,
   bool needs_loop() const;
   void note_need_of_loop();
   bool can_leave_loop() const;
-  void leave_home();
-  void enter(Home& home);
-  size_t take_replies();                     // from its exchange. Returns the bytes of those that are not short
-  void sample_progress(int64_t sweeps = 1);  // at each sweep. One that comes late stands for several
+  void leave_thread();
+  void enter(ServingThread& thread);
+  size_t take_replies();                    // from its exchange. Returns the bytes of those that are not short
+  void sample_progress(int64_t ticks = 1);  // at each tick. One that comes late stands for several
 
  private:
   enum class Phase : uint8_t { kOpen, kClosing, kDead };
@@ -109,12 +109,12 @@ class Connection final : public WaitHook,
   std::unique_ptr<io::Socket> socket_;
   ReplyBuffer replies_;
   BufferAccount account_;
-  uint64_t sent_at_sweep_ = 0;
-  size_t undelivered_at_sweep_ = 0;
+  uint64_t sent_at_tick_ = 0;
+  size_t undelivered_at_tick_ = 0;
   std::optional<uint64_t> last_reply_sent_by_;  // see `has_delivered_replies`
-  Instant sent_at_;                             // the last sweep on the loop at which more had been sent
-  uint8_t still_sweeps_ = 0;  // in a row, at which nothing more had been sent or something could not be
-  uint8_t sweeps_to_await_reset_ = 0;
+  Instant sent_at_;                             // the last tick on the loop at which more had been sent
+  uint8_t still_ticks_ = 0;  // in a row, at which nothing more had been sent or something could not be
+  uint8_t ticks_to_await_reset_ = 0;
   Phase phase_ = Phase::kOpen;
   bool is_idle_ = false;  // as of the last `account`. Whatever ends that from outside wakes the connection
   bool hung_up_ = false;

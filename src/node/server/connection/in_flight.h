@@ -9,7 +9,7 @@
 
 namespace lockstep::server {
 
-// One place in the order of a connection's replies: an InFlight, or a TriedRead.
+// One place in the order of a connection's replies: an InFlight, or an EarlyRead.
 struct Started {
   explicit Started(bool goes_to_log) : is_logged(goes_to_log) {}
   virtual ~Started() = default;
@@ -60,7 +60,7 @@ struct InFlight final : Started {
 struct alignas(64) InFlightTotals {
   Relaxed<size_t> shut_out;        // connections that have nothing in flight, and wait for the others to make way
   Relaxed<size_t> promised_bytes;  // for replies, beyond what each connection's socket takes at once
-  Relaxed<uint64_t> tried_units;   // of the reads between writes, which apply may have to run again
+  Relaxed<uint64_t> early_units;   // of the reads between writes, which apply may have to run again
 };
 
 }  // namespace lockstep::server

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "node/server/connection/argument_places.h"
-#include "node/server/connection/tried_read.h"
+#include "node/server/connection/early_read.h"
 #include "node/server/limits.h"
 
 namespace lockstep::server {
@@ -42,7 +42,8 @@ struct Answer {
 
 struct PendingRequest {
   size_t held_bytes() const {
-    return (job ? job->held_bytes() : 0) + (answer ? answer->reply.size() : 0) + (trial ? trial->reply.size() : 0);
+    return (job ? job->held_bytes() : 0) + (answer ? answer->reply.size() : 0) +
+           (early_read ? early_read->reply.size() : 0);
   }
   void clear();  // for the next request
 
@@ -61,7 +62,7 @@ struct PendingRequest {
   std::unique_ptr<Answer> answer;
 
   // If it is a read.
-  std::unique_ptr<TriedRead> trial;
+  std::unique_ptr<EarlyRead> early_read;
   bool parts_failed = false;  // so its reply is made in one piece
   bool mid_reply = false;     // a part of its reply has been written
   uint8_t times_overtaken = 0;
@@ -81,7 +82,7 @@ inline void PendingRequest::clear() {
   waiter.seed.reset();
   waiter.hold.reset();
   waiter.snapshot.reset();
-  trial.reset();
+  early_read.reset();
   job.reset();
   answer.reset();
 }

@@ -1,4 +1,5 @@
-// What one connection's writes in the log may add to a read behind them, whose trial has not seen them. It does no I/O.
+// What one connection's writes in the log may add to a read behind them, whose early read has not seen them. It does no
+// I/O.
 //
 // Most writes add no more than their arguments. A removal may bring a huge element into a range. A script, or a command
 // such as RENAME, may add anything. No write passes a read that is *unbounded* in one of those ways.
@@ -36,7 +37,7 @@ class PendingWrites {
     if (effect.is_added) count(effect, -1);
   }
 
-  // How a read's reply may outgrow that of its trial.
+  // How a read's reply may outgrow that of its early read.
   struct Bound {
     Growth growth = Growth::kByArguments;  // never kUncovers
     size_t argument_bytes = 0;

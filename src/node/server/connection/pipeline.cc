@@ -1,6 +1,6 @@
 // What a connection may run when, and what it says when it cannot.
 //
-// Writes go to the log without waiting for each other. A read behind them is tried at once (trials.cc). If it proves
+// Writes go to the log without waiting for each other. A read behind them is run early (early_reads.cc). If it proves
 // short, the requests behind it may *pass* it: they start, and it is answered once the writes ahead of it have been
 // applied (reruns.cc). Any other read waits until it is first, and all behind it waits too, where it can still be
 // refused.
@@ -65,7 +65,7 @@ std::optional<Refusal> Pipeline::read_refusal() {
   if (const auto cause = covering()) return cause;
   if (blocked() && is_deaf()) return Refusal::kTryAgain;
   if (serving_) return std::nullopt;
-  const std::optional<Refusal> cause = home_->read_refusal();
+  const std::optional<Refusal> cause = thread_->read_refusal();
   serving_ = !cause;
   return cause;
 }
@@ -78,10 +78,10 @@ bool Pipeline::can_be_held() {
 // One barrier serves all that had arrived when it was asked for.
 bool Pipeline::strict_barrier_passed() {
   if (end_of_first() > barrier_until_) {
-    barrier_ = home_->request_barrier();
+    barrier_ = thread_->request_barrier();
     barrier_until_ = inbox_.received();
   }
-  return barrier_ <= home_->barrier_passed();
+  return barrier_ <= thread_->barrier_passed();
 }
 
 // Waits or refuses, unless the first request may go to the log now.
@@ -89,12 +89,12 @@ std::optional<Flow> Pipeline::hold_back(const Intent& intent) {
   if (unanswered_.in_log().size() >= kInFlightPerConnectionMax) return wait(Wait::kReplies);
   // Those reads could otherwise no longer be refused, and the refusal behind them would wait for this write too.
   if (!unanswered_.empty() && unanswered_.first().place <= refused_behind_read_) return wait(Wait::kReplies);
-  const std::optional<Refusal> cause = home_->write_refusal();
+  const std::optional<Refusal> cause = thread_->write_refusal();
   if (cause && *cause != Refusal::kTryAgain) return refuse(*cause);
   if (intent.writes && refusals_.bars_writes()) return refuse_barred();
   // What is in flight is no younger. So it is answered in time, and that may yet be headway.
   if (has_waited(kWriteWaitMax)) return unanswered_.empty() ? refuse(Refusal::kTryAgain) : wait(Wait::kReplies);
-  if (cause || (intent.writes && home_->gives_way(write_bytes()))) return wait(Wait::kRoom);
+  if (cause || (intent.writes && thread_->gives_way(write_bytes()))) return wait(Wait::kRoom);
   if (must_make_way()) {
     set_shut_out(unanswered_.empty());
     return wait(unanswered_.empty() ? Wait::kProgress : Wait::kReplies);
@@ -106,7 +106,7 @@ std::optional<Flow> Pipeline::hold_back(const Intent& intent) {
 // A long pipeline would take all the room that its own replies free, so it lets those go first who have nothing there.
 bool Pipeline::must_make_way() {
   if (unanswered_.in_log().size() < kInFlightWhileCrowded && first_.bytes <= kRequestBytesWhileCrowded) return false;
-  return (!unanswered_.empty() && clients_.in_flight.shut_out > 0) || home_->log_is_crowded();
+  return (!unanswered_.empty() && clients_.in_flight.shut_out > 0) || thread_->log_is_crowded();
 }
 
 void Pipeline::set_shut_out(bool shut_out) {
@@ -119,8 +119,8 @@ std::optional<size_t> Pipeline::room_for_reply(size_t needed) {
   return reply_room_.choose({.needed = needed,
                              .promised = unanswered_.promised_bytes(),
                              .unsent = output_bytes(),
-                             .free = memory.reply_room(home_->spool_room()),
-                             .in_flight = home_->requests_in_flight(),
+                             .free = memory.reply_room(thread_->spool_room()),
+                             .in_flight = thread_->requests_in_flight(),
                              .calm = memory.budget().calm()},
                             clients_.coarse_now());
 }
@@ -148,7 +148,7 @@ void Pipeline::release_room(uint64_t number) {
 Instant Pipeline::renewed_expiry(uint64_t number) const {
   const InFlight* request = unanswered_.find(number);
   if (request == nullptr) return Instant::min();
-  return start_of(*request) + kWriteWaitMax - std::min(home_->haste, kHasteInFlightMax);
+  return start_of(*request) + kWriteWaitMax - std::min(thread_->haste, kHasteInFlightMax);
 }
 
 Flow Pipeline::submit(const machine::Request& request, const Intent& intent) {
@@ -179,7 +179,7 @@ Flow Pipeline::submit(const machine::Request& request, const Intent& intent) {
   own.follows_reads = follows_reads;
   own.connection = 1 + session_.id % kConnectionNumbers;
   own.expires = submitted.arrival + kWriteWaitMax;
-  session_.tracking ? submit_tracked(own, submitted) : home_->submit(connection_, own, submitted.number);
+  session_.tracking ? submit_tracked(own, submitted) : thread_->submit(connection_, own, submitted.number);
   return Flow::kDone;
 }
 
@@ -203,19 +203,19 @@ void Pipeline::submit_tracked(machine::Request request, InFlight& submitted) {
     submitted.tracked_keys = std::make_unique<TrackedKeys>(tracker.on_submit(session_.id, request));
   const Bytes author = serialize(Note(Author{session_.id}));
   if (submitted.writes && request.note.empty() && tracker.find(session_.id)->ignores_own_writes) request.note = author;
-  home_->submit(connection_, request, submitted.number);
+  thread_->submit(connection_, request, submitted.number);
 }
 
-Duration Pipeline::waited() { return home_->loop.now() - clock_start(); }
+Duration Pipeline::waited() { return thread_->loop.now() - clock_start(); }
 
-bool Pipeline::has_waited(Duration length) { return now() - clock_start() + home_->haste >= length; }
+bool Pipeline::has_waited(Duration length) { return now() - clock_start() + thread_->haste >= length; }
 
 Flow Pipeline::wait_in_time(Wait reason, View refusal_text) {
   return is_overdue() ? refuse(Refusal::kTryAgain, refusal_text) : wait(reason);
 }
 
 bool Pipeline::is_late() {
-  const Duration age = waited() + home_->haste;
+  const Duration age = waited() + thread_->haste;
   if (age < kWriteWaitMax) return false;
   return age >= kReplyMax || preview_.write_may_follow() || has_unread_input();
 }
@@ -256,7 +256,7 @@ Flow Pipeline::refuse_first(Refusal cause, View text, bool forbids_resend) {
   first_.set_back = true;
   if (!unanswered_.empty() && !unanswered_.last().is_logged) refused_behind_read_ = unanswered_.last().place;
   Bytes refusal = refusal_reply(cause, text, forbids_resend);
-  home_->count_error(View(refusal).substr(1), nullptr);
+  thread_->count_error(View(refusal).substr(1), nullptr);
   if (first_.asking) {
     keep_answer(std::move(refusal), {});
   } else {
@@ -271,8 +271,8 @@ Flow Pipeline::refuse_first(Refusal cause, View text, bool forbids_resend) {
 Bytes Pipeline::refusal_reply(Refusal cause, View text, bool forbids_resend) {
   using Resend = Refusals::Resend;
   const Resend resend = forbids_resend || session_.is_watching() ? Resend::kNothing : Resend::kAnything;
-  ++home_->counters.refused;
-  if (text.empty() && cause == Refusal::kTryAgain) text = home_->hindrance();
+  ++thread_->counters.refused;
+  if (text.empty() && cause == Refusal::kTryAgain) text = thread_->hindrance();
   cover_received(cause);
   return error_reply(refusals_.refuse(cause, text, resend));
 }

@@ -3,9 +3,9 @@
 //
 // Requests are started strictly in order. The first one in the inbox either gets going or stays there, and is
 // dispatched again when what it waits for has changed. requests.cc takes them one by one, pipeline.cc holds the rules
-// on what may run when, reads.cc runs a read that is first, trials.cc one that is not yet, reruns.cc answers one that
-// lies between two writes, and answers.cc takes what comes back from the log. plain_reads.cc is a short cut for the
-// commonest reads.
+// on what may run when, reads.cc runs a read that is first, early_reads.cc one that is not yet, reruns.cc answers one
+// that lies between two writes, and answers.cc takes what comes back from the log. plain_reads.cc is a short cut for
+// the commonest reads.
 #pragma once
 
 #include "node/server/buffers/reply_buffer.h"
@@ -21,7 +21,7 @@
 namespace lockstep::server {
 
 class Clients;
-class Home;
+class ServingThread;
 struct Route;
 
 constexpr View kNoMemory = "the node's client buffers are full";
@@ -55,14 +55,14 @@ struct Point {
 
 class Pipeline {
  public:
-  static constexpr uint64_t kUnitsAtOneGo = 8192;  // of trials, or of reruns at one point: a millisecond or two
+  static constexpr uint64_t kUnitsAtOneGo = 8192;  // of early reads, or of reruns at one point: a millisecond or two
 
   Pipeline(const Pipeline&) = delete;
   Pipeline& operator=(const Pipeline&) = delete;
   virtual ~Pipeline() { set_shut_out(false); }
 
   Clients& clients() const { return clients_; }
-  Home& home() const { return *home_; }
+  ServingThread& thread() const { return *thread_; }
   Session& session() { return session_; }
   const Session& session() const { return session_; }
 
@@ -157,8 +157,8 @@ class Pipeline {
   void set_now(std::optional<Instant> now) { now_ = now; }
 
   bool is_ordinary() const;  // nothing in its state ties it to the loop
-  void forget_home();
-  void set_home(Home& home) { home_ = &home; }
+  void forget_thread();
+  void set_thread(ServingThread& thread) { thread_ = &thread; }
 
   void receive(View bytes, bool filled_buffer, Duration age);  // they are only borrowed, until `keep_input`
   void keep_input() {
@@ -259,18 +259,18 @@ class Pipeline {
   void note_read(const machine::Request& request, const machine::Outcome& outcome, bool is_long);
   bool admit_reply(Bytes& out, size_t start);
 
-  // trials.cc
+  // early_reads.cc
   size_t window_bytes() const;
   void warm(std::span<const uint64_t> hashes);
   void warm_next_keys();
-  machine::Backend::Read run_briefly(machine::Request& request, TriedRead& read, View& reply,
+  machine::Backend::Read run_briefly(machine::Request& request, EarlyRead& read, View& reply,
                                      machine::Outcome& outcome);
-  TriedRead& begin_trial(std::unique_ptr<TriedRead>& trial);
-  bool end_trial(TriedRead& trial, machine::Backend::Read result, uint64_t units);
-  void run_trial(machine::Request request);
-  void run_trial(const machine::Step& step, Tally& tally, std::unique_ptr<TriedRead>& trial);
-  bool has_short_trial(const machine::Request& request) const;
-  bool use_trial(const machine::Request& request);
+  EarlyRead& begin_early_read(std::unique_ptr<EarlyRead>& early_read);
+  bool end_early_read(EarlyRead& early_read, machine::Backend::Read result, uint64_t units);
+  void run_early_read(machine::Request request);
+  void run_early_read(const machine::Step& step, Tally& tally, std::unique_ptr<EarlyRead>& early_read);
+  bool has_short_early_read(const machine::Request& request) const;
+  bool use_early_read(const machine::Request& request);
   Flow read_behind_writes(const machine::Request& request, const Intent& intent);
   bool let_pass(const machine::Request& request, bool is_timely, bool is_strict);
 
@@ -278,12 +278,12 @@ class Pipeline {
   Started& start_of_reads_before(InFlight& request);
   void settle_reads_from(Started* start, Point point, keyspace::Version version);
   struct Settling;
-  bool confirm(TriedRead& read, Settling& settling);
-  bool settle_at(const Point& point, TriedRead& read, Settling& settling);
-  void answer(TriedRead& read, View reply, const commands::ScriptTrace* trace, bool is_late);
+  bool confirm(EarlyRead& read, Settling& settling);
+  bool settle_at(const Point& point, EarlyRead& read, Settling& settling);
+  void answer(EarlyRead& read, View reply, const commands::ScriptTrace* trace, bool is_late);
   Flow make_point();
-  Flow rerun(TriedRead& read, bool is_cornered);
-  Flow rerun_afresh(TriedRead& read, machine::Backend::Read cause, bool was_long);
+  Flow rerun(EarlyRead& read, bool is_cornered);
+  Flow rerun_afresh(EarlyRead& read, machine::Backend::Read cause, bool was_long);
 
   // pipeline.cc
   bool is_late();
@@ -321,7 +321,7 @@ class Pipeline {
   void keep_answer(Bytes reply, const machine::Outcome& outcome);
 
   Clients& clients_;
-  Home* home_;
+  ServingThread* thread_;
   Connection& connection_;
   ReplyBuffer& replies_;
   Arena arena_;

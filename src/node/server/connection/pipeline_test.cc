@@ -72,9 +72,9 @@ TEST_F(Pipelines, ReadsThatHaveBecomeCostlyAreNotAllRunWhileApplyWaits) {
   for (int round = 0; round < 200; ++round) client_.send("INCR views; SINTERCARD 2 today today");
   client_.send("DEL x");
   front_.world.run_for(10ms);
-  const uint64_t trials = node_.reads;
+  const uint64_t early_reads = node_.reads;
   uint64_t reruns = 0;
-  front_.after_each_request = [&] { reruns = node_.reads - trials; };
+  front_.after_each_request = [&] { reruns = node_.reads - early_reads; };
   front_.stall_log(false);
   for (int round = 1; round <= 200; ++round) ASSERT_EQ(client_.receive(2), fmt::format("{}; 500", round));
   EXPECT_LT(reruns, 100);

@@ -31,11 +31,11 @@ inline Route* Pipeline::plain_route(const machine::Step& step) {
   Route& route = clients_.routes.of(*step.command);
   if (!route.is_plain_read || !session_.is_ordinary() || session_.strict || session_.is_import_source) return nullptr;
   if (session_.transaction && (session_.in_multi() || session_.transaction->is_large())) return nullptr;
-  if (session_.database >= keyspace::kDatabasesMin && session_.database >= home_->databases()) return nullptr;
+  if (session_.database >= keyspace::kDatabasesMin && session_.database >= thread_->databases()) return nullptr;
   if (session_.rules != nullptr && session_.denial(*step.command, step.args)) return nullptr;
-  if (home_->defaults_to_strict(session_) || !lets_reads_pass(clients_, session_)) return nullptr;
+  if (thread_->defaults_to_strict(session_) || !lets_reads_pass(clients_, session_)) return nullptr;
   if (clients_.diagnostics.monitored() || clients_.diagnostics.notes_fast_commands()) return nullptr;
-  if (home_->is_loop() && (clients_.pause.holds_any() || clients_.draining())) return nullptr;
+  if (thread_->is_loop() && (clients_.pause.holds_any() || clients_.draining())) return nullptr;
   if (session_.redirection &&
       !session_.redirection->lets_stay({connection_, clients_, session_, step.args, step.command}))
     return nullptr;
@@ -43,8 +43,8 @@ inline Route* Pipeline::plain_route(const machine::Step& step) {
 }
 
 inline void Pipeline::count_call(const machine::Step& step, Route& route) {
-  ++home_->own(route.tally).calls;
-  home_->sample_keys(*step.command, step.args, session_.database);
+  ++thread_->own(route.tally).calls;
+  thread_->sample_keys(*step.command, step.args, session_.database);
   session_.last_command = step.command;
   session_.tally = &route.tally;
 }
@@ -54,27 +54,27 @@ machine::PlainRead Pipeline::plain_read(const machine::Step& step) const {
           .database = session_.database,
           .privilege = session_.privilege,
           .protocol = session_.protocol,
-          .thread = home_->number,
-          .cold_reads = home_->cold_reads()};
+          .thread = thread_->number,
+          .cold_reads = thread_->cold_reads()};
 }
 
 // Both clocks are forgotten whenever input arrives. So the lease is judged at a time after the read was received,
 // however long the node has stood still while that lay in its socket.
 Read Pipeline::run_plain(machine::PlainRead& read, Tally& tally, Bytes& bytes, machine::Backend::Waiter& waiter) {
-  Tally& own = home_->own(tally);
+  Tally& own = thread_->own(tally);
   const uint32_t weight = own.next_sample_weight();
   read.now = weight > 0 || untimed_reads_ == kUntimedReadsMax ? read_clock() : now();
-  read.wall = wall_ ? *wall_ : wall_.emplace(home_->loop.wall_ms());
+  read.wall = wall_ ? *wall_ : wall_.emplace(thread_->loop.wall_ms());
   const size_t start = bytes.size();
   resp::Reply reply(bytes, read.protocol);
   const Read result = clients_.backend.read_plain(read, reply, waiter);
   const bool is_quick = result == Read::kDone ? read.seen.units < kQuickUnits && bytes.size() - start < kQuickReplyBytes
-                                              : result == Read::kCold && !waiter.is_long() && !home_->is_loop();
+                                              : result == Read::kCold && !waiter.is_long() && !thread_->is_loop();
   ++untimed_reads_;
   if (is_quick && weight == 0) return result;
   const Duration duration = read_clock() - read.now;
   if (result != Read::kDone) return result;
-  const Duration waited = read.is_trial || first_.first_try ? 0us : read.now - std::min(read.now, clock_start());
+  const Duration waited = read.is_early || first_.first_try ? 0us : read.now - std::min(read.now, clock_start());
   own.add_time(duration + waited, is_quick ? weight : 1);
   clients_.diagnostics.note_read(connection_, read.request(), duration);
   return result;
@@ -87,7 +87,7 @@ std::optional<Flow> Pipeline::run_if_plain(const machine::Step& step) {
   if (first_.first_try) count_call(step, *route);
   machine::PlainRead read = plain_read(step);
   if (!unanswered_.empty()) return end_plain_try(read_behind_writes(read.request(), {}), step);
-  if (first_.trial && !read_refusal() && use_trial(read.request())) return end_plain_try(Flow::kDone, step);
+  if (first_.early_read && !read_refusal() && use_early_read(read.request())) return end_plain_try(Flow::kDone, step);
   if (first_.waiter.hold && first_.waiter.hold->waiting()) return end_plain_try(wait(Wait::kDisk), step);
   warm_next_keys();
   Bytes& bytes = replies_.next();
@@ -126,7 +126,7 @@ bool Pipeline::is_idle() const {
 }
 
 Pipeline::Lone Pipeline::run_lone_read(View bytes) {
-  std::vector<View>& args = home_->arguments.views;
+  std::vector<View>& args = thread_->arguments.views;
   if (resp::parse_short_request(bytes, clients_.options.request_limits, args) != bytes.size()) return Lone::kOther;
   const machine::Step step{commands::lookup(args), args};
   Route* route = plain_route(step);
@@ -148,9 +148,9 @@ Pipeline::Lone Pipeline::run_lone_read(View bytes) {
     inbox_.pass(bytes.size());
     session_.last_active = clients_.coarse_now();
     ++session_.commands;
-    ++home_->counters.commands;
-    home_->counters.input_bytes += bytes.size();
-    if (home_->is_loop()) first_.clear();  // only there does a read leave anything in its waiter
+    ++thread_->counters.commands;
+    thread_->counters.input_bytes += bytes.size();
+    if (thread_->is_loop()) first_.clear();  // only there does a read leave anything in its waiter
     return Lone::kAnswered;
   }
   take_input(bytes, false, 0us);

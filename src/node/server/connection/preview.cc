@@ -27,7 +27,9 @@ Ahead parse_ahead(View input) {
 
 bool can_be_tried(const commands::Command* command) { return command != nullptr && machine::is_plain_read(*command); }
 
-size_t bytes_of(const std::unique_ptr<TriedRead>& trial) { return trial ? sizeof *trial + trial->reply.size() : 0; }
+size_t bytes_of(const std::unique_ptr<EarlyRead>& early_read) {
+  return early_read ? sizeof *early_read + early_read->reply.size() : 0;
+}
 
 }  // namespace
 
@@ -37,10 +39,11 @@ View Preview::input_at(uint64_t offset) const {
 
 Preview::Parsed& Preview::take_next() {
   Parsed& parsed = queue_->parsed[queue_->first++];
-  if (const size_t later = queue_->first + kFetchedAhead; later < queue_->parsed.size() && queue_->parsed[later].trial)
-    prefetch_bytes(queue_->parsed[later].trial.get(), sizeof(TriedRead) + sizeof(uint64_t));
+  if (const size_t later = queue_->first + kFetchedAhead;
+      later < queue_->parsed.size() && queue_->parsed[later].early_read)
+    prefetch_bytes(queue_->parsed[later].early_read.get(), sizeof(EarlyRead) + sizeof(uint64_t));
   CHECK(parsed.offset == inbox_.offset());
-  queue_->trial_bytes -= bytes_of(parsed.trial);
+  queue_->early_read_bytes -= bytes_of(parsed.early_read);
   return parsed;
 }
 
@@ -124,7 +127,7 @@ void Preview::visit_keys_from(size_t place, Warm visit) {
   queue.first_unwarmed = place;
   for (size_t left = kWarmedTogether; left > 0 && (queue.first_unwarmed < queue.parsed.size() || parse_one()); --left) {
     const Parsed& parsed = queue.parsed[queue.first_unwarmed++];
-    if (!can_be_tried(parsed.command) || parsed.trial) continue;
+    if (!can_be_tried(parsed.command) || parsed.early_read) continue;
     const size_t end = end_of_likely_keys(*parsed.command, parsed.places.size());
     for (size_t key = 1; key < end; ++key) hashes.push_back(hash64(parsed.places.at(key, input_at(parsed.offset))));
   }
@@ -132,17 +135,17 @@ void Preview::visit_keys_from(size_t place, Warm visit) {
 }
 
 void Preview::try_reads(resp::Arguments& arguments, Warm warm,
-                        Visitor<bool(const machine::Step&, std::unique_ptr<TriedRead>&)> run) {
+                        Visitor<bool(const machine::Step&, std::unique_ptr<EarlyRead>&)> run) {
   if (!queue_ && !parse_one()) return;
   Queue& queue = *queue_;
   bool goes_on = true;
   const auto stays_cold = [&](Parsed& parsed) {
-    if (parsed.trial && parsed.trial->waits()) return true;
+    if (parsed.early_read && parsed.early_read->waits()) return true;
     arguments_of(parsed, arguments);
-    queue.trial_bytes -= bytes_of(parsed.trial);
-    goes_on = run({parsed.command, arguments.views}, parsed.trial) && goes_on;
-    queue.trial_bytes += bytes_of(parsed.trial);
-    return parsed.trial && parsed.trial->verdict == TriedRead::Verdict::kOpen;
+    queue.early_read_bytes -= bytes_of(parsed.early_read);
+    goes_on = run({parsed.command, arguments.views}, parsed.early_read) && goes_on;
+    queue.early_read_bytes += bytes_of(parsed.early_read);
+    return parsed.early_read && parsed.early_read->verdict == EarlyRead::Verdict::kOpen;
   };
   std::erase_if(queue.cold, [&](size_t place) { return place < queue.first || !stays_cold(queue.parsed[place]); });
   queue.first_untried = std::max(queue.first_untried, queue.first);
@@ -153,11 +156,11 @@ void Preview::try_reads(resp::Arguments& arguments, Warm warm,
   }
 }
 
-void Preview::drop_trials() {
-  if (!queue_ || queue_->trial_bytes == 0) return;
-  for (Parsed& parsed : queue_->parsed) parsed.trial.reset();
+void Preview::drop_early_reads() {
+  if (!queue_ || queue_->early_read_bytes == 0) return;
+  for (Parsed& parsed : queue_->parsed) parsed.early_read.reset();
   queue_->cold.clear();
-  queue_->first_untried = queue_->trial_bytes = 0;
+  queue_->first_untried = queue_->early_read_bytes = 0;
 }
 
 }  // namespace lockstep::server

@@ -1,11 +1,11 @@
 // The requests that wait behind a connection's first one. The next few hundred are parsed once, into a queue, where
-// each read may have its trial. The rest are only searched for a write.
+// each read may be run early. The rest are only searched for a write.
 #pragma once
 
 #include "node/resp/request_parser.h"
 #include "node/server/connection/argument_places.h"
+#include "node/server/connection/early_read.h"
 #include "node/server/connection/inbox.h"
-#include "node/server/connection/tried_read.h"
 
 namespace lockstep::server {
 
@@ -16,12 +16,12 @@ class Preview {
 
   struct Parsed {
     const commands::Command* command = nullptr;
-    std::unique_ptr<TriedRead> trial;
+    std::unique_ptr<EarlyRead> early_read;
     uint64_t offset = 0;  // in the inbox
     uint32_t bytes = 0;
     ArgumentPlaces places;
   };
-  // The request that has just become the first, if it is in the queue. The caller takes its trial.
+  // The request that has just become the first, if it is in the queue. The caller takes its early read.
   Parsed* next() { return queue_ && queue_->first < queue_->parsed.size() ? &take_next() : nullptr; }
   void shrink();  // frees an empty queue
 
@@ -34,12 +34,12 @@ class Preview {
   using Warm = Visitor<void(std::span<const uint64_t>)>;
   void visit_next_keys(Warm visit);
 
-  // `run` makes or continues a trial, for each read that has had none and each whose cold records have come. It may
-  // drop one. Once it has returned false, it is given no new reads. `arguments` is scratch space.
+  // `run` makes or continues an early read, for each read that has had none and each whose cold records have come. It
+  // may drop one. Once it has returned false, it is given no new reads. `arguments` is scratch space.
   void try_reads(resp::Arguments& arguments, Warm warm,
-                 Visitor<bool(const machine::Step&, std::unique_ptr<TriedRead>&)> run);
-  void drop_trials();
-  size_t held_bytes() const { return queue_ ? queue_->trial_bytes + queue_->parsed.size() * sizeof(Parsed) : 0; }
+                 Visitor<bool(const machine::Step&, std::unique_ptr<EarlyRead>&)> run);
+  void drop_early_reads();
+  size_t held_bytes() const { return queue_ ? queue_->early_read_bytes + queue_->parsed.size() * sizeof(Parsed) : 0; }
 
  private:
   struct Queue {
@@ -49,7 +49,7 @@ class Preview {
     size_t first_unwarmed = 0;
     size_t first_untried = 0;
     std::vector<size_t> cold;
-    size_t trial_bytes = 0;
+    size_t early_read_bytes = 0;
   };
 
   uint64_t start() const { return inbox_.offset() + first_bytes_; }

@@ -29,7 +29,7 @@ Flow Pipeline::read(const machine::Request& request, const Intent& intent) {
   if (intent.strict && !is_current && !strict_barrier_passed())
     return wait_in_time(Wait::kBarrier, "the log's leader is slow to answer");
   if (intent.strict && !request.steps.empty()) session_.on_strict_read();
-  if (first_.trial && use_trial(request)) return Flow::kDone;
+  if (first_.early_read && use_early_read(request)) return Flow::kDone;
   if (replies_.has_draft() && !replies_.find_room_for_draft()) {
     // Once a part has left, the write could be neither refused nor, if this read failed, answered.
     if (preview_.write_may_follow()) return refuse(Refusal::kTryAgain, kNoRoomForDraft);
@@ -53,13 +53,13 @@ Flow Pipeline::run_read(const machine::Request& request) {
   const size_t start = bytes.size();
   resp::Reply writer(bytes, request.protocol);
   machine::Outcome outcome;
-  Diagnostics::Stopwatch stopwatch(clients_.diagnostics, home_->own(*session_.tally),
+  Diagnostics::Stopwatch stopwatch(clients_.diagnostics, thread_->own(*session_.tally),
                                    request.steps.size() == 1 && request.steps[0].command->has(commands::kFast));
   const bool was_long = first_.waiter.is_long();
   first_.waiter.takes_parts = !first_.asking && !first_.parts_failed && session_.reply_mode == ReplyMode::kOn;
   machine::Request own = request;
   own.timely = is_timely();
-  const Read result = home_->read(own, writer, first_.waiter, outcome);
+  const Read result = thread_->read(own, writer, first_.waiter, outcome);
   if (!was_long && first_.waiter.is_long()) note_read(request, {}, false);  // so later changes invalidate its reply
   if (result != Read::kDone) return on_unfinished_read(result, request, bytes, start);
   if (first_.waiter.is_long()) require_loop();
@@ -92,7 +92,7 @@ void Pipeline::end_read(const machine::Request& request, const machine::Outcome&
 void Pipeline::end_reply(Bytes& bytes, size_t start) {
   if (bytes[start] == '-') {
     const View error = View(bytes).substr(start + 1);
-    home_->count_error(error, session_.tally);
+    thread_->count_error(error, session_.tally);
     clients_.denials.on_error(connection_, session_.last_command, error);
   }
   const size_t size = bytes.size() - start;
@@ -135,9 +135,9 @@ Flow Pipeline::continue_reply() {
   if (!has_room_for(first_.needed_bytes)) return wait(Wait::kMemory);
   resp::Reply writer(out(), session_.protocol);
   machine::Outcome outcome;
-  const Read result = home_->read({}, writer, first_.waiter, outcome);
+  const Read result = thread_->read({}, writer, first_.waiter, outcome);
   if (result != Read::kDone && result != Read::kPart && result != Read::kCold) {
-    ++home_->counters.evicted;
+    ++thread_->counters.evicted;
     close();  // the replies before it still leave
   }
   first_.mid_reply = result != Read::kDone;
@@ -158,7 +158,7 @@ bool Pipeline::has_room_for(size_t reply_bytes, size_t written_bytes) const {
   const ClientMemory& memory = clients_.memory;
   if (memory.budget().admits(reply_bytes, input_bytes())) return true;
   // Not for a draft, nor for a client that leaves replies unread, since those would only put the spool further behind.
-  return home_->is_loop() && output_bytes() <= written_bytes && unanswered_.empty() && !first_.waiter.is_long() &&
+  return thread_->is_loop() && output_bytes() <= written_bytes && unanswered_.empty() && !first_.waiter.is_long() &&
          memory.budget().admits_past_spool(reply_bytes, memory.spool().unwritten_bytes());
 }
 

@@ -15,7 +15,7 @@ constexpr Duration kWriteSliceWaitMax = kWriteWaitMax / 3 * 2;
 
 Pipeline::Pipeline(Clients& clients, Connection& connection, ReplyBuffer& replies)
     : clients_(clients),
-      home_(&clients),
+      thread_(&clients),
       connection_(connection),
       replies_(replies),
       unanswered_(clients.in_flight),
@@ -31,7 +31,7 @@ void Pipeline::receive(View bytes, bool filled_buffer, Duration age) {
 }
 
 void Pipeline::take_input(View bytes, bool filled_buffer, Duration age) {
-  home_->counters.input_bytes += bytes.size();
+  thread_->counters.input_bytes += bytes.size();
   session_.last_active = clients_.coarse_now();
   if (inbox_.rest().empty() && !parser_.skipping()) clock_.on_end_of_requests();
   clock_.on_input(inbox_.received(), wait_ == Wait::kInput, filled_buffer, now(), age);
@@ -43,8 +43,8 @@ void Pipeline::take_input(View bytes, bool filled_buffer, Duration age) {
 
 bool Pipeline::require_loop(Wait reason) {
   connection_.note_need_of_loop();
-  if (!home_->is_loop()) wait(reason);
-  return home_->is_loop();
+  if (!thread_->is_loop()) wait(reason);
+  return thread_->is_loop();
 }
 
 bool Pipeline::is_ordinary() const {
@@ -56,16 +56,16 @@ bool Pipeline::is_ordinary() const {
 }
 
 // Holds and barriers belong to one thread, so its reads begin again on the next.
-void Pipeline::forget_home() {
-  preview_.drop_trials();
-  if (first_.trial) first_.waiter.seed = std::exchange(first_.trial, nullptr)->waiter.seed;
+void Pipeline::forget_thread() {
+  preview_.drop_early_reads();
+  if (first_.early_read) first_.waiter.seed = std::exchange(first_.early_read, nullptr)->waiter.seed;
   first_.waiter.hold.reset();
-  if (has_due_read()) static_cast<TriedRead&>(unanswered_.first()).waiter.hold.reset();
+  if (has_due_read()) static_cast<EarlyRead&>(unanswered_.first()).waiter.hold.reset();
   barrier_until_ = 0;
 }
 
 void Pipeline::on_reading_resumed(bool input_was_left) {
-  clock_.on_reading_resumed(inbox_.received(), input_was_left, home_->loop.now());
+  clock_.on_reading_resumed(inbox_.received(), input_was_left, thread_->loop.now());
 }
 
 void Pipeline::end_wait(bool can_read_on) {
@@ -84,7 +84,7 @@ size_t Pipeline::request_held_bytes() const {
 
 Instant Pipeline::read_clock() {
   untimed_reads_ = 0;
-  return now_.emplace(home_->loop.now());
+  return now_.emplace(thread_->loop.now());
 }
 
 // Of the first request, which is sent with its last byte.
@@ -106,7 +106,7 @@ bool Pipeline::is_pressed() {
 }
 
 inline resp::RequestParser::Result Pipeline::restore_first(const commands::Command*& command) {
-  first_.places.restore(inbox_.rest(), home_->arguments.views);
+  first_.places.restore(inbox_.rest(), thread_->arguments.views);
   command = first_.command;
   return {Found::kRequest, first_.bytes};
 }
@@ -118,7 +118,7 @@ resp::RequestParser::Result Pipeline::parse_first(const commands::Command*& comm
                                       : session_.logged_in ? clients_.options.request_limits
                                                            : kAnonymousLimits;
   if (Preview::Parsed* parsed = first_.bytes == 0 && !parser_.skipping() ? preview_.next() : nullptr) {
-    first_.trial = std::move(parsed->trial);
+    first_.early_read = std::move(parsed->early_read);
     if (!parsed->places.empty() &&
         parsed->bytes + parsed->places.size() * resp::kArgumentOverheadBytes <= limits.bytes) {
       first_.bytes = parsed->bytes;
@@ -127,8 +127,9 @@ resp::RequestParser::Result Pipeline::parse_first(const commands::Command*& comm
       return restore_first(command);
     }
   }
-  const resp::RequestParser::Result result = parser_.parse(inbox_.rest(), limits, home_->arguments);
-  result.found == Found::kRequest ? void(command = commands::lookup(home_->arguments.views)) : first_.trial.reset();
+  const resp::RequestParser::Result result = parser_.parse(inbox_.rest(), limits, thread_->arguments);
+  result.found == Found::kRequest ? void(command = commands::lookup(thread_->arguments.views))
+                                  : first_.early_read.reset();
   return result;
 }
 
@@ -145,20 +146,20 @@ bool Pipeline::run_next() {
     return found == Found::kOversized && answer_oversized();
   }
   first_.bytes = consumed;
-  if (home_->arguments.views.empty()) {
+  if (thread_->arguments.views.empty()) {
     inbox_.take(std::exchange(first_.bytes, 0));
     return true;
   }
   was_let_in_ = was_let_in_ || session_.logged_in;
-  if (const std::optional<Flow> flow = run_if_plain({command, home_->arguments.views})) return flow == Flow::kDone;
+  if (const std::optional<Flow> flow = run_if_plain({command, thread_->arguments.views})) return flow == Flow::kDone;
   first_.is_dispatched = true;
   if (first_.waiter.hold && first_.waiter.hold->is_huge()) restart_clock();  // it takes as long as it needs
   const bool is_covered = covering().has_value();
   const bool is_only_queued =
-      !unanswered_.empty() && first_.trial && first_.trial->verdict == TriedRead::Verdict::kShort;
+      !unanswered_.empty() && first_.early_read && first_.early_read->verdict == EarlyRead::Verdict::kShort;
   const bool hands_over = first_.answer && replies_.unsent() + first_.answer->reply.size() > kUnsentBytes;
   if (hands_over) replies_.start_queue();
-  const Flow flow = first_.mid_reply ? continue_reply() : dispatch(connection_, command, home_->arguments.views);
+  const Flow flow = first_.mid_reply ? continue_reply() : dispatch(connection_, command, thread_->arguments.views);
   first_.first_try = flow == Flow::kDone || wait_ == Wait::kPause || (first_.first_try && wait_ == Wait::kLoopToBegin);
   if (flow == Flow::kDone) {
     // Neither takes much longer than reading the clock would. Nor may a pipeline that is overdue wait for more time
@@ -210,7 +211,7 @@ void Pipeline::finish_request() {
   inbox_.take(std::exchange(first_.bytes, 0));
   ++session_.commands;
   session_.messages_due.reset();
-  ++home_->counters.commands;
+  ++thread_->counters.commands;
   clients_.memory.end_upload(connection_);
   replies_.drop_draft();
   first_.clear();
@@ -233,8 +234,8 @@ void Pipeline::abandon_upload() {
 
 Bytes& Pipeline::out() {
   if (session_.reply_mode == ReplyMode::kOn) return stream();
-  home_->discarded.clear();
-  return home_->discarded;
+  thread_->discarded.clear();
+  return thread_->discarded;
 }
 
 void Pipeline::note_if_settled() {
@@ -253,16 +254,16 @@ bool Pipeline::owes_write() {
 }
 
 void Pipeline::charge(Duration work) {
-  home_->spend(work);
+  thread_->spend(work);
   connection_.placement.account.charge(work + kSocketCost);
 }
 
 Flow Pipeline::wait(Wait reason) {
   wait_ = reason;
-  home_->enqueue(connection_, reason);
+  thread_->enqueue(connection_, reason);
   return Flow::kLater;
 }
 
-void Pipeline::wake() { home_->wake(connection_); }
+void Pipeline::wake() { thread_->wake(connection_); }
 
 }  // namespace lockstep::server

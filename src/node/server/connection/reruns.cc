@@ -1,10 +1,10 @@
 // How a read that lies between two requests in the log gets its answer, on this node alone.
 //
 // It may take effect anywhere between the two, and apply offers it two *points*: just after the first, and just before
-// the second. At a point its trial's reply stands if nothing that it has seen has changed, and else it is run again at
-// once. If that proves cold or long, the connection runs it in its own time, and starts nothing else meanwhile. Should
-// the second point come first, the read is given a snapshot, so apply never waits. If it still cannot be answered in
-// time or in memory it is in doubt, since the write behind it cannot be called back.
+// the second. At a point its early read's reply stands if nothing that it has seen has changed, and else it is run
+// again at once. If that proves cold or long, the connection runs it in its own time, and starts nothing else
+// meanwhile. Should the second point come first, the read is given a snapshot, so apply never waits. If it still cannot
+// be answered in time or in memory it is in doubt, since the write behind it cannot be called back.
 //
 // A connection on a client thread hears of each point only when it is past, and so gets a snapshot with both.
 #include "common/base/codec.h"
@@ -23,17 +23,18 @@ using Footing = machine::Backend::Footing;
 constexpr Duration kSlice = 500us;
 constexpr size_t kConfirmedTogether = 16;
 
-TriedRead* as_open_read(Started* request) {
-  return request != nullptr && !request->is_logged && !request->is_settled ? static_cast<TriedRead*>(request) : nullptr;
+EarlyRead* as_open_read(Started* request) {
+  return request != nullptr && !request->is_logged && !request->is_settled ? static_cast<EarlyRead*>(request) : nullptr;
 }
 
 // It lasts until the next call on this thread, and no longer than the read.
-machine::Request& request_of(const TriedRead& read, Home& home) {
-  machine::Operation& operation = home.rerun;
+machine::Request& request_of(const EarlyRead& read, ServingThread& thread) {
+  machine::Operation& operation = thread.rerun;
   if (read.plain_command != nullptr) {
-    resp::RequestParser().parse(read.request.view(), kLimitsOfAccepted, home.other_arguments);
-    home.rerun_step = {read.plain_command, home.other_arguments.views};
-    operation.request = {.steps = {&home.rerun_step, 1}, .database = read.stamp.database, .privilege = read.privilege};
+    resp::RequestParser().parse(read.request.view(), kLimitsOfAccepted, thread.other_arguments);
+    thread.rerun_step = {read.plain_command, thread.other_arguments.views};
+    operation.request = {
+        .steps = {&thread.rerun_step, 1}, .database = read.stamp.database, .privilege = read.privilege};
   } else {
     CHECK(operation.decode(Decoder(read.request.view()).string()));
   }
@@ -48,14 +49,14 @@ machine::Request& request_of(const TriedRead& read, Home& home) {
 // Of the reads at one point, which are taken in order.
 struct Pipeline::Settling {
   uint64_t units = 0;            // of the work that has been done there
-  size_t confirmed = 0;          // so many of the next have trials that stand
+  size_t confirmed = 0;          // so many of the next have early reads that stand
   bool is_then_changed = false;  // and the one after those has not
 };
 
 // The first of the reads just ahead of it that depend on the live state. If there are none, itself.
 Started& Pipeline::start_of_reads_before(InFlight& request) {
   Started* start = &request;
-  while (TriedRead* read = as_open_read(unanswered_.before(*start))) {
+  while (EarlyRead* read = as_open_read(unanswered_.before(*start))) {
     if (read->waiter.snapshot) break;
     start = read;
   }
@@ -66,7 +67,7 @@ Started& Pipeline::start_of_reads_before(InFlight& request) {
 // the first that has to wait.
 void Pipeline::settle_reads_from(Started* start, Point point, keyspace::Version version) {
   Settling settling;
-  while (TriedRead* read = as_open_read(start)) {
+  while (EarlyRead* read = as_open_read(start)) {
     start = unanswered_.after(*read);
     // It may have arrived when the point was past already, and after later writes were acknowledged.
     if (read->stamp.version >= version) point.snapshot.reset();
@@ -81,18 +82,18 @@ void Pipeline::before_apply(uint64_t number, const Point& point) {
   const bool is_passed = point.is_past || request.writes || &request != &unanswered_.last();
   machine::SnapshotPtr snapshot = point.snapshot;
   Started* const start = &start_of_reads_before(request);
-  for (TriedRead* read = as_open_read(start); read != nullptr; read = as_open_read(unanswered_.after(*read))) {
+  for (EarlyRead* read = as_open_read(start); read != nullptr; read = as_open_read(unanswered_.after(*read))) {
     read->is_timely = true;
     read->awaits_point = false;
   }
   Settling settling;
-  for (Started* next = is_passed ? start : nullptr; TriedRead* read = as_open_read(next);) {
+  for (Started* next = is_passed ? start : nullptr; EarlyRead* read = as_open_read(next);) {
     next = unanswered_.after(*read);
     if (!read->waiter.hold && settle_at(point, *read, settling)) continue;
     if (!snapshot && !point.is_past) snapshot = clients_.backend.snapshot();
     read->waiter.snapshot = snapshot;
     read->waiter.footing = Footing::kSnapshot;
-    ++home_->counters.snapshot_reads;
+    ++thread_->counters.snapshot_reads;
     if (snapshot) continue;
     if (!unanswered_.has_write_behind(*read)) next = nullptr;
     give_up(*read, next);
@@ -101,15 +102,15 @@ void Pipeline::before_apply(uint64_t number, const Point& point) {
   wake();
 }
 
-// Whether its trial stands. The reads behind it are asked about at the same time, so their cache misses overlap.
-bool Pipeline::confirm(TriedRead& read, Settling& settling) {
+// Whether its early read stands. The reads behind it are asked about at the same time, so their cache misses overlap.
+bool Pipeline::confirm(EarlyRead& read, Settling& settling) {
   if (settling.confirmed == 0 && !settling.is_then_changed) {
     absl::InlinedVector<const machine::ReadStamp*, kConfirmedTogether> stamps{&read.stamp};
-    for (TriedRead* next = &read; stamps.size() < kConfirmedTogether; stamps.push_back(&next->stamp)) {
+    for (EarlyRead* next = &read; stamps.size() < kConfirmedTogether; stamps.push_back(&next->stamp)) {
       next = as_open_read(unanswered_.after(*next));
       if (next == nullptr || next->is_timely != read.is_timely || next->awaits_point || next->waiter.hold) break;
     }
-    settling.confirmed = home_->confirm(stamps, read.is_timely);
+    settling.confirmed = thread_->confirm(stamps, read.is_timely);
     settling.is_then_changed = settling.confirmed < stamps.size();
   }
   if (settling.confirmed == 0) {
@@ -120,23 +121,24 @@ bool Pipeline::confirm(TriedRead& read, Settling& settling) {
   return true;
 }
 
-bool Pipeline::settle_at(const Point& point, TriedRead& read, Settling& settling) {
+bool Pipeline::settle_at(const Point& point, EarlyRead& read, Settling& settling) {
   if (confirm(read, settling)) {
     read.is_cached ? answer(read, read.reply.view(), nullptr, false) : settle(read, read.reply.view());
     return true;
   }
   uint64_t& units = settling.units;
   if (units >= kUnitsAtOneGo || (point.is_past && !point.snapshot)) return false;
-  if (home_->rerun_budget.is_spent(clients_.coarse_now())) return false;
+  if (thread_->rerun_budget.is_spent(clients_.coarse_now())) return false;
   read.waiter.snapshot = point.snapshot;
   View reply;
   machine::Outcome outcome;
-  const Read result = run_briefly(request_of(read, *home_), read, reply, outcome);
+  const Read result = run_briefly(request_of(read, *thread_), read, reply, outcome);
   read.waiter.snapshot.reset();
   read.waiter.hold.reset();  // it may be long until it is run again
   units += result == Read::kLong ? kUnitsAtOneGo : outcome.units + 1 + reply.size() / kKiB;
-  if (home_->is_loop())
-    home_->rerun_budget.spend(result == Read::kLong ? kUnitsAtOneGo : outcome.units, read.units, clients_.coarse_now());
+  if (thread_->is_loop())
+    thread_->rerun_budget.spend(result == Read::kLong ? kUnitsAtOneGo : outcome.units, read.units,
+                                clients_.coarse_now());
   // By this node's clock it might tell a later time than the requests behind it.
   const bool tells_time = result == Read::kDone && outcome.valid_until == 0 && !read.is_timely;
   read.awaits_point = result == Read::kNeedsLog || tells_time;
@@ -145,17 +147,17 @@ bool Pipeline::settle_at(const Point& point, TriedRead& read, Settling& settling
       reply.size() > room && !window_takes(reply.size() - room)) {
     return false;
   }
-  ++home_->counters.repeated_reads;
+  ++thread_->counters.repeated_reads;
   answer(read, reply, outcome.trace, false);
   return true;
 }
 
 // `is_late`: writes may have been applied since the state that it has seen.
-void Pipeline::answer(TriedRead& read, View reply, const commands::ScriptTrace* trace, bool is_late) {
+void Pipeline::answer(EarlyRead& read, View reply, const commands::ScriptTrace* trace, bool is_late) {
   const bool is_cached = read.is_cached && session_.tracking;
   const TrackedKeys none;  // nothing in it writes
   std::vector<Bytes> keys;
-  if (is_cached) keys = Tracker::keys_of(request_of(read, *home_));
+  if (is_cached) keys = Tracker::keys_of(request_of(read, *thread_));
   const std::unique_ptr<machine::ReadHold> owner_of_trace = std::move(read.waiter.hold);
   settle(read, reply);
   if (is_cached) clients_.tracker.remember(session_.id, keys);
@@ -166,13 +168,13 @@ void Pipeline::answer(TriedRead& read, View reply, const commands::ScriptTrace* 
 bool Pipeline::run_due_reads(bool is_cornered) {
   const Instant start = now();
   while (has_due_read()) {
-    auto& read = static_cast<TriedRead&>(unanswered_.first());
+    auto& read = static_cast<EarlyRead&>(unanswered_.first());
     // On a client thread, the latest state may already have the write behind it.
-    const bool needs_point = read.awaits_point || (!home_->is_loop() && !read.waiter.snapshot);
+    const bool needs_point = read.awaits_point || (!thread_->is_loop() && !read.waiter.snapshot);
     if (needs_point && !unanswered_.in_log().empty()) return true;
-    const Flow flow = home_->loop.now() - start > kSlice ? wait(Wait::kSlice)
-                      : read.awaits_point                ? make_point()
-                                                         : rerun(read, is_cornered);
+    const Flow flow = thread_->loop.now() - start > kSlice ? wait(Wait::kSlice)
+                      : read.awaits_point                  ? make_point()
+                                                           : rerun(read, is_cornered);
     if (flow == Flow::kLater) return false;
     send_settled();
   }
@@ -181,15 +183,15 @@ bool Pipeline::run_due_reads(bool is_cornered) {
 
 // The write that was expected to give the read its point has not gone to the log.
 Flow Pipeline::make_point() {
-  const std::optional<Refusal> cause = home_->write_refusal();
+  const std::optional<Refusal> cause = thread_->write_refusal();
   if (cause == Refusal::kTryAgain) return wait(Wait::kProgress);
   if (!cause) return submit({}, {.logged = true, .tells_time = true});
   give_up_first_read();
   return Flow::kDone;
 }
 
-Flow Pipeline::rerun(TriedRead& read, bool is_cornered) {
-  const bool is_out_of_service = home_->is_loop() && clients_.backend.state() != feed::NodeState::kServing;
+Flow Pipeline::rerun(EarlyRead& read, bool is_cornered) {
+  const bool is_out_of_service = thread_->is_loop() && clients_.backend.state() != feed::NodeState::kServing;
   // It cannot be refused any more, and a node that was only paused has its lease back in a moment.
   if (is_out_of_service && unanswered_.has_write_behind(read)) return wait(Wait::kProgress);
   if (is_cornered || is_out_of_service || (replies_.has_draft() && !replies_.find_room_for_draft())) {
@@ -207,7 +209,7 @@ Flow Pipeline::rerun(TriedRead& read, bool is_cornered) {
   resp::Reply writer(replies_.has_draft() ? replies_.draft() : reply, read.protocol);
   machine::Outcome outcome;
   read.waiter.takes_parts = !read.parts_failed;
-  const Read result = home_->read(request_of(read, *home_), writer, read.waiter, outcome);
+  const Read result = thread_->read(request_of(read, *thread_), writer, read.waiter, outcome);
   if (result == Read::kLong && !require_loop()) return Flow::kLater;
   if (result == Read::kPart && !replies_.has_draft()) replies_.begin_draft(reply, 0);
   if (result == Read::kPart || result == Read::kCold) return wait(Wait::kDisk);
@@ -222,12 +224,12 @@ Flow Pipeline::rerun(TriedRead& read, bool is_cornered) {
     return wait(Wait::kMemory);
   }
   if (replies_.has_draft()) replies_.send_draft();
-  ++home_->counters.repeated_reads;
+  ++thread_->counters.repeated_reads;
   answer(read, reply, outcome.trace, was_long || read.waiter.snapshot);
   return Flow::kDone;
 }
 
-Flow Pipeline::rerun_afresh(TriedRead& read, Read cause, bool was_long) {
+Flow Pipeline::rerun_afresh(EarlyRead& read, Read cause, bool was_long) {
   replies_.drop_draft();
   read.waiter.hold.reset();
   if (cause == Read::kNeedsLog) {

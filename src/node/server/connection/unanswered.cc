@@ -38,13 +38,13 @@ InFlight& Unanswered::add(std::unique_ptr<InFlight> request) {
   return added;
 }
 
-void Unanswered::add(std::unique_ptr<TriedRead> read) {
-  TriedRead& added = *read;
+void Unanswered::add(std::unique_ptr<EarlyRead> read) {
+  EarlyRead& added = *read;
   append(std::move(read));
   reserved_bytes_ += added.reserved_bytes();
   reads_behind_modest_ += added.follows_modest ? 1 : 0;
   units_behind_last_logged_ += added.units;
-  set_tried_units(tried_units_ + added.units);
+  set_early_units(early_units_ + added.units);
 }
 
 Started& Unanswered::begin_refusal(Started& request) {
@@ -59,25 +59,25 @@ Started& Unanswered::begin_refusal(Started& request) {
 void Unanswered::note_version(const InFlight& write, keyspace::Version version) const {
   for (Started* ahead = before(write); ahead != nullptr; ahead = before(*ahead)) {
     if (!ahead->is_logged) {
-      static_cast<TriedRead&>(*ahead).must_precede = version;
+      static_cast<EarlyRead&>(*ahead).must_precede = version;
     } else if (static_cast<InFlight&>(*ahead).writes) {
       return;
     }
   }
 }
 
-void Unanswered::set_tried_units(uint64_t units) {
-  const uint64_t steps = units / kUnitsCountedTogether - std::exchange(tried_units_, units) / kUnitsCountedTogether;
-  if (steps != 0) totals_.tried_units += steps * kUnitsCountedTogether;
+void Unanswered::set_early_units(uint64_t units) {
+  const uint64_t steps = units / kUnitsCountedTogether - std::exchange(early_units_, units) / kUnitsCountedTogether;
+  if (steps != 0) totals_.early_units += steps * kUnitsCountedTogether;
 }
 
 void Unanswered::settle(Started& request) {
   if (std::exchange(request.is_settled, true)) return;
   if (!request.is_logged) {
-    const auto& read = static_cast<TriedRead&>(request);
+    const auto& read = static_cast<EarlyRead&>(request);
     reserved_bytes_ -= read.reserved_bytes();
     reads_behind_modest_ -= read.follows_modest ? 1 : 0;
-    set_tried_units(tried_units_ - read.units);
+    set_early_units(early_units_ - read.units);
     return;
   }
   InFlight& logged = *logged_.pop();
@@ -90,11 +90,11 @@ std::unique_ptr<Started> Unanswered::take_first() {
   std::unique_ptr<Started> request = all_.pop();
   // The next are answered soon, after a wait that has put them out of the processor's cache.
   if (size() > 2 * kFetchedAhead) {
-    prefetch_bytes(all_.items()[2 * kFetchedAhead].get(), std::max(sizeof(TriedRead), sizeof(InFlight)));
+    prefetch_bytes(all_.items()[2 * kFetchedAhead].get(), std::max(sizeof(EarlyRead), sizeof(InFlight)));
     const Started& next = *all_.items()[kFetchedAhead];
     if (next.reply.data() != nullptr)
       prefetch_bytes(next.reply.data(), std::min<size_t>(next.counted_bytes, kFetchedReplyBytes));
-    if (!next.is_logged) __builtin_prefetch(static_cast<const TriedRead&>(next).request.data());
+    if (!next.is_logged) __builtin_prefetch(static_cast<const EarlyRead&>(next).request.data());
   }
   held_back_bytes_ -= request->counted_bytes;
   return request;
@@ -107,7 +107,7 @@ bool Unanswered::must_await_reads(const InFlight& request) const {
     const bool is_adjacent = previous == nullptr || previous->place < next->place;
     if (is_adjacent && awaits_fate(*next)) return false;
     if (next->is_logged || next->is_settled) continue;
-    const auto& read = static_cast<const TriedRead&>(*next);
+    const auto& read = static_cast<const EarlyRead&>(*next);
     if (is_adjacent && read.awaits_point) return false;
     if (read.follows_modest) return true;
   }
@@ -115,7 +115,7 @@ bool Unanswered::must_await_reads(const InFlight& request) const {
 }
 
 // Writes are entered only when a read asks, so a connection that only writes pays nothing for it.
-PendingWrites::Bound Unanswered::bound_of(const machine::Request& request, const TriedRead& read) {
+PendingWrites::Bound Unanswered::bound_of(const machine::Request& request, const EarlyRead& read) {
   for (Started* next = at(places_); next != nullptr && next->is_logged && !next->is_settled; next = before(*next)) {
     PendingWrites::Effect& effect = static_cast<InFlight&>(*next).effect;
     if (effect.is_added) break;

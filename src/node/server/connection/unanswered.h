@@ -1,8 +1,8 @@
 // One connection's requests that have been started, in the order in which their replies must leave.
 #pragma once
 
+#include "node/server/connection/early_read.h"
 #include "node/server/connection/fifo.h"
-#include "node/server/connection/tried_read.h"
 
 namespace lockstep::server {
 
@@ -26,10 +26,10 @@ class Unanswered {
   bool awaits_fate(const Started& request) const { return request.is_in_doubt && irrevocable_place_ < request.place; }
   Started& begin_refusal(Started& request);  // of all that is in the log. Returns the first that is refused with it
   void note_irrevocable(const InFlight& write) { irrevocable_place_ = write.place; }  // it has run, or is in doubt
-  void note_version(const InFlight& write, keyspace::Version version) const;          // see TriedRead::must_precede
+  void note_version(const InFlight& write, keyspace::Version version) const;          // see EarlyRead::must_precede
 
   InFlight& add(std::unique_ptr<InFlight> request);
-  void add(std::unique_ptr<TriedRead> read);
+  void add(std::unique_ptr<EarlyRead> read);
   void settle(Started& request);          // it is back from the log or given up, or it has run for the last time
   std::unique_ptr<Started> take_first();  // which is settled
 
@@ -42,7 +42,7 @@ class Unanswered {
   size_t reads_behind_modest() const { return reads_behind_modest_; }
   bool must_await_reads(const InFlight& request) const;  // some of those, before it is sent again
   PendingWrites& pending_writes() { return pending_writes_; }
-  PendingWrites::Bound bound_of(const machine::Request& request, const TriedRead& read);  // which is to be added next
+  PendingWrites::Bound bound_of(const machine::Request& request, const EarlyRead& read);  // which is to be added next
 
   uint64_t units_behind_last_logged() const { return units_behind_last_logged_; }
 
@@ -50,7 +50,7 @@ class Unanswered {
   void promise(InFlight& request, size_t bytes);  // in place of what it had
 
   size_t held_back_bytes() const { return held_back_bytes_; }  // of replies
-  size_t reserved_bytes() const { return reserved_bytes_; }    // by tried reads, besides those
+  size_t reserved_bytes() const { return reserved_bytes_; }    // by early reads, besides those
   void recount(Started& request) {                             // after its `reply` or `held_back` has changed
     const size_t bytes = request.reply.size() + request.held_back.size();
     held_back_bytes_ += bytes - std::exchange(request.counted_bytes, bytes);
@@ -62,7 +62,7 @@ class Unanswered {
     return from_end < size() ? all_.items()[size() - 1 - from_end].get() : nullptr;
   }
   void append(std::unique_ptr<Started> request);
-  void set_tried_units(uint64_t units);
+  void set_early_units(uint64_t units);
 
   InFlightTotals& totals_;
   Fifo<std::unique_ptr<Started>> all_;
@@ -74,7 +74,7 @@ class Unanswered {
   uint64_t irrevocable_place_ = 0;
   uint32_t reads_behind_modest_ = 0;
   uint64_t units_behind_last_logged_ = 0;
-  uint64_t tried_units_ = 0;
+  uint64_t early_units_ = 0;
   size_t held_back_bytes_ = 0;
   size_t reserved_bytes_ = 0;
   size_t promised_bytes_ = 0;

@@ -9,7 +9,7 @@ namespace lockstep::server {
 namespace {
 
 // Enough for a dead node to be declared down. A write that then runs here still has time to reach the log.
-constexpr Duration kHoldMax = kWriteWaitMax - 2 * kSweepPeriod;
+constexpr Duration kHoldMax = kWriteWaitMax - 2 * kDeadlineTick;
 static_assert(kHoldMax > Liveness::kDownAfter);
 // What a client has sent before it reads a MOVED must not pass the command that it will send again.
 constexpr Duration kInTransitMax = 1s;

@@ -18,12 +18,12 @@ bool reads_only_named_keys(const machine::Step& step) {
 }  // namespace
 
 ClientThread::ClientThread(Clients& clients, io::Loop& own_loop, size_t own_number, Callback<void(ToLoop&)> on_loop)
-    : Home(own_loop, own_number),
+    : ServingThread(own_loop, own_number),
       from_loop(clients.loop, loop, [this](FromLoop& message) { on_message(message); }),
       to_loop(loop, clients.loop, std::move(on_loop)),
       clients_(clients),
       barrier_alarm_(loop.alarm([this] { to_loop.add(Barrier{++barriers_asked_}); })),
-      sweep_alarm_(loop.alarm([this] { sweep(); })) {
+      tick_alarm_(loop.alarm([this] { on_deadline_tick(); })) {
   node_tallies_ = clients.routes.tallies();
   own_tallies_.resize(node_tallies_.size());
   cold_reads_ = clients.backend.cold_reads(loop);
@@ -44,7 +44,7 @@ void ClientThread::on_message(FromLoop& message) {
 }
 
 void ClientThread::let_go(Connection& connection) {
-  if (connections_.erase(connection.session().id) > 0) return connection.leave_home();
+  if (connections_.erase(connection.session().id) > 0) return connection.leave_thread();
   from_loop.retract([&](const FromLoop& message) {
     return std::holds_alternative<Arrival>(message) && std::get<Arrival>(message).connection == &connection;
   });
@@ -56,19 +56,20 @@ void ClientThread::give_back(Connection& connection) {
   connection.placement.exchange.note_return();  // from here on it is the loop's
 }
 
-Home::Read ClientThread::read(const machine::Request& request, resp::Reply& reply, Waiter& waiter,
-                              machine::Outcome& outcome) {
+ServingThread::Read ClientThread::read(const machine::Request& request, resp::Reply& reply, Waiter& waiter,
+                                       machine::Outcome& outcome) {
   if (!request.watches.empty() || !std::ranges::all_of(request.steps, reads_only_named_keys)) return Read::kLong;
-  return clients_.backend.read_aside(request, checked_at_, reply, number, cold_reads_.get(), waiter, outcome);
+  return clients_.backend.read_on_client_thread(request, checked_at_, reply, number, cold_reads_.get(), waiter,
+                                                outcome);
 }
 
 size_t ClientThread::confirm(machine::ReadStamps stamps, bool timely) {
-  return clients_.backend.confirm_aside(stamps, timely, checked_at_, number);
+  return clients_.backend.confirm_on_client_thread(stamps, timely, checked_at_, number);
 }
 
 std::optional<machine::Refusal> ClientThread::read_refusal() {
   checked_at_ = loop.now();
-  if (clients_.backend.serves_aside(checked_at_, number)) return std::nullopt;
+  if (clients_.backend.serves_on_client_thread(checked_at_, number)) return std::nullopt;
   return machine::Refusal::kLoading;
 }
 
@@ -121,21 +122,21 @@ void ClientThread::restart_sampling() {
   for (Tally& tally : own_tallies_) tally.runs = 0;
 }
 
-void ClientThread::sweep_often() {
-  if (sweep_alarm_->pending()) return;
-  sweep_alarm_->after(kSweepPeriod);
-  sweep_due_at_ = loop.now() + kSweepPeriod;
+void ClientThread::tick_often() {
+  if (tick_alarm_->pending()) return;
+  tick_alarm_->after(kDeadlineTick);
+  tick_due_at_ = loop.now() + kDeadlineTick;
 }
 
 // Deadlines are the loop's business, so all that a thread does about a connection that stands still is to give it back.
-void ClientThread::sweep() {
-  const int64_t sweeps = 1 + ((loop.now() - sweep_due_at_) / kSweepPeriod);
+void ClientThread::on_deadline_tick() {
+  const int64_t ticks = 1 + ((loop.now() - tick_due_at_) / kDeadlineTick);
   each_followed([&](Connection& connection) {
-    connection.sample_progress(sweeps);
+    connection.sample_progress(ticks);
     if (connection.needs_loop()) give_back(connection);
   });
   send_counts();
-  if (!followed().empty()) sweep_often();
+  if (!followed().empty()) tick_often();
 }
 
 }  // namespace lockstep::server

@@ -6,12 +6,12 @@
 
 #include <variant>
 
-#include "node/server/home.h"
+#include "node/server/serving_thread.h"
 #include "node/server/threads/mailbox.h"
 
 namespace lockstep::server {
 
-class ClientThread final : public Home {
+class ClientThread final : public ServingThread {
  public:
   // Messages. A connection is named by its id if it may have gone meanwhile.
   struct Arrival {
@@ -65,21 +65,21 @@ class ClientThread final : public Home {
   int64_t history() const override;
   void count_key(const HotKeys::Key& key) override { counts_->sampled_keys.add(key); }
   void await(Connection& /*connection*/, Wait /*reason*/) override {}  // it is about to go to the loop
-  void sweep_often() override;
-  void on_work() override { sweep_often(); }
+  void tick_often() override;
+  void on_work() override { tick_often(); }
 
   void on_message(FromLoop& message);
-  void sweep();
+  void on_deadline_tick();
 
   Clients& clients_;
   absl::flat_hash_map<uint64_t, Connection*> connections_;
   std::unique_ptr<Counts> counts_ = std::make_unique<Counts>();
   Bytes operation_;
   Instant checked_at_;  // the lease, as is done after each read has arrived
-  Instant sweep_due_at_;
+  Instant tick_due_at_;
   uint64_t barriers_asked_ = 0;
   std::unique_ptr<io::Alarm> barrier_alarm_;
-  std::unique_ptr<io::Alarm> sweep_alarm_;
+  std::unique_ptr<io::Alarm> tick_alarm_;
 };
 
 }  // namespace lockstep::server

@@ -55,18 +55,19 @@ ClientThread& ClientThreads::started(size_t number) {
     Runner& runner = runners_.emplace_back();
     runner.thread = clients_.loop.start_thread("clients");
     runner.thread->hold();
-    runner.home = std::make_unique<ClientThread>(clients_, runner.thread->loop(), runners_.size(),
-                                                 [this, &runner](auto& message) { on_message(runner, message); });
+    runner.client_thread =
+        std::make_unique<ClientThread>(clients_, runner.thread->loop(), runners_.size(),
+                                       [this, &runner](auto& message) { on_message(runner, message); });
     runner.thread->release();
     idle_times_[runners_.size()] = reviewed_at_ - clients_.loop.now();
     publish_conditions();
   }
-  return *runners_[number - 1].home;
+  return *runners_[number - 1].client_thread;
 }
 
 void ClientThreads::place(Connection& connection) {
   if (threads_max_ == 1) return;
-  Home& here = connection.home();
+  ServingThread& here = connection.thread();
   if (here.is_loop()) review_soon();
   const size_t destination = destination_of(connection);
   if (destination == here.number || (here.is_loop() && clients_.keeps_all_on_loop())) return;
@@ -74,7 +75,7 @@ void ClientThreads::place(Connection& connection) {
 }
 
 size_t ClientThreads::destination_of(Connection& connection) {
-  const Home& here = connection.home();
+  const ServingThread& here = connection.thread();
   if (connection.needs_loop()) {
     connection.note_need_of_loop();
     return 0;
@@ -89,7 +90,7 @@ void ClientThreads::hand_over(Connection& connection, ClientThread& thread) {
   ++handed_over_;
   connection.placement.thread = &thread;
   connection.placement.stay.on_departure(connection.session().commands);
-  connection.leave_home();
+  connection.leave_thread();
   thread.from_loop.add(ClientThread::Arrival{&connection});
 }
 
@@ -125,9 +126,9 @@ void ClientThreads::fetch_all() {
 
 void ClientThreads::collect_counts() {
   for (const Runner& runner : runners_) {
-    runner.home->send_counts();
-    runner.home->restart_sampling();
-    runner.home->to_loop.retract([this](const ClientThread::ToLoop& message) {
+    runner.client_thread->send_counts();
+    runner.client_thread->restart_sampling();
+    runner.client_thread->to_loop.retract([this](const ClientThread::ToLoop& message) {
       const auto* counts = std::get_if<std::unique_ptr<ClientThread::Counts>>(&message);
       if (counts != nullptr) add_counts(**counts);
       return counts != nullptr;
@@ -162,7 +163,7 @@ void ClientThreads::on_barrier(uint64_t number) {
     uint64_t passed = 0;
     for (; !runner.barriers.empty() && runner.barriers.front().first <= number; runner.barriers.pop_front())
       passed = runner.barriers.front().second;
-    if (passed > 0) runner.home->from_loop.add(ClientThread::Barrier{passed});
+    if (passed > 0) runner.client_thread->from_loop.add(ClientThread::Barrier{passed});
   }
 }
 

@@ -67,7 +67,7 @@ class ClientThreads {
  private:
   struct Runner {
     std::unique_ptr<io::Thread> thread;
-    std::unique_ptr<ClientThread> home;
+    std::unique_ptr<ClientThread> client_thread;
     std::deque<std::pair<uint64_t, uint64_t>> barriers;  // that it waits for: the node's number, and its own
   };
 

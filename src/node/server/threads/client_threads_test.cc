@@ -33,7 +33,7 @@ TEST_F(Threads, OrdinaryCommandsNeverBringAConnectionToTheLoop) {
     client_(commands);
   }
   EXPECT_EQ(client_("MGET a b"), R"(["2", "1"])");
-  EXPECT_EQ(node_.reads_aside, node_.reads);
+  EXPECT_EQ(node_.reads_on_client_threads, node_.reads);
   EXPECT_EQ(node_.figure("connections_returned"), 0);
 }
 
@@ -126,12 +126,12 @@ TEST_F(Threads, ReadsBetweenWritesAreAnsweredThereFromSnapshots) {
     for (Client* client : {&client_, &other}) ASSERT_EQ(client->receive(2), fmt::format(R"({0}; "{0}")", number));
   }
   EXPECT_GT(node_.figure("repeated_reads"), 300);
-  EXPECT_EQ(node_.reads_aside, node_.reads);
+  EXPECT_EQ(node_.reads_on_client_threads, node_.reads);
   EXPECT_EQ(node_.figure("connections_returned"), 0);
 }
 
 // Its thread has not yet heard of the write ahead of it, whose snapshot lacks what has been acknowledged since.
-TEST_F(Threads, AReadIsNotRunAgainOnASnapshotThatIsOlderThanItsTrial) {
+TEST_F(Threads, AReadIsNotRunAgainOnASnapshotThatIsOlderThanItsEarlyRead) {
   front_.stall_log();
   client_.send("SET k old");
   front_.world.run_for(5ms);

@@ -34,7 +34,8 @@ class Transaction {
   bool strict = false;
   Instant refused_at = Instant::min();      // a command, first, in its node's latest outage
   std::optional<uint64_t> checked_command;  // its last WATCH, as Session::commands counts
-  std::optional<int64_t> history;  // the Home::history of the points that REWATCH has brought. 0 if they differ
+  std::optional<int64_t>
+      history;  // the ServingThread::history of the points that REWATCH has brought. 0 if they differ
   // These are for WatchKeeper.
   std::optional<uint64_t> logged_watch;
   std::optional<keyspace::Version> newest_awaited_watch;

@@ -60,7 +60,7 @@ class Cache final : private store::Store::Reader {
   size_t work_bytes() const { return work_bytes_; }
   // Says which operation may hold much memory, as only one at a time may. All caches of a node share it.
   std::shared_ptr<const void*> large_operation = std::make_shared<const void*>();
-  std::weak_ptr<const Bytes> footprint_of_turn;  // of the heavy write that is about to be applied
+  std::weak_ptr<const Bytes> heavy_write_footprint;  // of the one that is about to be applied
   size_t budget_bytes() const { return budget_bytes_; }
   size_t memory_bytes() const { return used_bytes() + heap_.loose_bytes() + epochs_.retired_bytes(); }
   // Whether it is well over its budget, and only the end of a write can help that.

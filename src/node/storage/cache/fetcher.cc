@@ -23,7 +23,7 @@ bool Fetcher::wait_for(const store::Key& key, Lookup::Expect expect) {
   const bool known_absent = expect == Lookup::Expect::kAbsent;
   const bool may_be_huge = expect == Lookup::Expect::kMaybeHuge;
   Load& load = cache_.loads_.find(key)->second;
-  if (in_turn_) ++misses_in_turn_;
+  if (in_apply_) ++misses_in_apply_;
   // Reads that were not foreseen are made one by one, and running on cold finds the rest sooner. But no hold keeps what
   // was only glanced at, so only waiting is sure to end.
   if (const int runs = hold_ != nullptr ? hold_->waits() : 0; reads_ahead_ && !load.issued && runs < kRunsOnMax)
@@ -31,7 +31,7 @@ bool Fetcher::wait_for(const store::Key& key, Lookup::Expect expect) {
   if (may_explore_ && is_too_large_to_keep_ && !load.issued && may_suspend() && ++unforeseen_ > kMissesBeforeExploring)
     explores_ = cold_ = true;
   if (may_be_huge) cache_.load_queue_.hold_back(load);
-  const size_t at_once = !may_be_huge ? LoadQueue::kMissesAtOnce : in_turn_ ? 1 : 0;
+  const size_t at_once = !may_be_huge ? LoadQueue::kMissesAtOnce : in_apply_ ? 1 : 0;
   if (known_absent || missed_.size() < at_once) cache_.load_queue_.issue(load);
   if (known_absent || !may_suspend()) return false;
   CHECK(hold_ != nullptr);
@@ -71,7 +71,7 @@ void Fetcher::wait_for_job(Visitor<void(Task done)> start) {
 }
 
 Itinerary Fetcher::itinerary() const {
-  return Itinerary(in_turn_ ? cache_.footprint_of_turn.lock() : hold_ != nullptr ? hold_->footprint : nullptr);
+  return Itinerary(in_apply_ ? cache_.heavy_write_footprint.lock() : hold_ != nullptr ? hold_->footprint : nullptr);
 }
 
 void Fetcher::on_too_large_to_keep() {

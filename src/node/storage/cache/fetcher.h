@@ -20,7 +20,7 @@ class Fetcher {
     hold_ = hold;
     kept_at_start_ = hold != nullptr ? hold->kept() : Hold::Kept();
     unforeseen_ = 0;
-    cold_ = in_turn_ = reads_ahead_ = may_explore_ = explores_ = is_too_large_to_keep_ = false;
+    cold_ = in_apply_ = reads_ahead_ = may_explore_ = explores_ = is_too_large_to_keep_ = false;
   }
   // After a cold run, has `hold` wait for what it missed and keep what it opened.
   void wait_with(Hold& hold, const ReadSet& opened);
@@ -37,9 +37,9 @@ class Fetcher {
   size_t listings_missed() const { return wanted_.size(); }
 
   // The transaction is the log's next operation, so all behind it wait while it does. That lasts until `begin`.
-  void set_in_turn() { in_turn_ = true; }
-  bool in_turn() const { return in_turn_; }
-  uint64_t misses_in_turn() const { return misses_in_turn_; }  // grows when the log has to wait for a record
+  void set_in_apply() { in_apply_ = true; }
+  bool in_apply() const { return in_apply_; }
+  uint64_t misses_in_apply() const { return misses_in_apply_; }  // grows when the log has to wait for a record
 
   // From now on a miss makes the transaction's hold wait and calls `suspend`, in place of running on cold. That returns
   // true once the hold is ready, or false to give up.
@@ -52,7 +52,7 @@ class Fetcher {
   bool may_wait_for_jobs() const { return explores_ || suspends_at_all_misses(); }
   // Meanwhile the caller reads ahead for all that it will need, so a write does better to wait at a miss than to run
   // again. One that cannot wait gives up at its first miss, if it is allowed to.
-  void set_reads_ahead(bool reads_ahead) { reads_ahead_ = reads_ahead && in_turn_; }
+  void set_reads_ahead(bool reads_ahead) { reads_ahead_ = reads_ahead && in_apply_; }
 
   // A script that waits at each miss would read its cold keys one by one. If that goes on, its dry run may *explore*:
   // it runs on cold, without any reads, only so that its footprint names them.
@@ -107,14 +107,14 @@ class Fetcher {
   Hold::Kept kept_at_start_;
   uint32_t unforeseen_ = 0;  // misses while reading ahead
   bool cold_ = false;
-  bool in_turn_ = false;
+  bool in_apply_ = false;
   bool reads_ahead_ = false;
   bool may_explore_ = false;
   bool explores_ = false;
   bool is_too_large_to_keep_ = false;
   Suspends suspends_ = Suspends::kAlways;
   Callback<bool()> suspend_;
-  uint64_t misses_in_turn_ = 0;
+  uint64_t misses_in_apply_ = 0;
   std::vector<Item*> missed_;
   std::vector<WantedListing> wanted_;
   std::vector<Item*> placeholders_;

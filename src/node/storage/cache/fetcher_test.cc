@@ -59,14 +59,14 @@ TEST_F(FetcherTest, SuspendsAtEachMissAndScanIfToldTo) {
   txn_.commit();
 }
 
-TEST_F(FetcherTest, SuspendsWhileReadingAheadOnlyInTurn) {
+TEST_F(FetcherTest, SuspendsWhileReadingAheadOnlyInApply) {
   fetcher_.suspend_with([this] { return wait(); }, Fetcher::Suspends::kWhileReadingAhead);
-  for (const bool in_turn : {false, true}) {
+  for (const bool in_apply : {false, true}) {
     txn_.begin({}, &hold_);
-    if (in_turn) fetcher_.set_in_turn();
+    if (in_apply) fetcher_.set_in_apply();
     fetcher_.set_reads_ahead(true);
-    EXPECT_EQ(txn_.find(kSpace, "0").exists(), in_turn);
-    EXPECT_EQ(fetcher_.misses_in_turn(), in_turn ? 1 : 0);
+    EXPECT_EQ(txn_.find(kSpace, "0").exists(), in_apply);
+    EXPECT_EQ(fetcher_.misses_in_apply(), in_apply ? 1 : 0);
     txn_.abort();
   }
 }

@@ -111,7 +111,7 @@ SpaceState* RetainedSnapshot::cached_space(Space space, Fetcher& fetcher) {
   if (SpaceState* state = cache().find_space(space)) return state;
   if (seen != nullptr) fail(fetcher);  // one that rests is not told
   // It was empty, and may have been dropped since, which nothing must undo. Only apply knows that it has not.
-  return fetcher.in_turn() ? &cache().space(space) : nullptr;
+  return fetcher.in_apply() ? &cache().space(space) : nullptr;
 }
 
 }  // namespace lockstep::cache

@@ -136,7 +136,7 @@ void Txn::run_in_parts(size_t steps, Visitor<void(size_t index)> step) {
 }
 
 void Txn::fingerprint_into(uint64_t& sum) {
-  fetcher().set_in_turn();
+  fetcher().set_in_apply();
   write().fingerprint_into(sum);
 }
 

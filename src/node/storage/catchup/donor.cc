@@ -7,7 +7,7 @@ namespace {
 
 constexpr size_t kReceiversMax = 4;
 constexpr size_t kHeldBytesMax = 8 * kMiB;  // for all receivers
-constexpr Duration kTurnPoll = 1ms;
+constexpr Duration kReadingPoll = 1ms;
 constexpr Duration kRestAfterHangingUp = 2s;  // for merges to free what the snapshots kept
 
 }  // namespace
@@ -16,7 +16,7 @@ Donor::Donor(io::Loop& loop, Source source, uint64_t bytes_per_second)
     : loop_(loop),
       source_(std::move(source)),
       bytes_per_second_(bytes_per_second),
-      turn_(loop.alarm([this] { give_turn(); })),
+      next_reading_(loop.alarm([this] { start_next_reading(); })),
       worker_(loop.worker("donor", io::Urgency::kBackground)),
       prompt_worker_(loop.worker("donor", io::Urgency::kPrompt)) {}
 
@@ -24,12 +24,12 @@ Donor::~Donor() = default;
 
 // One chunk may be a value of the largest size. So they are read one at a time, and only while all receivers together
 // hold little.
-void Donor::give_turn() {
+void Donor::start_next_reading() {
   std::erase_if(due_, [](const auto& transfer) { return transfer.expired(); });
   if (reading_ || due_.empty()) return;
   size_t held_bytes = 0;
   for (const auto& transfer : transfers_) held_bytes += transfer->held_bytes();
-  if (held_bytes > kHeldBytesMax) return turn_->after(kTurnPoll);
+  if (held_bytes > kHeldBytesMax) return next_reading_->after(kReadingPoll);
   reading_ = true;
   due_.front().lock()->read_chunks();
   due_.pop_front();

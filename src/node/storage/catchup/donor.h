@@ -41,7 +41,7 @@ class Donor {
  private:
   friend class Transfer;
 
-  void give_turn();
+  void start_next_reading();
 
   io::Loop& loop_;
   Source source_;
@@ -52,7 +52,7 @@ class Donor {
   std::deque<std::weak_ptr<Transfer>> due_;  // to read a chunk
   bool reading_ = false;
   Instant rests_until_;
-  std::unique_ptr<io::Alarm> turn_;
+  std::unique_ptr<io::Alarm> next_reading_;
   std::unique_ptr<io::Worker> worker_;
   std::unique_ptr<io::Worker> prompt_worker_;  // for small data
 };

@@ -47,7 +47,7 @@ Transfer::Transfer(Donor& donor, std::unique_ptr<wire::Link> link)
       rests_(donor.source_.stored_bytes() >= kLargeDataBytes),
       disk_reads_(donor.source_.disk_reads ? donor.source_.disk_reads() : 0),
       poll_(donor.loop_.alarm([this] { checkpoint_if_due(); })),
-      rest_(donor.loop_.alarm([this] { await_turn(); })) {}
+      rest_(donor.loop_.alarm([this] { queue_for_reading(); })) {}
 
 // A receiver that has stalled must not stop the others, and by then the node has made room for what it holds.
 size_t Transfer::held_bytes() const { return now() < read_at_ + kStalledAfter ? unsent() : 0; }
@@ -127,14 +127,14 @@ void Transfer::advance() {
   rest_->after(rested_at_ - at);
 }
 
-void Transfer::await_turn() {
+void Transfer::queue_for_reading() {
   if (unsent() > kUnsentBytesMax) {
     rested_at_ = now() + kDrainPoll;
     return rest_->after(kDrainPoll);
   }
   lateness_ = std::clamp(now() - rested_at_, 0us, kLatenessMax);
   donor_.due_.push_back(weak_from_this());
-  donor_.give_turn();
+  donor_.start_next_reading();
 }
 
 void Transfer::read_chunks() {
@@ -145,7 +145,7 @@ void Transfer::read_chunks() {
   worker.run([bytes, walk = walk_, enough] { *bytes = walk->read(enough); },
              [&donor = donor_, weak = weak_from_this(), bytes, began = now()] {
                donor.reading_ = false;
-               donor.turn_->this_turn();
+               donor.next_reading_->this_turn();
                const auto self = weak.lock();
                if (!self) return;
                if (!bytes->ok()) {

@@ -13,7 +13,7 @@ class Transfer final : public Conversation, public std::enable_shared_from_this<
   bool holds_snapshot() const { return snapshot_ != nullptr; }
   size_t held_bytes() const;
   void checkpoint_if_due();
-  void read_chunks();  // when the donor gives it a turn
+  void read_chunks();  // when the donor has come to it
 
  private:
   struct Walk;
@@ -25,7 +25,7 @@ class Transfer final : public Conversation, public std::enable_shared_from_this<
   Instant now() const { return donor_.loop_.now(); }
   bool shares_disk();
   void advance();
-  void await_turn();
+  void queue_for_reading();
   void on_read(size_t bytes, Instant began);
   void send_chunks();
 

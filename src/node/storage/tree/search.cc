@@ -137,10 +137,10 @@ cache::Record find_child(const Home& home, Inner parent, uint32_t child) {
 }  // namespace
 
 cache::Record open_child(const Home& home, Inner parent, uint32_t child) {
-  const uint64_t misses = home.txn().fetcher().misses_in_turn();
+  const uint64_t misses = home.txn().fetcher().misses_in_apply();
   const bool was_warm = !home.txn().cold();
   const cache::Record record = find_child(home, parent, child);
-  if (home.txn().fetcher().misses_in_turn() != misses && parent.height() == 1)
+  if (home.txn().fetcher().misses_in_apply() != misses && parent.height() == 1)
     note_missed_leaf(home, parent, child, was_warm);
   return record;
 }

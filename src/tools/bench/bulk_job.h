@@ -6,17 +6,17 @@
 namespace lockstep::bench {
 
 // Every operation must be safe to send twice.
-struct Sweep {
+struct BulkJob {
   uint32_t connections = 1;  // to each node
   uint32_t depth = 1;
   Callback<bool(uint32_t node, Op& op)> next;  // false once that node has been given all its work
   Callback<void(Op& op, Request& request)> write;
-  // Gets any error that trying again would not mend. A failure ends the sweep.
+  // Gets any error that trying again would not mend. A failure ends the job.
   Callback<Status(uint32_t node, const Op& op, const Replies& replies)> read;
 };
 
 // Runs on a loop of its own on this thread. Fails if a node refuses the login, or does nothing for `target.patience`.
-Status run_sweep(const Target& target, Sweep sweep);
+Status run_bulk_job(const Target& target, BulkJob job);
 
 // A reply that outlives its connection: its scalars in order.
 struct Answer {

@@ -1,4 +1,4 @@
-// A read that is run ahead of time. This *trial* fetches its cold records and shows what it costs, and its reply
+// A read that is run ahead of time. This *early read* fetches its cold records and shows what it costs, and its reply
 // stands if nothing that it has seen has changed when it is due.
 #pragma once
 
@@ -7,14 +7,14 @@
 
 namespace lockstep::server {
 
-struct TriedRead final : Started {
+struct EarlyRead final : Started {
   enum class Verdict : uint8_t {
     kOpen,   // it has not run, or it was cold
-    kShort,  // `reply` and `stamp` are its trial's
+    kShort,  // `reply` and `stamp` are those of its early run
     kLong,   // or large. Nothing may pass it
   };
 
-  TriedRead() : Started(false) {}
+  EarlyRead() : Started(false) {}
 
   bool waits() const { return waiter.hold && waiter.hold->waiting(); }
   size_t reserved_bytes() const { return sizeof *this + request.size() + growth_bytes; }  // besides its reply

@@ -7,15 +7,15 @@ namespace lockstep::server {
 namespace {
 
 using Read = machine::Backend::Read;
-using Verdict = TriedRead::Verdict;
+using Verdict = EarlyRead::Verdict;
 
 // If a connection has waited this long for the log, the log may have stopped.
 constexpr Duration kLogSilence = 250ms;
-constexpr uint64_t kUnitsOfNewTrials = 512;  // at one go. More follow when the connection is next woken
-constexpr size_t kWindowShare = 16;          // of the client buffers
+constexpr uint64_t kUnitsOfNewEarlyReads = 512;  // at one go. More follow when the connection is next woken
+constexpr size_t kWindowShare = 16;              // of the client buffers
 // These bound the work that apply may be given, in one place and in all.
 constexpr uint64_t kUnitsBetweenWritesMax = Pipeline::kUnitsAtOneGo / 2;
-constexpr uint64_t kTriedUnitsMax = 256 * 1024;
+constexpr uint64_t kEarlyUnitsMax = 256 * 1024;
 // Each may need a snapshot, with what a modest write has written. Together that is far less than the cache keeps.
 constexpr size_t kReadsBehindModestMax = 64;
 
@@ -24,10 +24,10 @@ bool may_await_sweep(const machine::Step& step) {
   return step.command->name == "dbsize" || step.command->name == "randomkey";
 }
 
-Bytes& empty_trial_reply(Home& home) {
-  if (home.trial_reply.capacity() > kUnsentBytes) Bytes().swap(home.trial_reply);
-  home.trial_reply.clear();
-  return home.trial_reply;
+Bytes& empty_early_reply(ServingThread& thread) {
+  if (thread.early_reply.capacity() > kUnsentBytes) Bytes().swap(thread.early_reply);
+  thread.early_reply.clear();
+  return thread.early_reply;
 }
 
 }  // namespace
@@ -43,7 +43,7 @@ bool Pipeline::window_takes(size_t bytes) const {
 }
 
 void Pipeline::warm(std::span<const uint64_t> hashes) {
-  clients_.backend.expect_keys(session_.database, hashes, home_->number);
+  clients_.backend.expect_keys(session_.database, hashes, thread_->number);
 }
 
 void Pipeline::warm_next_keys() {
@@ -51,63 +51,63 @@ void Pipeline::warm_next_keys() {
 }
 
 // The reply lasts until the next call on this thread.
-Read Pipeline::run_briefly(machine::Request& request, TriedRead& read, View& reply, machine::Outcome& outcome) {
-  resp::Reply writer(empty_trial_reply(*home_), request.protocol);
+Read Pipeline::run_briefly(machine::Request& request, EarlyRead& read, View& reply, machine::Outcome& outcome) {
+  resp::Reply writer(empty_early_reply(*thread_), request.protocol);
   request.brief = true;
-  const Read result = home_->read(request, writer, read.waiter, outcome);
-  reply = home_->trial_reply;
+  const Read result = thread_->read(request, writer, read.waiter, outcome);
+  reply = thread_->early_reply;
   return result;
 }
 
-TriedRead& Pipeline::begin_trial(std::unique_ptr<TriedRead>& trial) {
-  if (!trial) {
-    trial.reset(new (arena_) TriedRead);
-    trial->waiter.wake = first_.waiter.wake;
-    trial->waiter.owner = this;
-    if (&trial == &first_.trial) trial->waiter.seed = first_.waiter.seed;
+EarlyRead& Pipeline::begin_early_read(std::unique_ptr<EarlyRead>& early_read) {
+  if (!early_read) {
+    early_read.reset(new (arena_) EarlyRead);
+    early_read->waiter.wake = first_.waiter.wake;
+    early_read->waiter.owner = this;
+    if (&early_read == &first_.early_read) early_read->waiter.seed = first_.waiter.seed;
   }
-  return *trial;
+  return *early_read;
 }
 
 // Returns whether it is short, and so needs its stamp.
-bool Pipeline::end_trial(TriedRead& trial, Read result, uint64_t units) {
+bool Pipeline::end_early_read(EarlyRead& early_read, Read result, uint64_t units) {
   if (result == Read::kCold) return false;
-  const View reply = home_->trial_reply;
+  const View reply = thread_->early_reply;
   const bool fits = reply.size() <= Budget::kLeastBytes || preview_.held_bytes() + reply.size() <= window_bytes();
-  trial.verdict = result == Read::kDone && fits ? Verdict::kShort : Verdict::kLong;
-  trial.waiter.hold.reset();
-  if (trial.verdict == Verdict::kLong) return false;
-  trial.reply = {arena_, reply};
-  trial.units = units + 1;
+  early_read.verdict = result == Read::kDone && fits ? Verdict::kShort : Verdict::kLong;
+  early_read.waiter.hold.reset();
+  if (early_read.verdict == Verdict::kLong) return false;
+  early_read.reply = {arena_, reply};
+  early_read.units = units + 1;
   return true;
 }
 
 // Of the first request, which has been dispatched.
-void Pipeline::run_trial(machine::Request request) {
-  TriedRead& trial = begin_trial(first_.trial);
-  Diagnostics::Stopwatch stopwatch(clients_.diagnostics, home_->own(*session_.tally),
+void Pipeline::run_early_read(machine::Request request) {
+  EarlyRead& early_read = begin_early_read(first_.early_read);
+  Diagnostics::Stopwatch stopwatch(clients_.diagnostics, thread_->own(*session_.tally),
                                    request.steps.size() == 1 && request.steps[0].command->has(commands::kFast));
   now_.reset();
-  request.trial = true;
+  request.is_early = true;
   request.timely = true;  // its stamp says for how long that is right
   View reply;
   machine::Outcome outcome;
-  const Read result = run_briefly(request, trial, reply, outcome);
-  if (!end_trial(trial, result, outcome.units)) return;
+  const Read result = run_briefly(request, early_read, reply, outcome);
+  if (!end_early_read(early_read, result, outcome.units)) return;
   stopwatch.stop(connection_, request);
-  trial.protocol = request.protocol;
-  trial.privilege = request.privilege;
-  trial.is_import_source = request.is_import_source;
-  machine::stamp_read(request, outcome, trial.stamp);
+  early_read.protocol = request.protocol;
+  early_read.privilege = request.privilege;
+  early_read.is_import_source = request.is_import_source;
+  machine::stamp_read(request, outcome, early_read.stamp);
 }
 
 // Of a plain read, or of one further back that is likely to be plain.
-void Pipeline::run_trial(const machine::Step& step, Tally& tally, std::unique_ptr<TriedRead>& trial) {
-  TriedRead& tried = begin_trial(trial);
+void Pipeline::run_early_read(const machine::Step& step, Tally& tally, std::unique_ptr<EarlyRead>& early_read) {
+  EarlyRead& tried = begin_early_read(early_read);
   machine::PlainRead read = plain_read(step);
-  read.is_trial = read.is_timely = true;
-  const Read result = run_plain(read, tally, empty_trial_reply(*home_), tried.waiter);
-  if (!end_trial(tried, result, read.seen.units)) return;
+  read.is_early = read.is_timely = true;
+  const Read result = run_plain(read, tally, empty_early_reply(*thread_), tried.waiter);
+  if (!end_early_read(tried, result, read.seen.units)) return;
   tried.protocol = read.protocol;
   tried.privilege = read.privilege;
   tried.is_import_source = false;
@@ -116,49 +116,50 @@ void Pipeline::run_trial(const machine::Step& step, Tally& tally, std::unique_pt
   machine::stamp_read(read.seen, read.database, tried.stamp);
 }
 
-// Trials keep memory, in the cache too, so they are only for a connection that will soon go on.
+// Early reads keep memory, in the cache too, so they are only for a connection that will soon go on.
 void Pipeline::look_ahead() {
   const bool goes_on_soon = wait_ == Wait::kReplies || wait_ == Wait::kDisk || wait_ == Wait::kBarrier ||
                             wait_ == Wait::kRoom || wait_ == Wait::kSlice;
   // The slow log would show them out of order.
   if (!goes_on_soon || !session_.logged_in || clients_.diagnostics.notes_fast_commands() || read_refusal())
-    return preview_.drop_trials();
+    return preview_.drop_early_reads();
   if (wait_ == Wait::kSlice) return;
   uint64_t units = 0;
   const auto warm_keys = [this](auto hashes) { warm(hashes); };
   preview_.try_reads(
-      home_->other_arguments, warm_keys, [&](const machine::Step& step, std::unique_ptr<TriedRead>& trial) {
+      thread_->other_arguments, warm_keys, [&](const machine::Step& step, std::unique_ptr<EarlyRead>& early_read) {
         const auto may_go_on = [&] { return units < kUnitsAtOneGo && preview_.held_bytes() < window_bytes() / 2; };
         if (!may_go_on()) {
-          trial.reset();
+          early_read.reset();
           return false;
         }
-        run_trial(step, clients_.routes.of(*step.command).tally, trial);
-        units += trial->verdict == Verdict::kLong ? kUnitsAtOneGo / 2 : trial->units + step.args.size();
-        return units < kUnitsOfNewTrials && may_go_on();
+        run_early_read(step, clients_.routes.of(*step.command).tally, early_read);
+        units += early_read->verdict == Verdict::kLong ? kUnitsAtOneGo / 2 : early_read->units + step.args.size();
+        return units < kUnitsOfNewEarlyReads && may_go_on();
       });
 }
 
 // One that was made further back in the queue had to guess what the commands ahead of it would do to the session.
-bool Pipeline::has_short_trial(const machine::Request& request) const {
-  const TriedRead* trial = first_.trial.get();
-  return trial != nullptr && trial->verdict == Verdict::kShort && trial->stamp.database == request.database &&
-         trial->protocol == request.protocol && trial->privilege == request.privilege &&
-         trial->is_import_source == request.is_import_source;
+bool Pipeline::has_short_early_read(const machine::Request& request) const {
+  const EarlyRead* early_read = first_.early_read.get();
+  return early_read != nullptr && early_read->verdict == Verdict::kShort &&
+         early_read->stamp.database == request.database && early_read->protocol == request.protocol &&
+         early_read->privilege == request.privilege && early_read->is_import_source == request.is_import_source;
 }
 
-// For a read that has nothing unanswered ahead of it. Returns whether its trial's reply stands, and has been given.
-bool Pipeline::use_trial(const machine::Request& request) {
-  const bool is_short = has_short_trial(request) && !first_.asking;
-  const std::unique_ptr<TriedRead> trial = std::move(first_.trial);
-  if (!is_short || home_->confirm(std::array{&std::as_const(trial->stamp)}, is_timely()) == 0) {
-    first_.waiter.hold = std::move(trial->waiter.hold);
-    first_.waiter.seed = trial->waiter.seed;
+// For a read that has nothing unanswered ahead of it. Returns whether its early read's reply stands, and has been
+// given.
+bool Pipeline::use_early_read(const machine::Request& request) {
+  const bool is_short = has_short_early_read(request) && !first_.asking;
+  const std::unique_ptr<EarlyRead> early_read = std::move(first_.early_read);
+  if (!is_short || thread_->confirm(std::array{&std::as_const(early_read->stamp)}, is_timely()) == 0) {
+    first_.waiter.hold = std::move(early_read->waiter.hold);
+    first_.waiter.seed = early_read->waiter.seed;
     return false;
   }
   Bytes& bytes = out();
   const size_t start = bytes.size();
-  bytes.append(trial->reply.view());
+  bytes.append(early_read->reply.view());
   first_.is_dispatched ? end_read(request, {}, bytes, start, false) : end_reply(bytes, start);
   return true;
 }
@@ -166,13 +167,15 @@ bool Pipeline::use_trial(const machine::Request& request) {
 Flow Pipeline::read_behind_writes(const machine::Request& request, const Intent& intent) {
   if (read_refusal()) return wait(Wait::kReplies);
   if (session_.reply_mode != ReplyMode::kOn) return Flow::kDone;  // nobody could tell whether it has run
-  const TriedRead* trial = first_.trial.get();
-  if (trial == nullptr || (trial->verdict != Verdict::kLong && !trial->waits() && !has_short_trial(request))) {
+  const EarlyRead* early_read = first_.early_read.get();
+  if (early_read == nullptr ||
+      (early_read->verdict != Verdict::kLong && !early_read->waits() && !has_short_early_read(request))) {
     warm_next_keys();
-    first_.is_dispatched ? run_trial(request) : run_trial(request.steps[0], *session_.tally, first_.trial);
+    first_.is_dispatched ? run_early_read(request)
+                         : run_early_read(request.steps[0], *session_.tally, first_.early_read);
   }
   // The loop can run more kinds of reads, and longer ones.
-  if (first_.trial->verdict == Verdict::kLong && preview_.write_follows() && !require_loop()) return Flow::kLater;
+  if (first_.early_read->verdict == Verdict::kLong && preview_.write_follows() && !require_loop()) return Flow::kLater;
   const bool is_timely = end_of_first() <= unanswered_.in_log().back()->received;
   if (let_pass(request, is_timely, intent.strict)) return Flow::kDone;
   if (intent.strict && !is_timely) strict_barrier_passed();  // asked for now, so that the two waits overlap
@@ -181,12 +184,12 @@ Flow Pipeline::read_behind_writes(const machine::Request& request, const Intent&
 
 // Puts the first request among the unanswered, if that helps a write, and if it can surely be answered there.
 bool Pipeline::let_pass(const machine::Request& request, bool is_timely, bool is_strict) {
-  if (!has_short_trial(request) || !request.watches.empty() || !preview_.write_follows()) return false;
+  if (!has_short_early_read(request) || !request.watches.empty() || !preview_.write_follows()) return false;
   if (first_.is_dispatched && std::ranges::any_of(request.steps, may_await_sweep)) return false;
-  TriedRead& read = *first_.trial;
+  EarlyRead& read = *first_.early_read;
   if (clients_.coarse_now() - start_of(unanswered_.first()) >= kLogSilence ||
       unanswered_.units_behind_last_logged() + read.units > kUnitsBetweenWritesMax ||
-      clients_.in_flight.tried_units + read.units > kTriedUnitsMax) {
+      clients_.in_flight.early_units + read.units > kEarlyUnitsMax) {
     return false;
   }
   const PendingWrites::Bound bound = unanswered_.bound_of(request, read);
@@ -214,8 +217,8 @@ bool Pipeline::let_pass(const machine::Request& request, bool is_timely, bool is
   read.traced = request.traced;
   if (const uint64_t number = unanswered_.in_log().back()->number; !has_reads_behind(number))
     last_with_reads_behind_ = number;
-  unanswered_.add(std::move(first_.trial));
-  ++home_->counters.passed_reads;
+  unanswered_.add(std::move(first_.early_read));
+  ++thread_->counters.passed_reads;
   return true;
 }
 

@@ -1,4 +1,4 @@
-#include "log/replica/home.h"
+#include "log/replica/move_check.h"
 
 #include "common/base/logging.h"
 #include "common/io/files.h"
@@ -10,7 +10,7 @@ constexpr View kFileName = "home";
 
 }  // namespace
 
-Home::Home(io::Env& env, const Options& options, ClusterId cluster, Instant started) {
+MoveCheck::MoveCheck(io::Env& env, const Options& options, ClusterId cluster, Instant started) {
   if (options.directory_id == 0) return;
   const Bytes here = serialize(options.directory_id);
   const Result<Bytes> last = io::read_sealed(env.disk, options.directory, kFileName);

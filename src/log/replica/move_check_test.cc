@@ -1,4 +1,4 @@
-#include "log/replica/home.h"
+#include "log/replica/move_check.h"
 
 #include <gtest/gtest.h>
 
@@ -9,7 +9,7 @@ namespace lockstep::log {
 namespace {
 
 // The simulator's clock stands still while a replica reads its log, so no test of a cluster shows this.
-TEST(Home, TheTimeThatItTookToReadTheLogCountsTowardsTheWaitAfterAMove) {
+TEST(MoveCheck, TheTimeThatItTookToReadTheLogCountsTowardsTheWaitAfterAMove) {
   for (const Duration reading : {3s, 20s}) {
     sim::World world(1);
     sim::Machine& machine = world.add_machine("log");
@@ -19,9 +19,9 @@ TEST(Home, TheTimeThatItTookToReadTheLogCountsTowardsTheWaitAfterAMove) {
       EXPECT_TRUE(env.disk.make_directory("log").ok());
       EXPECT_TRUE(io::write_sealed(env.disk, "log", "home", "elsewhere").ok());
       const Instant started = env.loop.now() - reading;
-      auto home = std::make_unique<Home>(env, options, 1, started);
-      EXPECT_EQ(home->settled_at() - started, 8s);
-      return home;
+      auto check = std::make_unique<MoveCheck>(env, options, 1, started);
+      EXPECT_EQ(check->settled_at() - started, 8s);
+      return check;
     });
     const auto moved_in = [&] { return io::read_sealed(machine.disk(), "log", "home").value_or("") != "elsewhere"; };
     const Duration began = world.now();

@@ -1,4 +1,4 @@
-#include "tools/cli/trial.h"
+#include "tools/cli/watched_child.h"
 
 #include <sys/mman.h>
 #include <sys/prctl.h>
@@ -18,15 +18,15 @@ constexpr time_t kCpuSecondsMax = 60;
 
 }  // namespace
 
-Trial::Trial() {
+WatchedChild::WatchedChild() {
   void* shared = mmap(nullptr, sizeof *risk_, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   CHECK(shared != MAP_FAILED);
   risk_ = new (shared) std::optional<machine::OperationId>();
 }
 
-Trial::~Trial() { munmap(risk_, sizeof *risk_); }
+WatchedChild::~WatchedChild() { munmap(risk_, sizeof *risk_); }
 
-Result<Trial::Side> Trial::split() {
+Result<WatchedChild::Side> WatchedChild::split() {
   sigset_t awaited;
   sigset_t before;
   sigemptyset(&awaited);
@@ -50,12 +50,12 @@ Result<Trial::Side> Trial::split() {
   return Side::kChild;
 }
 
-void Trial::set_timed(bool timed) {
+void WatchedChild::set_timed(bool timed) {
   const itimerval timer{.it_value = {.tv_sec = timed ? kCpuSecondsMax : 0}};
   setitimer(ITIMER_PROF, &timer, nullptr);
 }
 
-std::optional<int> Trial::status() const {
+std::optional<int> WatchedChild::status() const {
   if (WIFEXITED(ending_)) return WEXITSTATUS(ending_);
   return risk_->has_value() && !was_stopped_ ? std::nullopt : std::optional(kSignalStatusBase + WTERMSIG(ending_));
 }

@@ -1,4 +1,4 @@
-#include "tools/bench/sweep.h"
+#include "tools/bench/bulk_job.h"
 
 #include <deque>
 #include <future>
@@ -12,17 +12,17 @@ namespace {
 constexpr Duration kRetryPeriod = 100ms;
 constexpr Duration kPatienceForOne = 1s;  // while another node could be asked
 
-class Sweeper final : Connection::Owner {
+class BulkRunner final : Connection::Owner {
  public:
-  Sweeper(io::Env& env, const Target& target, Sweep sweep)
+  BulkRunner(io::Env& env, const Target& target, BulkJob job)
       : loop_(env.loop),
         target_(target),
-        sweep_(std::move(sweep)),
+        job_(std::move(job)),
         nodes_(target.endpoints.size(), Node{.progressed = loop_.now()}),
         unfinished_(nodes_.size()),
         retry_(loop_.alarm([this] { retry(); })) {
-    for (size_t i = 0; i < nodes_.size() * sweep_.connections; ++i) {
-      connections_.emplace_back(env, target, i % nodes_.size(), sweep_.depth, static_cast<Owner&>(*this));
+    for (size_t i = 0; i < nodes_.size() * job_.connections; ++i) {
+      connections_.emplace_back(env, target, i % nodes_.size(), job_.depth, static_cast<Owner&>(*this));
     }
     retry_->after(kRetryPeriod);
   }
@@ -71,13 +71,13 @@ class Sweeper final : Connection::Owner {
       if (!node.ready.empty()) {
         op = node.ready.back();
         node.ready.pop_back();
-      } else if (!node.exhausted && sweep_.next(connection.node(), op)) {
+      } else if (!node.exhausted && job_.next(connection.node(), op)) {
         ++node.open;
       } else {
         if (!std::exchange(node.exhausted, true)) count_if_finished(node);
         return;
       }
-      connection.send(op, now, [&](Request& request) { sweep_.write(op, request); });
+      connection.send(op, now, [&](Request& request) { job_.write(op, request); });
     }
   }
 
@@ -93,7 +93,7 @@ class Sweeper final : Connection::Owner {
     }
     node.progressed = loop_.now();
     node.trouble.clear();
-    if (const Status status = sweep_.read(connection.node(), op, replies); !status.ok()) return stop(status);
+    if (const Status status = job_.read(connection.node(), op, replies); !status.ok()) return stop(status);
     --node.open;
     count_if_finished(node);
   }
@@ -107,7 +107,7 @@ class Sweeper final : Connection::Owner {
 
   io::Loop& loop_;
   const Target& target_;
-  Sweep sweep_;
+  BulkJob job_;
   std::vector<Node> nodes_;
   size_t unfinished_;
   Status status_;
@@ -117,12 +117,12 @@ class Sweeper final : Connection::Owner {
 
 }  // namespace
 
-Status run_sweep(const Target& target, Sweep sweep) {
+Status run_bulk_job(const Target& target, BulkJob job) {
   Station station;
   RETURN_IF_ERROR(station.open(target));
-  const Sweeper sweeper(station.env(), target, std::move(sweep));
+  const BulkRunner runner(station.env(), target, std::move(job));
   station.run();
-  return sweeper.status();
+  return runner.status();
 }
 
 Result<std::vector<Answer>> ask_all(const Target& target, const std::vector<Bytes>& command) {
@@ -143,7 +143,7 @@ Result<std::vector<Answer>> ask_all(const Target& target, const std::vector<Byte
     }
     return Status();
   };
-  RETURN_IF_ERROR(run_sweep(
+  RETURN_IF_ERROR(run_bulk_job(
       target, {.next = [&](uint32_t node, Op&) { return asked[node]++ == 0; }, .write = write, .read = read}));
   return answers;
 }

@@ -1,4 +1,4 @@
-#include "node/server/home.h"
+#include "node/server/serving_thread.h"
 
 namespace lockstep::server {
 namespace {
@@ -7,32 +7,32 @@ constexpr Duration kYieldedShare = 500us;  // of a turn, for all connections wit
 
 }  // namespace
 
-Home::Home(io::Loop& own_loop, size_t own_number)
+ServingThread::ServingThread(io::Loop& own_loop, size_t own_number)
     : loop(own_loop),
       number(own_number),
       woken_alarm_(loop.alarm([this] { run_woken(); })),
       yielded_alarm_(loop.alarm([this] { run_yielded(); })) {}
 
-void Home::count_error(View text, Tally* failed) {
+void ServingThread::count_error(View text, Tally* failed) {
   ++counters.errors;
   if (failed != nullptr) ++own(*failed).failed;
   const View code = text.substr(0, std::min<size_t>(text.find_first_not_of("ABCDEFGHIJKLMNOPQRSTUVWXYZ_"), 32));
   if (!code.empty()) counters.add_errors(code, 1);
 }
 
-void Home::wake(Connection& connection) {
+void ServingThread::wake(Connection& connection) {
   connection.WaitHook::unlink();
   woken_.push_back(connection);
   woken_alarm_->this_turn();
 }
 
-void Home::hurry(Connection& connection) {
+void ServingThread::hurry(Connection& connection) {
   connection.WaitHook::unlink();
   deferred_.push_front(connection);
   yielded_alarm_->next_turn();
 }
 
-void Home::enqueue(Connection& connection, Wait reason) {
+void ServingThread::enqueue(Connection& connection, Wait reason) {
   if (connection.WaitHook::is_linked()) return;  // it was woken while it ran
   switch (reason) {
     case Wait::kQuickSlice:
@@ -48,7 +48,7 @@ void Home::enqueue(Connection& connection, Wait reason) {
   }
 }
 
-void Home::run_yielded() {
+void ServingThread::run_yielded() {
   turn_spent_ = 0us;
   Queue due;
   due.swap(yielded_);
@@ -62,30 +62,30 @@ void Home::run_yielded() {
   if (!yielded_.empty() || !deferred_.empty()) yielded_alarm_->next_turn();
 }
 
-void Home::start_following(Connection& connection) {
+void ServingThread::start_following(Connection& connection) {
   followed_.push_back(connection);
-  sweep_often();
+  tick_often();
 }
 
-void Home::each_followed(Visitor<void(Connection&)> visit) {
+void ServingThread::each_followed(Visitor<void(Connection&)> visit) {
   for (auto next = followed_.begin(); next != followed_.end();) visit(*next++);
 }
 
-void Home::spend(Duration length) {
+void ServingThread::spend(Duration length) {
   turn_spent_ += length;
   on_work();
 }
 
-void Home::wake_all(Queue& queue) {
+void ServingThread::wake_all(Queue& queue) {
   woken_.splice(woken_.end(), queue);
   woken_alarm_->this_turn();
 }
 
-void Home::run_woken() {
+void ServingThread::run_woken() {
   while (!woken_.empty()) woken_.front().advance();
 }
 
-void Home::pass_barrier(uint64_t barrier) {
+void ServingThread::pass_barrier(uint64_t barrier) {
   barrier_passed_ = std::max(barrier_passed_, barrier);
   for (auto next = awaiting_barrier_.begin(); next != awaiting_barrier_.end();) {
     Connection& connection = *next++;

@@ -7,9 +7,9 @@
 
 namespace lockstep::log {
 
-class Home {
+class MoveCheck {
  public:
-  Home(io::Env& env, const Options& options, ClusterId cluster, Instant started);  // blocks
+  MoveCheck(io::Env& env, const Options& options, ClusterId cluster, Instant started);  // blocks
 
   Instant settled_at() const { return settled_at_; }
 

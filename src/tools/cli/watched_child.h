@@ -8,12 +8,12 @@
 
 namespace lockstep::cli {
 
-class Trial {
+class WatchedChild {
  public:
-  Trial();
-  ~Trial();
-  Trial(const Trial&) = delete;
-  Trial& operator=(const Trial&) = delete;
+  WatchedChild();
+  ~WatchedChild();
+  WatchedChild(const WatchedChild&) = delete;
+  WatchedChild& operator=(const WatchedChild&) = delete;
 
   // Before the process has threads. It returns in both processes, and in the parent once the child has ended.
   enum class Side : uint8_t { kChild, kParent };

@@ -11,13 +11,13 @@
 
 namespace lockstep::server {
 
-class Home {
+class ServingThread {
  public:
   using Read = machine::Backend::Read;
   using Waiter = machine::Backend::Waiter;
 
-  Home(const Home&) = delete;
-  virtual ~Home() = default;
+  ServingThread(const ServingThread&) = delete;
+  virtual ~ServingThread() = default;
 
   io::Loop& loop;
   const size_t number;
@@ -61,9 +61,9 @@ class Home {
 
   // Scratch space, which only the connection that is running uses.
   resp::Arguments arguments;        // of its first request
-  resp::Arguments other_arguments;  // of a read that is tried or run again
+  resp::Arguments other_arguments;  // of a read that is run early, or again
   Bytes discarded;
-  Bytes trial_reply;
+  Bytes early_reply;
   machine::Operation rerun;
   machine::Step rerun_step;
 
@@ -77,15 +77,15 @@ class Home {
   void hurry(Connection& connection);  // it waits for a turn, and is the first to have the next
   void enqueue(Connection& connection, Wait reason);
   void follow(Connection& connection) {
-    if (!connection.SweepHook::is_linked()) start_following(connection);
+    if (!connection.TickHook::is_linked()) start_following(connection);
   }
-  const ConnectionList<SweepHook>& followed() const { return followed_; }
+  const ConnectionList<TickHook>& followed() const { return followed_; }
 
  protected:
   // A connection is in at most one of these, so the limit on connections bounds them.
   using Queue = ConnectionList<WaitHook>;
 
-  Home(io::Loop& own_loop, size_t own_number);
+  ServingThread(io::Loop& own_loop, size_t own_number);
 
   // Only on a client thread.
   std::span<Tally> node_tallies_;
@@ -104,7 +104,7 @@ class Home {
 
   virtual void count_key(const HotKeys::Key& key) = 0;
   virtual void await(Connection& connection, Wait reason) = 0;  // something that only the loop can tell
-  virtual void sweep_often() = 0;
+  virtual void tick_often() = 0;
   virtual void on_work() {}
 
   void run_yielded();
@@ -116,7 +116,7 @@ class Home {
   Queue deferred_;
   Queue yielded_;
   Queue awaiting_barrier_;
-  ConnectionList<SweepHook> followed_;
+  ConnectionList<TickHook> followed_;
   uint64_t barrier_passed_ = 0;
   Duration turn_spent_{0};
   HotKeys::Sampler sampler_;
