@@ -167,6 +167,7 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [Checking real processes from outside](fault-checks.md)
 - [What is newly promised since 0.4.0, and what checks it](new-promises.md)
 - [A review of the node](review.md)
+- [One meaning for each word](names.md)
 - [System tests that failed by chance](tests-that-fail-by-chance.md)
 - [Which tests were eased since 0.5.0](changed-tests.md)
 - [Leads that nobody has followed, and what held](untried-leads.md)
