@@ -4,6 +4,7 @@ namespace lockstep::cache {
 namespace {
 
 constexpr uint64_t kUncopiedBytesMax = 16 * kMiB;
+constexpr uint64_t kBytesBetweenPauses = 4 * kKiB;  // a pause reads the clock, which costs more than a small edit
 constexpr uint64_t kScatteredRecordsFree = 8;
 constexpr uint64_t kUnitsPerScatteredRecord = 32;  // so the log holds about 4,096
 
@@ -18,8 +19,10 @@ void WorkMeter::check() {
 
 void WorkMeter::take(size_t bytes) {
   on_bytes_charged();
+  const auto passes_multiple_of = [&](uint64_t step) { return bytes_ / step != (bytes_ - bytes) / step; };
+  if (!passes_multiple_of(kBytesBetweenPauses)) return expect_growth(bytes);
   // Much scratch memory lies in buffers that are copied when they double, so now and then room is made for that.
-  const bool may_double = scratch_bytes_ > kUncopiedBytesMax && bytes_ / kMiB != (bytes_ - bytes) / kMiB;
+  const bool may_double = scratch_bytes_ > kUncopiedBytesMax && passes_multiple_of(kMiB);
   grow(bytes + (may_double ? scratch_bytes_ / 4 : 0));
 }
 

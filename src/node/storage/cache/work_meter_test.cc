@@ -92,6 +92,19 @@ TEST(WorkMeter, PausesEveryFewHundredUnitsUntilItIsToldToGiveUp) {
   EXPECT_EQ(pauses, 11);
 }
 
+TEST(WorkMeter, PausesOnceForManySmallChargesOfBytesAndAtEachLargeOne) {
+  WorkMeter meter;
+  int pauses = 0;
+  meter.set_prices({.passes = false});
+  meter.pause_with([&] { return ++pauses > 0; });
+  meter.reset({});
+  meter.charge_bytes(256 * kKiB);
+  for (int charge = 0; charge < 1024; ++charge) meter.charge_bytes(32);
+  EXPECT_EQ(pauses, 8);
+  meter.charge_bytes(4 * kKiB);
+  EXPECT_EQ(pauses, 9);
+}
+
 TEST(WorkMeter, AsksForRoomOnlyOnceItHoldsMuch) {
   MeterWithRoom meter;
   meter.set_prices({.passes = false});
