@@ -605,6 +605,7 @@ Each file tells how one bug showed, its cause, and its fix. The [design decision
 - [Writes behind a long one were late, or in doubt](writes-behind-a-long-one.md)
 - [A script that overwrote what it had written killed every node](erased-copies-keep-their-room.md)
 - [On an idle cluster, a heavy write was refused because the last one had been slow](lone-heavy-write-is-refused.md)
+- [A slower node waited 0.7 s for nodes that had committed already](slower-node-waits-for-nodes-that-have-committed.md)
 - [One `ZUNIONSTORE` took its node past its memory](results-held-several-times.md)
 - [The promised union of a million members was too much work](union-of-a-million-is-refused.md)
 - [A node whose tables were all damaged went out of service twice](wide-damage-takes-two-repairs.md)

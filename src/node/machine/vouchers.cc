@@ -29,7 +29,12 @@ void Vouchers::note(feed::Incarnation origin, View operation) {
                      units_of_write_ = finished.units_of_write;
                    },
                    [&](const strain::Pledge& pledge) { other.is_pledged = pledge.applied <= own_.applied; },
-                   [&](const strain::Release&) { other.is_pledged = false; }, [](const auto& /*other message*/) {}},
+                   [&](const strain::Release& release) {
+                     other.is_pledged = false;
+                     // One that was too quick to wait for the others says nothing else as it commits.
+                     if (release.applied >= own_.applied) other.has_finished = true;
+                   },
+                   [](const auto& /*other message*/) {}},
              *told);
 }
 

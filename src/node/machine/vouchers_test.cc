@@ -50,6 +50,14 @@ TEST_F(Vouching, WithoutAMajorityStillNeedsWhoeverIsAheadOrHasAnOperationInTheQu
   EXPECT_EQ(vouchers.vouched_by_any(), 0);
 }
 
+TEST_F(Vouching, ANodeThatReleasesItsPledgeForThisWriteHasFinishedIt) {
+  strain(1, serialize(Voucher{100, 38}));
+  strain(1, detail_of(strain::Release{99}));
+  EXPECT_EQ(vouchers.sign_of_unfinished(), 37);
+  strain(1, detail_of(strain::Release{100}));
+  EXPECT_EQ(vouchers.sign_of_unfinished(), 0);
+}
+
 TEST_F(Vouching, GainsNothingFromANodeThatIsAheadOrOfAnOlderRelease) {
   vouchers.count(1);
   strain(1, serialize(Voucher{101, 29}));

@@ -405,6 +405,22 @@ TEST_F(SlowCores, HeavyWritesThatAreSentOneAtATimeAllRunAtTheFirstTry) {
   for (sim::Member& member : cluster.nodes()) EXPECT_EQ(member.figure("heavy_writes"), 2);
 }
 
+// Some of these take the slower node long enough for a CommitWait, and the others not.
+TEST_F(SlowCores, ASlowerNodeDoesNotWaitForThoseThatHaveCommittedAHeavyWrite) {
+  slow_down(5);
+  cluster.node(2).machine.loop().processor().set_costs({.turn = 38us});
+  std::vector<Duration> times;
+  for (int units = 160'000; units <= 280'000; units += 20'000) {
+    world.run_for(1s);
+    const Duration sent_at = world.now();
+    send(2, 1, units);
+    await_answers();
+    times.push_back(world.now() - sent_at);
+  }
+  EXPECT_EQ(answers[Kind::kReply], times.size());
+  for (size_t write = 1; write < times.size(); ++write) EXPECT_LT(times[write], times[write - 1] + 200ms) << write;
+}
+
 // Only that attempt shows the write to be heavy, so nobody has halted for it.
 TEST_F(SlowCores, KnownFaultAWriteIsInDoubtBehindTheFirstAttemptOfAHeavyOne) {
   slow_down(40);
