@@ -51,7 +51,7 @@ double to_double(View argument, View error) { return value_or_refuse(parse_doubl
 long double to_long_double(const Call& call, View argument, View error) {
   constexpr int kExponentPerUnit = 256;
   const long double value = value_or_refuse(parse_long_double(argument), error);
-  if (call.context().catalog.behaviour >= 3 && std::isfinite(value) && value != 0) {
+  if (call.context().catalog.has(Feature::kSlowStepsCharged) && std::isfinite(value) && value != 0) {
     call.txn().charge(std::abs(std::ilogb(value)) / kExponentPerUnit);
   }
   return value;

@@ -258,7 +258,8 @@ class BitOperation {
       return charge_pass(call_, result.size() / 4);
     }
     combine<std::bit_or<char>>(result, source);
-    if (call_.context().catalog.behaviour >= 3) charge_pass(call_, result.size());  // the next may be of the wrong type
+    if (call_.context().catalog.has(Feature::kSlowStepsCharged))
+      charge_pass(call_, result.size());  // the next may be of the wrong type
     if (negates()) std::ranges::transform(result, result.begin(), std::bit_not<char>());
   }
 
@@ -350,7 +351,8 @@ template <bool kMayWrite>
 void bitfield(Call& call) {
   const View key = call.args[1];
   call.txn().charge(call.args.size() / 4);
-  if (call.context().catalog.behaviour >= 3) call.txn().charge_bytes(call.args.size() / kArgumentsPerStep * kStepBytes);
+  if (call.context().catalog.has(Feature::kScratchMemoryCharged))
+    call.txn().charge_bytes(call.args.size() / kArgumentsPerStep * kStepBytes);
   const std::vector<FieldStep> steps = parse_field_steps(call.args);
   uint64_t written_end = 0;
   for (const FieldStep& step : steps) {

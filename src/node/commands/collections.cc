@@ -118,7 +118,7 @@ uint64_t count_up_to(uint64_t limit, uint64_t size, Visitor<void(Range, uint64_t
 
 void block(Call& call, Args keys, Duration timeout) {
   constexpr size_t kBytesPerKey = 32;
-  if (call.context().catalog.behaviour >= 3) call.txn().charge_bytes(keys.size() * kBytesPerKey);
+  if (call.context().catalog.has(Feature::kScratchMemoryCharged)) call.txn().charge_bytes(keys.size() * kBytesPerKey);
   note_blocked(call, keys, timeout);
   call.reply.null_array();
 }

@@ -116,7 +116,9 @@ void charge_for_huge(const Command& command, View argument, const keyspace::Cont
   constexpr auto kPayTheirWay = std::to_array<View>(
       {"append", "echo", "lockstep|extend", "lpos", "lrem", "pfadd", "ping", "restore", "setrange"});
   const uint64_t usual_max = keyspace::record_bytes_max(context.catalog.capacity.memory_bytes);
-  if (context.catalog.behaviour < 5 || argument.size() <= std::min<uint64_t>(usual_max, cache::kValueBytesMax)) return;
+  if (!context.catalog.has(Feature::kHugeArgumentsCharged) ||
+      argument.size() <= std::min<uint64_t>(usual_max, cache::kValueBytesMax))
+    return;
   if (std::ranges::count(kPayTheirWay, command.name) > 0) return;
   const size_t copies = command.name.ends_with("publish") ? 1 : 3;  // a message pays for one more itself
   context.txn.charge_bytes(copies * argument.size());
@@ -220,7 +222,7 @@ bool run(const Command& command, Args args, Scope& scope, resp::Reply& reply) {
     context.txn.release(savepoint);
     return true;
   } catch (const resp::Reply::TooHeavy&) {
-    if (context.catalog.behaviour >= 2) context.txn.charge_bytes(room - std::min(room, reply.room()));
+    if (context.catalog.has(Feature::kBuffersCharged)) context.txn.charge_bytes(room - std::min(room, reply.room()));
     throw;
   } catch (const CommandError& error) {
     context.txn.rollback(savepoint);

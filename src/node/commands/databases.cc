@@ -69,7 +69,7 @@ void flushdb(Call& call) {
 
 void flushall(Call& call) {
   check_flush_mode(call.args);
-  if (call.context().catalog.behaviour >= 5)
+  if (call.context().catalog.has(Feature::kFlushallCharged))
     call.txn().charge(call.context().catalog.database_count() / kDatabasesPerUnit);
   flush(call, 0, call.context().catalog.database_count());
 }
@@ -92,7 +92,7 @@ void swapdb(Call& call) {
 // An entry has one time, and scripts name things by the microsecond, so each logged operation is told a later one.
 int64_t microseconds(keyspace::Context& context) {
   const int64_t clock = context.tell_time() * 1000;
-  if (context.catalog.behaviour < 3) return clock;
+  if (!context.catalog.has(Feature::kDistinctTimes)) return clock;
   keyspace::ToldTime& told = context.catalog.since3.told_time;
   if (!context.writable) return std::max(clock, told.microseconds);
   if (told.version != context.version)
@@ -110,13 +110,13 @@ void time(Call& call) {
 // `admitted yes` holds only for the rest of its transaction, which may then grow a full cluster up to its ceiling. A
 // standby has to take what the first cluster has admitted, or the deletions behind those writes would never arrive.
 bool says_admitted(const Call& call) {
-  return call.context().catalog.behaviour >= 5 && call.args.size() == 4 && is_word(call.args[2], "admitted") &&
-         is_word(call.args[3], "yes");
+  return call.context().catalog.has(Feature::kAdmittedTransactions) && call.args.size() == 4 &&
+         is_word(call.args[2], "admitted") && is_word(call.args[3], "yes");
 }
 
 // So does `atomic yes`: see failures.h.
 bool says_atomic(const Call& call) {
-  return call.context().catalog.behaviour >= 6 && call.scope.is_compound && call.args.size() == 4 &&
+  return call.context().catalog.has(Feature::kAtomicTransactions) && call.scope.is_compound && call.args.size() == 4 &&
          is_word(call.args[2], "atomic") && is_word(call.args[3], "yes");
 }
 
@@ -175,10 +175,11 @@ void ping(Call& call) {
 // For a lone one, the node that replies puts in the count, which spares the others the matching of patterns.
 template <keyspace::EventClass kKind>
 void publish(Call& call) {
-  const size_t event_bytes = call.context().catalog.behaviour >= 2 ? keyspace::Events::kBytesPerMessage : 0;
+  const size_t event_bytes =
+      call.context().catalog.has(Feature::kBuffersCharged) ? keyspace::Events::kBytesPerMessage : 0;
   call.txn().charge_lasting_bytes(event_bytes + call.args[1].size() + call.args[2].size());
   call.context().emit(kKind, call.db.index(), call.args[1], call.args[2]);
-  if (!call.scope.is_compound || call.context().catalog.behaviour < 2) return call.reply.integer(0);
+  if (!call.scope.is_compound || !call.context().catalog.has(Feature::kReceiverCounts)) return call.reply.integer(0);
   const auto kind = kKind == keyspace::kMessage ? keyspace::TopicKind::kChannel : keyspace::TopicKind::kShardChannel;
   call.reply.integer(static_cast<int64_t>(call.scope.receivers.of(call.context(), kind, call.args[1])));
 }

@@ -125,7 +125,8 @@ void hrandfield(Call& call) {
   const Sample sample = Sample::parse(call.args, "withvalues");
   std::optional<Hash> hash(std::in_place, call.db, call.args[1]);
   const uint64_t size = hash->size();
-  const bool costly = sample.size(size) > kQuickDraws && call.context().catalog.behaviour >= 3 && hash->has_overdue();
+  const bool costly =
+      sample.size(size) > kQuickDraws && call.context().catalog.has(Feature::kLiveFieldWalks) && hash->has_overdue();
   if (costly) call.reply.expect_long();
   const auto reply = [&](View field, View value) {
     if (sample.with_detail) call.reply.pair();

@@ -31,7 +31,7 @@ bool raise(Call& call, Object& object, std::span<const hll::Register> registers)
     for (const hll::Register one : registers) changed |= patch(object, hll::raise_dense(object.body(), one));
   } else {
     call.txn().charge(kUnitsPerSketchRead);
-    const bool in_place = registers.size() == 1 && call.context().catalog.behaviour >= 2;
+    const bool in_place = registers.size() == 1 && call.context().catalog.has(Feature::kHyperLogLogsInPlace);
     if (const auto split = in_place ? hll::raise_in_run(object.body(), registers[0]) : std::nullopt) {
       changed = patch(object, split);
     } else if (const std::optional<Bytes> raised = hll::raise_sparse(object.body(), registers)) {

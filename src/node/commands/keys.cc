@@ -47,7 +47,8 @@ bool rename_key(Call& call, bool replace) {
   if (!object) refuse(kNoSuchKey);
   if (from == to || (taken && !replace)) return false;
   if (taken) note_replaced(call.db, to);
-  if (object.paged() && call.context().catalog.behaviour >= 4) call.txn().charge_allowance(2 << kModestScale);
+  if (object.paged() && call.context().catalog.has(Feature::kLargeRenamesBounce))
+    call.txn().charge_allowance(2 << kModestScale);
   values::rename(call.db, object, to);
   call.db.notify(kGeneric, "rename_from", from);
   call.db.notify(kGeneric, "rename_to", to);

@@ -37,7 +37,7 @@ void reply_distance(resp::Reply& reply, double distance) { reply.bulk(fmt::forma
 // Unlike a score, a coordinate is printed with 17 decimals.
 void reply_point(Call& call, Point point) {
   constexpr uint64_t kPrintingUnits = 6;
-  if (call.context().catalog.behaviour >= 3) call.txn().charge(kPrintingUnits);
+  if (call.context().catalog.has(Feature::kSlowStepsCharged)) call.txn().charge(kPrintingUnits);
   resp::Reply& reply = call.reply;
   reply.array(2);
   for (const double degrees : {point.longitude, point.latitude}) {
@@ -235,7 +235,7 @@ class Search {
   bool take_area_option() {
     if (form_.dialect != Dialect::kSearch) return false;
     const bool may_be_polygon = center_ == Center::kNone && (shape_ == Shape::kNone || shape_ == Shape::kPolygon);
-    if (may_be_polygon && call_.context().catalog.behaviour >= 4 && options_.take("bypolygon", 2)) {
+    if (may_be_polygon && call_.context().catalog.has(Feature::kGeoPolygons) && options_.take("bypolygon", 2)) {
       take_polygon();
       return true;
     }
@@ -271,7 +271,7 @@ class Search {
 
   std::deque<Match> find() const {
     std::deque<Match> matches;
-    const bool pays = call_.context().catalog.behaviour >= 5;
+    const bool pays = call_.context().catalog.has(Feature::kSearchesCharged);
     if (pays) call_.txn().charge(kUnitsPerSearch);
     const auto consider = [&](View member, double score) {
       if (area_.corners.size() >= kCornersPerUnit) call_.txn().charge(area_.corners.size() / kCornersPerUnit);
@@ -280,7 +280,7 @@ class Search {
       if (!distance_m || (any_ && matches.size() == limit_)) return;
       matches.push_back({keep(call_.txn(), member), score, *distance_m / unit_m_, matches.size()});
     };
-    for (const geo::Area::Scores& cell : area_.cover(call_.context().catalog.behaviour >= 3)) {
+    for (const geo::Area::Scores& cell : area_.cover(call_.context().catalog.has(Feature::kExactGeoEdges))) {
       const uint64_t end = places_.count_below(cell.end);
       // With ANY, a crowded cell is read in growing steps, until there are enough.
       uint64_t step = any_ ? std::min<uint64_t>(limit_, end) : end;

@@ -19,7 +19,7 @@ constexpr char kAbridged = ' ';
 // Matching is not charged as work, so it gets a few steps for each byte, and enough for any pattern on an ordinary
 // name. Past that, the name is not allowed.
 bool matches(View pattern, View name, uint32_t behaviour) {
-  uint64_t steps = 8 * (pattern.size() + name.size()) + (behaviour >= 3 ? 16'384 : 1);
+  uint64_t steps = 8 * (pattern.size() + name.size()) + (has_feature(behaviour, Feature::kRefinedRules) ? 16'384 : 1);
   return glob_match_within(pattern, name, steps).value_or(false);
 }
 
@@ -149,18 +149,20 @@ bool Rules::allows_channels(const Command& command, Args args, uint32_t behaviou
 
 std::optional<Bytes> Rules::forbidden(const Command& command, Args args, uint32_t behaviour) const {
   bool allowed = true;
-  if ((command.name == "once" || command.name == "lockstep|imports") && behaviour >= 3) {
+  if ((command.name == "once" || command.name == "lockstep|imports") &&
+      has_feature(behaviour, Feature::kRefinedRules)) {
     const std::atomic_ref<int8_t> known(allows_once_);
     if (known < 0) known = allows_once() ? 1 : 0;
     allowed = known > 0;
   } else if (!is_always_allowed(command)) {
-    allowed = allows(command, behaviour >= 3 ? redis_form_of(command) : command);
+    allowed = allows(command, has_feature(behaviour, Feature::kRefinedRules) ? redis_form_of(command) : command);
   }
   // The script was sent just before those commands came into force, without the words about them.
-  if (behaviour >= 5 && command.has(kSince4) && text_.starts_with(kAbridged)) allowed = false;
+  if (has_feature(behaviour, Feature::kAbridgedRules) && command.has(kSince4) && text_.starts_with(kAbridged))
+    allowed = false;
   if (!allowed) return fmt::format("NOPERM this user has no permissions to run the '{}' command", command.name);
   bool keys_allowed = true;
-  if (behaviour < 3 || !names_shard_channels(command)) {
+  if (!has_feature(behaviour, Feature::kRefinedRules) || !names_shard_channels(command)) {
     for_each_key(command, args, [&](size_t index) {
       keys_allowed = keys_allowed && allows_key(args[index], command.has(kWrite), behaviour);
     });

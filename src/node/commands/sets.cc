@@ -106,7 +106,8 @@ std::vector<Set> open_all(Call& call, Args keys) {
   constexpr size_t kBytesPerKey = 128;
   static_assert(sizeof(Set) + sizeof(uint64_t) <= kBytesPerKey);
   if (const size_t bytes = keys.size() * kBytesPerKey; keys.size() > kFreeKeys) {
-    call.context().catalog.behaviour >= 3 ? call.txn().charge_bytes(bytes) : call.txn().expect_growth(bytes);
+    call.context().catalog.has(Feature::kScratchMemoryCharged) ? call.txn().charge_bytes(bytes)
+                                                               : call.txn().expect_growth(bytes);
   }
   std::vector<Set> sets;
   sets.reserve(keys.size());

@@ -165,7 +165,8 @@ void sort(Call& call) {
   for (const Bytes& element : elements) {
     for (const View pattern : options.gets) {
       results.push_back(look_up(call, pattern, element));
-      if (!results.back() && call.context().catalog.behaviour >= 3) keep(call.txn(), {});  // a null takes a place too
+      if (!results.back() && call.context().catalog.has(Feature::kScratchMemoryCharged))
+        keep(call.txn(), {});  // a null takes a place too
     }
   }
   const size_t count = options.gets.empty() ? elements.size() : results.size();

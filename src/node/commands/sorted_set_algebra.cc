@@ -73,7 +73,7 @@ class Combination {
     const int64_t keys = to_integer(args[0]);
     if (keys < 1) refuse(fmt::format("ERR at least 1 input key is needed for '{}' command", name));
     if (keys >= std::ssize(args)) refuse(kSyntaxError);
-    if (behaviour_ >= 2) txn_.charge_bytes(keys * kBytesPerInput);
+    if (has_feature(behaviour_, Feature::kBuffersCharged)) txn_.charge_bytes(keys * kBytesPerInput);
     for (const View key : args.subspan(1, keys)) inputs_.emplace_back(call, key);
     parse_options(Options(args, 1 + keys), output);
     // Also the order in which Redis adds scores up, which shows in how they round.
@@ -126,7 +126,7 @@ class Combination {
     if (is_word(word, "sum")) return Aggregate::kSum;
     if (is_word(word, "min")) return Aggregate::kMin;
     if (is_word(word, "max")) return Aggregate::kMax;
-    if (is_word(word, "count") && behaviour_ >= 6) return Aggregate::kCount;
+    if (is_word(word, "count") && has_feature(behaviour_, Feature::kAggregateCount)) return Aggregate::kCount;
     refuse(kSyntaxError);
   }
 
@@ -143,7 +143,8 @@ class Combination {
   bool merges() const {
     constexpr size_t kInputsMax = 8;
     constexpr uint64_t kSizeRatioMax = 8;
-    return behaviour_ >= 2 && inputs_.size() <= kInputsMax && std::ranges::all_of(inputs_, [&](const Input& input) {
+    return has_feature(behaviour_, Feature::kSortedSetBatches) && inputs_.size() <= kInputsMax &&
+           std::ranges::all_of(inputs_, [&](const Input& input) {
              const bool alike = operation_ == Operation::kUnion || input.size() / kSizeRatioMax <= inputs_[0].size();
              return input.size() == 0 || (input.sorted() && input.sorted()->in_batches() && alike);
            });
@@ -156,7 +157,8 @@ class Combination {
     for (const Input& input : inputs_) so_far = merged(so_far, input);
     for (; so_far.size() > 0; so_far.drop_first()) {
       const View member = SortedSet::member_of(so_far.member(0));
-      if (behaviour_ >= 5) txn_.refund_bytes(so_far.member(0).size() - member.size());
+      if (has_feature(behaviour_, Feature::kMembersRefundedSingly))
+        txn_.refund_bytes(so_far.member(0).size() - member.size());
       members.add(member, so_far.score(0));
     }
   }

@@ -151,7 +151,7 @@ void run_query(Call& call, Query query) {
   const Interval interval(by, direction, args[1], args[2]);
   const SortedSet set(call.db, args[0]);
   const Range range = by == By::kRank ? interval.ranks(set) : query.limited(interval.ranks(set));
-  if (query.stores && call.args[1] != args[0] && call.context().catalog.behaviour >= 2) {
+  if (query.stores && call.args[1] != args[0] && call.context().catalog.has(Feature::kSortedSetBatches)) {
     return store_result<SortedSet>(call, "zrangestore", [&](SortedSet& result) {
       result.fill([&](SortedSet::Visit add) { set.each(range, kForward, add); });
     });

@@ -34,7 +34,7 @@ class Members {
     for (; size() > 0; drop_first()) {
       visit(member(0), score(0));
       owed_bytes += overhead_bytes(txn) + member(0).size();
-      if (context.catalog.behaviour >= 5) txn.refund_bytes(std::exchange(owed_bytes, 0));
+      if (context.catalog.has(Feature::kMembersRefundedSingly)) txn.refund_bytes(std::exchange(owed_bytes, 0));
     }
     if (txn.prices().large_jobs) txn.refund_bytes(owed_bytes);
   }

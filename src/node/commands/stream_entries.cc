@@ -50,7 +50,8 @@ class Trimming {
       if (limit > 0) excess = std::min(excess, limit);
       const uint64_t gone = stream.totals().entries_added - length;
       const uint64_t spared = excess < length ? std::min(excess, (gone + excess) % kRoughStep) : 0;
-      if (context.catalog.behaviour < 2 || spared == 0 || stream.is_within({excess - spared, spared}, kSparedBytesMax))
+      if (!context.catalog.has(Feature::kRoughTrimSparesLittle) || spared == 0 ||
+          stream.is_within({excess - spared, spared}, kSparedBytesMax))
         excess -= spared;
     }
     if (excess == 0) return 0;

@@ -23,7 +23,7 @@ bool reads_in_parts(const Call& call, const String& string, uint64_t bytes) {
 }
 
 void check_grown_size(const Call& call, uint64_t bytes) {
-  if (call.context().catalog.behaviour < 2 || bytes > String::kGrownBytesMax) check_value_size(bytes);
+  if (!call.context().catalog.has(Feature::kStringsInPieces) || bytes > String::kGrownBytesMax) check_value_size(bytes);
 }
 
 OwnEffect::OwnEffect(const Call& call, const keyspace::Object& before)

@@ -64,8 +64,8 @@ struct Comparison {
 
   static std::optional<Comparison> take(const Call& call, Options& options) {
     const uint32_t behaviour = call.context().catalog.behaviour;
-    if (behaviour >= 2 && options.take("ifeq", 1)) return {{true, false, options.next()}};
-    if (behaviour < 4) return std::nullopt;
+    if (has_feature(behaviour, Feature::kSetIfEqual) && options.take("ifeq", 1)) return {{true, false, options.next()}};
+    if (!has_feature(behaviour, Feature::kMoreComparisons)) return std::nullopt;
     if (options.take("ifne", 1)) return {{false, false, options.next()}};
     if (options.take("ifdeq", 1)) return {{true, true, options.next()}};
     if (options.take("ifdne", 1)) return {{false, true, options.next()}};

@@ -81,9 +81,9 @@ struct PlainRead {
   int database = 0;
   commands::Privilege privilege = commands::Privilege::kReadOnly;
   resp::Protocol protocol = resp::Protocol::kResp2;
-  bool is_early = false;  // these two: see Request
-  bool is_timely = false;
-  Instant now;  // both clocks were read after it had arrived
+  bool is_early = false;   // as Request::is_early
+  bool is_timely = false;  // as Request::timely
+  Instant now;             // this and `wall` were read after the request had arrived
   UnixMs wall = 0;
   size_t thread = 0;                // 0 is the loop
   ColdReads* cold_reads = nullptr;  // of a client thread

@@ -13,7 +13,7 @@ void enter_version_2(keyspace::Catalog& catalog, const cache::SpaceSizes& sizes)
   if (work_bytes == cache::WorkLimit().bytes) work_bytes = keyspace::kDefaultWorkBytes;
 }
 
-void enter_version_4(cache::WorkLimit& work) {
+void make_limits_automatic(cache::WorkLimit& work) {
   if (work.units == cache::WorkLimit().units) work.units = keyspace::Settings::kAutomatic;
   if (work.bytes == keyspace::kDefaultWorkBytes) work.bytes = keyspace::Settings::kAutomatic;
 }
@@ -35,9 +35,11 @@ void upgrade(Checkpoint& state, const cache::SpaceSizes& sizes) {
     DIE(fmt::format("the cluster has gone on to behaviour version {}, and this program knows {}: upgrade it", version,
                     kBehaviourVersion));
   }
-  if (state.catalog.behaviour < 2) enter_version_2(state.catalog, sizes);
-  if (state.catalog.behaviour == 2) types::begin_repair(state.catalog, sizes);
-  if (state.catalog.behaviour < 4 && version >= 4) enter_version_4(state.catalog.settings.work);
+  if (!state.catalog.has(Feature::kCompactOnceRecords)) enter_version_2(state.catalog, sizes);
+  if (state.catalog.has(Feature::kSortedSetBatches) && !state.catalog.has(Feature::kSoundSortedSetSplits))
+    types::begin_repair(state.catalog, sizes);
+  if (!state.catalog.has(Feature::kAutomaticWorkLimits) && has_feature(version, Feature::kAutomaticWorkLimits))
+    make_limits_automatic(state.catalog.settings.work);
   state.catalog.behaviour = version;
   log_info("every node knows behaviour version {}, so it applies from position {}", version, state.position + 1);
 }

@@ -1,8 +1,9 @@
 // How a release changes what a logged operation does, while nodes of the release before still run.
 //
-// It raises kBehaviourVersion, and takes the new way only where `Catalog::behaviour` has reached that number. Each node
-// registers with the version that it knows, and once all know a newer one, a kUpgrade operation puts it in force. It
-// never falls again. An older program stops at that operation and refuses later checkpoints, so it cannot drift.
+// It raises kBehaviourVersion, names each change in keyspace/features.h, and takes the new way only where the catalog
+// has that feature. Each node registers with the version that it knows, and once all know a newer one, a kUpgrade
+// operation puts it in force. It never falls again. An older program stops at that operation and refuses later
+// checkpoints, so it cannot drift.
 #pragma once
 
 #include "node/machine/checkpoint.h"

@@ -7,7 +7,8 @@ namespace {
 
 const feed::Member* member_to_note(const Checkpoint& state, feed::Incarnation member) {
   const auto seat = state.roster.seats().find(member);
-  return state.catalog.behaviour < 2 || seat == state.roster.seats().end() ? nullptr : &seat->second.member;
+  return !state.catalog.has(Feature::kLimitsFollowMemory) || seat == state.roster.seats().end() ? nullptr
+                                                                                                : &seat->second.member;
 }
 
 bool differs(const std::map<Bytes, uint64_t>& counted, const Bytes& address, uint64_t bytes) {
@@ -40,7 +41,7 @@ void measure_capacity(Checkpoint& state) {
   keyspace::Capacity& capacity = state.catalog.capacity = {};
   auto& memories = state.catalog.since2.memory_bytes;
   auto& disks = state.catalog.since3.disk_bytes;
-  const bool lists_disks = state.catalog.behaviour >= 3;
+  const bool lists_disks = state.catalog.has(Feature::kDisksLogged);
   // Every node does this for every member that leaves, so it searches no tree (journal/a-thousand-nodes.md).
   absl::flat_hash_map<View, uint64_t> registered_disks(state.roster.seats().size());
   for (const auto& [incarnation, seat] : state.roster.seats()) {
@@ -61,7 +62,8 @@ void measure_capacity(Checkpoint& state) {
 }
 
 void follow_members(Checkpoint& state, size_t members_before) {
-  if (state.catalog.behaviour < 3 || state.roster.seats().size() < members_before) measure_capacity(state);
+  if (!state.catalog.has(Feature::kDisksLogged) || state.roster.seats().size() < members_before)
+    measure_capacity(state);
 }
 
 std::vector<log::SmallNode> small_nodes(const keyspace::Catalog& catalog) {
@@ -89,7 +91,8 @@ bool wants_memory(const Checkpoint& state, feed::Incarnation member, uint64_t me
   const feed::Member* own = member_to_note(state, member);
   if (own == nullptr) return false;
   return differs(state.catalog.since2.memory_bytes, own->peer_address, memory_bytes) ||
-         (state.catalog.behaviour >= 3 && differs(state.catalog.since3.disk_bytes, own->peer_address, own->disk_bytes));
+         (state.catalog.has(Feature::kDisksLogged) &&
+          differs(state.catalog.since3.disk_bytes, own->peer_address, own->disk_bytes));
 }
 
 void note_memory(Checkpoint& state, feed::Incarnation member, View detail) {

@@ -13,12 +13,12 @@ void follow_members(Checkpoint& state, size_t members_before);
 
 // Whether a node with that much memory would lower the limits in force.
 inline bool is_smaller_than_all(const Checkpoint& state, uint64_t memory_bytes) {
-  return state.catalog.behaviour >= 2 && memory_bytes < state.catalog.capacity.memory_bytes;
+  return state.catalog.has(Feature::kLimitsFollowMemory) && memory_bytes < state.catalog.capacity.memory_bytes;
 }
 
 // Whether no node at that address has a part in the cluster's limits. Such a node has not served there.
 inline bool is_newcomer(const Checkpoint& state, const Bytes& address) {
-  return state.catalog.behaviour >= 2 && !state.catalog.since2.memory_bytes.contains(address);
+  return state.catalog.has(Feature::kLimitsFollowMemory) && !state.catalog.since2.memory_bytes.contains(address);
 }
 
 // The node with the least disk, and the one with the least memory, if that is much less than most have.

@@ -12,9 +12,9 @@ Bytes Checkpoint::encode() const {
   out.fixed(cluster).varint(position).varint(time).varint(version).fixed(fingerprint).fixed(audited_to);
   out.string(roster.encode()).string(catalog.encode()).varint(sizes.size());
   for (const auto& [space, size] : sizes) out.varint(space).varint(size.records).varint(size.bytes);
-  if (catalog.behaviour >= 2) Serial<Allowances>::put(out.varint(last_sweep), allowances);
-  if (catalog.behaviour >= 3) Serial<Links>::put(out, links);
-  if (catalog.behaviour >= 4) watches.encode(out.fixed(draw_secret), catalog.behaviour);
+  if (catalog.has(Feature::kAllowances)) Serial<Allowances>::put(out.varint(last_sweep), allowances);
+  if (catalog.has(Feature::kFootprintLimits)) Serial<Links>::put(out, links);
+  if (catalog.has(Feature::kWatchTable)) watches.encode(out.fixed(draw_secret), catalog.behaviour);
   return bytes;
 }
 
@@ -39,12 +39,12 @@ Result<Checkpoint> Checkpoint::decode(View bytes) {
     const auto space = static_cast<store::Space>(in.varint());
     state.sizes[space] = {in.varint(), in.varint()};
   }
-  if (format >= 2) {
+  if (has_feature(format, Feature::kAllowances)) {
     state.last_sweep = in.varint();
     Serial<Allowances>::get(in, state.allowances);
   }
-  if (format >= 3) Serial<Links>::get(in, state.links);
-  if (format >= 4) {
+  if (has_feature(format, Feature::kFootprintLimits)) Serial<Links>::get(in, state.links);
+  if (has_feature(format, Feature::kWatchTable)) {
     state.draw_secret = in.fixed<uint64_t>();
     state.watches.decode(in, format);
   }

@@ -86,7 +86,7 @@ class Machine final : private Applier::Listener {
     bool waiting() const override { return parked || (hold && hold->waiting()); }
 
     std::optional<cache::Hold> hold;
-    bool parked = false;  // for a sweep, or a read slot
+    bool parked = false;  // it waits for a sweep
     Backend::Wake wake = nullptr;
     void* owner = nullptr;
   };

@@ -64,7 +64,7 @@ bool take_step(Context& context, Purge& state) {
 Bytes order_to_purge(Position after) { return Bytes(kOrder) + serialize(after); }
 
 void begin_purge_if_ordered(Checkpoint& state, View place_detail) {
-  if (state.catalog.behaviour < 6 || !place_detail.starts_with(kOrder)) return;
+  if (!state.catalog.has(Feature::kPurges) || !place_detail.starts_with(kOrder)) return;
   const std::optional<Position> after = deserialize<Position>(place_detail.substr(kOrder.size()));
   Purge& purge = state.catalog.purge;
   if (after && purge.position <= *after)

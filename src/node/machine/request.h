@@ -16,25 +16,26 @@ struct Step {
 };
 
 struct Once {
-  View client;
-  uint64_t sequence = 0;
-  // From behaviour 3, where there are users. An id belongs to the first, and one with rules may use only its own.
+  View client;            // the id that the client has chosen
+  uint64_t sequence = 0;  // the number of this request under that id
+  // Who sent it, if the cluster has users (from behaviour 3). An id belongs to the first user who sends it, and a user
+  // with rules may use only their own ids.
   struct User {
-    uint64_t name = 0;  // its hash
+    uint64_t name = 0;  // a hash of the user's name
     bool has_rules = false;
   };
   std::optional<User> user;
-  UnixMs until = 0;  // of ONCE UNTIL, from behaviour 6
+  UnixMs until = 0;  // the time that ONCE UNTIL gives, or 0. From behaviour 6
 };
 
 // What ties a transaction to the watches of watch_table.h. Only from behaviour 4.
 struct Guard {
-  uint64_t commands = 0;          // a hash of them, by which a resend is known
-  std::optional<uint64_t> watch;  // its own, in the table
-  uint64_t address = 0;           // a hash of its client's
+  uint64_t commands = 0;          // a hash of its commands, by which a resend is recognised
+  std::optional<uint64_t> watch;  // the id of its own watch in the table, if it has one
+  uint64_t address = 0;           // a hash of its client's address
   uint64_t number = 0;            // counts up with the transactions that arrive at its node
   uint32_t map = 0;               // on a cluster port, a hash of the zone whose map leads there. Else 0
-  View spent_watches;             // ids of 8 bytes: those that have had their one discard on its connection
+  View spent_watches;  // ids of 8 bytes: the watches that have already discarded a transaction of this connection
 };
 
 // Holds only views: the callee copies what it keeps.
@@ -46,88 +47,89 @@ struct Request {
   std::optional<Once> once;
   int database = 0;
   commands::Privilege privilege = commands::Privilege::kAdmin;
-  View rules;  // see commands::Scope. Only from behaviour version 2
-  // These two only from behaviour version 3.
-  bool has_waited = false;        // see commands::Scope
-  bool counts_receivers = false;  // a lone PUBLISH does, as one in a transaction always would
-  bool is_import_source = false;  // see keyspace::Context. Only from behaviour version 6
-  View user;                      // its name, for those who search the log. Likewise
+  View rules;                     // its user's rules, for keys and commands that a script reaches. From behaviour 2
+  bool has_waited = false;        // it is a later try of a blocking command. From behaviour 3
+  bool counts_receivers = false;  // it is a lone PUBLISH that counts its receivers in apply. From behaviour 3
+  bool is_import_source = false;  // it repeats another server's write: see keyspace::Context. From behaviour 6
+  View user;                      // its user's name, which only a search of the log reads. From behaviour 6
   resp::Protocol protocol = resp::Protocol::kResp2;
   // If not empty, shown to every node's Observer in log order; it changes no data. A request may be just a note.
   View note;
-  std::optional<Terms> terms;  // not the server's business: see Admission
+  std::optional<Terms> terms;  // what it may cost. Admission sets this, not the server
 
-  // These stay on this node.
+  // The rest are not logged: they stay on this node.
   bool traced = false;         // asks for `Outcome::trace`
   uint32_t connection = 0;     // requests with the same number, other than 0, keep their order
-  Instant expires;             // it may be refused from then on, if it has had no effect
-  uint64_t reply_room = 0;     // for its terms
+  Instant expires;             // after this it may be refused, unless it has taken effect
+  uint64_t reply_room = 0;     // the bytes kept free for its reply, which become `Terms::reply_room`
   bool is_modest = false;      // it asks for commands::kModestScale, and so bounces if it writes much
-  bool follows_reads = false;  // of its connection, which are unanswered, and so need `Observer::before_apply`
+  bool follows_reads = false;  // unanswered reads are ahead of it, and they need `Observer::before_apply`
   bool brief = false;          // a read that is given up unless it is short
-  bool is_early = false;       // a read whose hits and misses count only if it is confirmed
-  bool timely = false;  // a read that was sent before the last entry applied, whose time is therefore late enough
+  bool is_early = false;       // an early read: its hits and misses count only if its reply is used
+  bool timely = false;         // a read that arrived before the last entry applied, so that entry's time will do for it
 };
 
-// A write, or a whole request, and what of it came to nothing, which must come to nothing in a replay too
-// (first_run.h).
+// What a command, or a whole request, failed to do when it first ran. A replay that skips an earlier operation meets
+// other data, and must fail to do the same (first_run.h).
 struct NoEffect {
   static constexpr uint32_t kWhole = UINT32_MAX;
   enum class Kind : uint8_t {
     kFailed,
-    kIdle,     // see commands::EffectDetector
+    kIdle,     // it succeeded and changed nothing, as SET NX does on a key that exists
     kPartial,  // it had an effect, though some of its pops may have found nothing, or conditions been unmet
   };
 
-  uint32_t step = 0;
+  uint32_t step = 0;  // which command of the request, or kWhole
   Kind kind = Kind::kFailed;
   Bytes resp2;  // its reply, if ONCE has to remember that
   Bytes resp3;
-  std::vector<uint64_t> pops;    // see commands::EffectDetector::vain_pops
-  std::vector<uint64_t> unmet;   // see commands::EffectDetector::unmet
-  std::vector<uint64_t> denied;  // likewise
-  uint64_t course = 0;
-  bool has_failed = false;  // in the end, as a script may
+  std::vector<uint64_t> pops;    // hashes of the keys on which its pops found nothing
+  std::vector<uint64_t> unmet;   // hashes of its conditions, such as NX, that did not hold
+  std::vector<uint64_t> denied;  // those of `unmet` of which the client was told, and which never held
+  uint64_t course = 0;           // a hash of the calls that did have an effect: see commands::EffectDetector
+  bool has_failed = false;       // it ended with an error, as a script may after it has written
   FIELDS(step, kind, resp2, resp3, pops, unmet, denied, course, has_failed)
 };
 
 // What became of a request, besides its reply. The views end with the call that passes it.
 struct Outcome {
-  // Last among `refused_steps`, for a transaction whose watches might decide otherwise on other data.
+  // Marks that may end `refused_steps`. They record what a transaction's watches decided, for a replay on other data.
   static constexpr uint32_t kWatchesHeld = UINT32_MAX - 1;
   static constexpr uint32_t kWatchFailed = UINT32_MAX;
 
-  std::span<const uint32_t> step_ends;      // where each step's reply ends, if a transaction ran; else empty
-  std::span<const uint32_t> refused_steps;  // for lack of room, or of their script or function: see Notice
-  int database = 0;                         // selected at its end
-  std::optional<commands::Blocked> blocked;
-  bool refused_as_full = false;            // no effect: the reply is OOM
-  bool turned_down = false;                // no effect at all, for lack of room: likewise
-  uint64_t changed_bytes = 0;              // see cache::Txn::changed_bytes
-  bool has_removed = false;                // it left fewer records, which changes no bytes
-  bool bounced = false;                    // no effect, and no reply: see Allowances
-  bool strayed = false;                    // it bounced for meeting too many records
-  bool crowded_out = false;                // or for needing a link while the log held too many: see Links
-  std::span<const cache::Mark> unnamed;    // what it met that may be links
-  std::optional<uint64_t> drawn_with;      // its seed, if it has drawn
-  bool sweeps_on = false;                  // it was a pass of a sweep, and another follows
-  bool failed = false;                     // one of its commands replied with an error
-  bool outgrew_room = false;               // it bounced for its reply
-  bool awaits_time = false;                // or until the log's time has moved on: see backdating.h
-  bool committed = false;                  // it is a transaction whose commands have run, and were not undone
-  bool discarded = false;                  // by a watch
-  uint64_t discarded_by = 0;               // its id, if it was left behind
+  std::span<const uint32_t> step_ends;  // where each step's reply ends, if a transaction ran; else empty
+  // The commands that were refused for lack of room, or because their script or function is unknown.
+  std::span<const uint32_t> refused_steps;
+  int database = 0;                          // the one that is selected when the request ends
+  std::optional<commands::Blocked> blocked;  // what it waits for, if it is a blocking command that found nothing
+  bool refused_as_full = false;              // refused with OOM, because the cluster is full. Nothing was changed
+  // Refused because the cluster or a share of it is full, or its script or function is unknown.
+  bool turned_down = false;
+  uint64_t changed_bytes = 0;            // see cache::Txn::changed_bytes
+  bool has_removed = false;              // there are fewer records now, which `changed_bytes` does not show
+  bool bounced = false;                  // it was undone and has no reply. Its node may send it again: see Allowances
+  bool strayed = false;                  // it bounced because it met more records than its plan allows
+  bool crowded_out = false;              // it bounced because it needed a link while the log held too many: see Links
+  std::span<const cache::Mark> unnamed;  // the records that it met although nobody had named them
+  std::optional<uint64_t> drawn_with;    // the seed of its random numbers, if it used any
+  bool sweeps_on = false;                // it was one pass of a sweep, and another pass follows
+  bool failed = false;                   // one of its commands replied with an error
+  bool outgrew_room = false;             // it bounced because its reply was larger than the room kept for it
+  bool awaits_time = false;   // it bounced, and has to wait until the log's time has moved on: see backdating.h
+  bool committed = false;     // it is a transaction whose commands have run, and were not undone
+  bool discarded = false;     // it is a transaction that did not run, because a watched key had changed
+  uint64_t discarded_by = 0;  // the id of that watch, if a broken connection had left it behind
   std::span<const uint64_t> contested_by;  // the nodes whose watches made it bounce: see WatchTable
-  bool too_long_to_log = false;   // it is a read, and bounced at the work limit, which it is free of when it runs alone
-  uint64_t reply_weight = 0;      // see resp::Reply; also of one that outgrew its room
-  keyspace::Version version = 0;  // with `time`, the point that it saw: what WATCH remembers
+  bool too_long_to_log = false;  // it is a logged read that bounced at the work limit. It may still run outside the log
+  uint64_t reply_weight = 0;     // the size of its reply, as resp::Reply weighs it, even if that outgrew its room
+  keyspace::Version version = 0;  // with `time`, the point in the log that it saw, which is what WATCH remembers
   UnixMs time = 0;
-  UnixMs valid_until = 0;  // these three only of a read: see keyspace::Context
-  keyspace::KeyCounts counts;
-  uint64_t units = 0;
-  std::optional<Once> once;              // the request's
-  bool repeated = false;                 // ONCE answered it, and nothing ran
-  std::span<const NoEffect> no_effects;  // if they were asked for
+  UnixMs valid_until = 0;                // of a read: the last log time at which the same data gives the same reply
+  keyspace::KeyCounts counts;            // of a read: its hits and misses
+  uint64_t units = 0;                    // of a read: the work that it did
+  std::optional<Once> once;              // copied from the request
+  bool repeated = false;                 // ONCE had seen it before and gave the remembered reply, so nothing ran
+  std::span<const NoEffect> no_effects;  // empty unless the caller asked for them
   const commands::ScriptTrace* trace = nullptr;
 };
 

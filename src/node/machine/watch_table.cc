@@ -211,10 +211,12 @@ void WatchTable::on_time(UnixMs now, uint32_t behaviour) {
   const UnixMs gap = std::min((now / kReviewMs - before / kReviewMs) * kReviewMs, kCountedGapMsMax);
   for (auto& [node, holder] : holders_) {
     if (holder.silent_since) continue;
-    if (holder.waited_ms && behaviour < 5) *holder.waited_ms += gap;
-    if (holder.waited_ms && behaviour >= 5 && now - before > kUnaskedGapMsMax)
+    if (holder.waited_ms && !has_feature(behaviour, Feature::kSilenceCountsWhileAsked)) *holder.waited_ms += gap;
+    if (holder.waited_ms && has_feature(behaviour, Feature::kSilenceCountsWhileAsked) &&
+        now - before > kUnaskedGapMsMax)
       holder.since += now - before - kUnaskedGapMsMax;
-    const bool is_overdue = behaviour >= 5 && holder.waited_ms && now - holder.since >= kUnaskedMs;
+    const bool is_overdue = has_feature(behaviour, Feature::kSilenceCountsWhileAsked) && holder.waited_ms &&
+                            now - holder.since >= kUnaskedMs;
     if (holder.waited_ms >= kAnswerMs || is_overdue) holder.silent_since = now;
     if (!holder.waited_ms && now - holder.since >= kUnheardMs) call(holder, behaviour);
   }
@@ -233,7 +235,7 @@ void WatchTable::on_note(feed::Incarnation origin, View note, keyspace::Version 
                          uint32_t behaviour) {
   if (!note.starts_with(kWatchNoteKind)) return;
   std::optional<WatchNote> parsed = deserialize<WatchNote>(note.substr(1));
-  if (!parsed || (behaviour < 5 && parsed->index() >= kNoteKindsOfBehaviour4)) return;
+  if (!parsed || (!has_feature(behaviour, Feature::kHeldWatches) && parsed->index() >= kNoteKindsOfBehaviour4)) return;
   now_ = now;  // behaviour 4 may have begun in this very entry
   Holder& holder = holders_[origin];
   // If its network was down, its clients' closes were lost, and may come only after their transactions.
@@ -259,7 +261,7 @@ void WatchTable::add_keys(feed::Incarnation origin, RestoredWatch added, keyspac
   if (std::ranges::any_of(added.keys, [](const Key& key) { return key.database >= keyspace::kDatabasesMax; })) return;
   const Place place = watches_.try_emplace(added.watch, Watch{.address = added.address, .since = version}).first;
   Watch& watch = place->second;
-  if (behaviour >= 5) {
+  if (has_feature(behaviour, Feature::kHeldWatches)) {
     watch.left_at = left_at(watch);
     watch.is_held = true;
   }
@@ -271,7 +273,7 @@ void WatchTable::add_keys(feed::Incarnation origin, RestoredWatch added, keyspac
     if (index_.contains({key_hash(watch.address, key.database, key.name), added.watch})) continue;
     bytes += key_bytes(key.name);
     key_bytes_ += key_bytes(key.name);
-    if (behaviour >= 5) removals_.follow(id_of(key), version);
+    if (has_feature(behaviour, Feature::kHeldWatches)) removals_.follow(id_of(key), version);
     watch.keys.push_back(std::move(key));
     each_hash(watch.address, watch.keys.back(), [&](uint64_t hash) { add_to_index(hash, added.watch); });
   }
@@ -337,21 +339,24 @@ void WatchTable::on_transaction(const Request& request, feed::Incarnation origin
     // It may have sent another note since the question, and died before its answer.
     if (!holder.waited_ms) call(holder, behaviour);
     // A long write holds up all nodes alike. So time counts only while the asker shows that it follows the log.
-    if (behaviour < 5 || !has_asked(origin, {node, guard.address, guard.map, guard.number})) continue;
+    if (!has_feature(behaviour, Feature::kSilenceCountsWhileAsked) ||
+        !has_asked(origin, {node, guard.address, guard.map, guard.number}))
+      continue;
     *holder.waited_ms += std::min(now_ - std::exchange(holder.since, now_), kCountedGapMsMax);
     if (holder.waited_ms >= kAnswerMs) holder.silent_since = now_;
   }
   const auto own = guard.watch && !outcome.bounced ? watches_.find(*guard.watch) : watches_.end();
   if (own == watches_.end()) return;
   if (outcome.discarded) return set_scope(own, Scope::kFailed, guard.commands);
-  if (behaviour < 5 || (outcome.committed && writes(request))) set_scope(own, Scope::kRan, guard.commands);
+  if (!has_feature(behaviour, Feature::kHeldWatches) || (outcome.committed && writes(request)))
+    set_scope(own, Scope::kRan, guard.commands);
 }
 
 void WatchTable::call(Holder& holder, uint32_t behaviour) {
   holder.last_call = ++calls_;
   if (holder.waited_ms) return;
   holder.waited_ms = 0;
-  if (behaviour >= 5) holder.since = now_;
+  if (has_feature(behaviour, Feature::kSilenceCountsWhileAsked)) holder.since = now_;
 }
 
 void WatchTable::set_scope(Place place, Scope scope, uint64_t commands) {
@@ -436,7 +441,7 @@ void WatchTable::make_room() {
 
 void WatchTable::encode(Encoder& out, uint32_t behaviour) const {
   Serial<WatchTable>::put(out, *this);
-  if (behaviour < 5) return;
+  if (!has_feature(behaviour, Feature::kHeldWatches)) return;
   for (const auto& [id, watch] : watches_) Serial<bool>::put(out, watch.is_held);
   Serial<keyspace::WatchedRemovals>::put(out, removals_);
 }
@@ -444,13 +449,13 @@ void WatchTable::encode(Encoder& out, uint32_t behaviour) const {
 void WatchTable::decode(Decoder& in, uint32_t behaviour) {
   Serial<WatchTable>::get(in, *this);
   for (auto place = watches_.begin(); place != watches_.end(); ++place) {
-    if (behaviour >= 5) Serial<bool>::get(in, place->second.is_held);
+    if (has_feature(behaviour, Feature::kHeldWatches)) Serial<bool>::get(in, place->second.is_held);
     list(place);
     for (const Key& key : place->second.keys) {
       if (key.database >= keyspace::kDatabasesMax) in.fail();
     }
   }
-  if (behaviour >= 5) Serial<keyspace::WatchedRemovals>::get(in, removals_);
+  if (has_feature(behaviour, Feature::kHeldWatches)) Serial<keyspace::WatchedRemovals>::get(in, removals_);
 }
 
 }  // namespace lockstep::machine

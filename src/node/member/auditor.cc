@@ -85,7 +85,7 @@ struct Auditor::Examination {
 
 uint64_t Auditor::range_bytes(uint64_t stored_bytes, uint32_t behaviour) {
   const uint64_t usual = std::clamp<uint64_t>(stored_bytes / 32, 2 * kMiB, kSmallRangeBytes);
-  return behaviour < 2 ? usual : std::max(usual, stored_bytes / kAuditsPerDay);
+  return !has_feature(behaviour, Feature::kDailyAudits) ? usual : std::max(usual, stored_bytes / kAuditsPerDay);
 }
 
 Auditor::Auditor(machine::Machine& machine, std::unique_ptr<io::Worker> worker, Callback<void(View)> report,

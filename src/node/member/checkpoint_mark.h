@@ -5,10 +5,6 @@
 
 namespace lockstep::node {
 
-// A mark from an earlier behaviour has no cluster, which tells that old releases may have given orders since. See
-// store::Mark::may_descend_from.
-constexpr uint32_t kBehaviourWithClusterInMarks = 5;
-
 inline store::Mark mark_of(raft::Stamp stamp) {
   return {stamp.position, (uint64_t{stamp.term.epoch} << store::Mark::kRoundBits) + stamp.term.round + 1};
 }
@@ -17,7 +13,8 @@ inline store::Mark mark_of_checkpoint(View bytes) {
   const Result<machine::Checkpoint> state = machine::Checkpoint::decode(bytes);
   if (!state.ok()) return {};
   store::Mark mark = mark_of({state->roster.bookmark().stamp.term, state->position});
-  if (state->catalog.behaviour >= kBehaviourWithClusterInMarks) mark.cluster = state->cluster;
+  // One without a cluster tells that old releases may have given orders since. See store::Mark::may_descend_from.
+  if (state->catalog.has(Feature::kClusterInMarks)) mark.cluster = state->cluster;
   return mark;
 }
 

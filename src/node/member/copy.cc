@@ -385,7 +385,8 @@ void Copy::introduce() {
   const bool counted = !machine::wants_memory(state, owner_.incarnation(), memory_bytes_);
   if (fit_ == Fit::kTooLarge) {
     // It takes its word back first, or the values would stay beyond the limits, and its next start would not look.
-    counted&& state.catalog.behaviour >= 2 ? say_memory(kMemoryBytesOfNoAccount) : owner_.on_too_large();
+    counted&& state.catalog.has(Feature::kLimitsFollowMemory) ? say_memory(kMemoryBytesOfNoAccount)
+                                                              : owner_.on_too_large();
   } else if (!counted && !upgrade_proposed_ &&
              would_overfill(state.catalog, total_of(machine_->cache().sizes()), disk_bytes_)) {
     owner_.on_too_much();

@@ -31,14 +31,15 @@ bool would_overfill(const keyspace::Catalog& catalog, cache::SpaceSize total, ui
   keyspace::Capacity own;
   own.fit_disk(disk_bytes);
   const uint64_t in_force = catalog.capacity.stored_bytes;
-  return catalog.behaviour >= 3 && own.stored_bytes < in_force && !own.share(keyspace::Share::kCeiling).holds(total);
+  return catalog.has(Feature::kDisksLogged) && own.stored_bytes < in_force &&
+         !own.share(keyspace::Share::kCeiling).holds(total);
 }
 
 // The members' limits bound what they have stored, so only a node that is smaller than all can be too small.
 // But before behaviour 2 no limit followed the memory.
 bool SizeCheck::is_needed(const machine::Machine& machine, uint64_t memory_bytes) {
   const cache::SpaceSize total = total_of(machine.cache().sizes());
-  if (machine.state().catalog.behaviour < 2) return may_hold_too_large(total, memory_bytes);
+  if (!machine.state().catalog.has(Feature::kLimitsFollowMemory)) return may_hold_too_large(total, memory_bytes);
   if (!machine::is_smaller_than_all(machine.state(), memory_bytes)) return false;
   return !index_fits(total, memory_bytes) || may_hold_too_large(total, memory_bytes);
 }
@@ -47,7 +48,7 @@ SizeCheck::SizeCheck(machine::Machine& machine, std::unique_ptr<io::Worker> work
                      Callback<void(const Status&)> done)
     : record_bytes_max_(keyspace::record_bytes_max(memory_bytes)), done_(std::move(done)), worker_(std::move(worker)) {
   const cache::SpaceSize total = total_of(machine.cache().sizes());
-  if (machine.state().catalog.behaviour >= 2 && !index_fits(total, memory_bytes)) {
+  if (machine.state().catalog.has(Feature::kLimitsFollowMemory) && !index_fits(total, memory_bytes)) {
     worker_->run(nullptr, [this] { done_(absl::OutOfRangeError("its index is too large")); });
   } else if (may_hold_too_large(total, memory_bytes)) {
     machine.checkpoint([this](const machine::Machine::SnapshotPtr& snapshot) { read(snapshot, {}); });

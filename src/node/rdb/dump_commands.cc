@@ -27,7 +27,7 @@ rdb::Writer::Growing while_it_fits(Call& call) {
   return [&call](size_t bytes) {
     cache::Txn& txn = call.txn();
     const bool is_in_limit = txn.bytes() + bytes <= txn.limit().bytes + kShrinkingBytesMax;
-    if (!is_in_limit && call.context().catalog.behaviour >= 3) txn.charge_bytes(bytes);
+    if (!is_in_limit && call.context().catalog.has(Feature::kScratchMemoryCharged)) txn.charge_bytes(bytes);
     const bool fits = is_in_limit && bytes - kShrinkingBytesMax <= call.reply.room();
     if (fits) txn.expect_growth(bytes);  // its buffer may be copied
     txn.pause();
@@ -109,8 +109,8 @@ void restore(Call& call) {
 void extend(Call& call) {
   const View key = call.args[2];
   // The fields of a hash's earlier pieces may all have expired.
-  const bool timed =
-      call.context().catalog.behaviour >= 2 && call.args[3].starts_with(static_cast<char>(rdb::Code::kValkeyTimedHash));
+  const bool timed = call.context().catalog.has(Feature::kRestoreOfFieldDeadlines) &&
+                     call.args[3].starts_with(static_cast<char>(rdb::Code::kValkeyTimedHash));
   if (!call.db.find(key) && !timed) refuse(kNoSuchKey);
   rdb::add_value(call.db, key, contents_of(call, call.args[3]));
   call.db.notify(keyspace::kGeneric, "restore", key);

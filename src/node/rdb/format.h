@@ -4,6 +4,7 @@
 #include <boost/crc.hpp>
 
 #include "common/base/bytes.h"
+#include "node/data/keyspace/features.h"
 
 namespace lockstep::rdb {
 
@@ -72,7 +73,9 @@ constexpr int64_t kValkeyNoDeadline = -1;  // of a field
 
 // What RESTORE takes is part of its outcome, so later versions and types are known only from behaviour 6 on.
 enum class Known : bool { kUpToRedis88, kAll };
-inline Known known_in(uint32_t behaviour) { return behaviour >= 6 ? Known::kAll : Known::kUpToRedis88; }
+inline Known known_in(uint32_t behaviour) {
+  return has_feature(behaviour, Feature::kNewerRdbVersions) ? Known::kAll : Known::kUpToRedis88;
+}
 inline bool is_known(int version, Known known) {
   if (version >= kValkeyVersion) return version <= (known == Known::kAll ? kValkey92Version : kValkeyVersion);
   return version >= 1 && version <= (known == Known::kAll ? kRedis812Version : kRedis88Version);

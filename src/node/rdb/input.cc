@@ -51,10 +51,11 @@ Input::~Input() {
   if (charges()) context_->txn.refund_bytes(held_bytes_);
 }
 
-bool Input::charges() const { return context_ != nullptr && context_->catalog.behaviour >= 3; }
+bool Input::charges() const { return context_ != nullptr && context_->catalog.has(Feature::kRestoreCharged); }
 
 Trailers Input::trailers() const {
-  return context_ == nullptr || context_->catalog.behaviour >= 3 ? Trailers::kEither : Trailers::kOld;
+  return context_ == nullptr || context_->catalog.has(Feature::kEitherListpackTrailer) ? Trailers::kEither
+                                                                                       : Trailers::kOld;
 }
 
 Known Input::known() const { return context_ == nullptr ? Known::kAll : known_in(context_->catalog.behaviour); }
@@ -65,7 +66,8 @@ void Input::charge(uint64_t units) {
 
 void Input::charge_walk(View listpack) {
   if (charges())
-    charge(listpack.size() / (context_->catalog.behaviour >= 4 ? kWalkedBytesPerUnit : kOldWalkedBytesPerUnit));
+    charge(listpack.size() /
+           (context_->catalog.has(Feature::kListpackWalksRepriced) ? kWalkedBytesPerUnit : kOldWalkedBytesPerUnit));
 }
 
 void Input::will_hold(uint64_t bytes) {

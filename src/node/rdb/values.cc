@@ -36,7 +36,8 @@ void send_stream(const Database& db, View key, ValueSink& sink) {
     group.pending.reserve(pending.size());
     for (streams::Pending each : pending) {
       const bool is_long = each.consumer.size() > kShortNameBytesMax;
-      if (is_long && db.context().catalog.behaviour >= 5) db.context().txn.charge_bytes(each.consumer.size());
+      if (is_long && db.context().catalog.has(Feature::kStreamNamesCharged))
+        db.context().txn.charge_bytes(each.consumer.size());
       group.pending.push_back(std::move(each));
     }
     for (auto& [consumer, activity] : stored.consumers()) group.consumers.push_back({std::move(consumer), activity});
@@ -141,7 +142,7 @@ class Adder final : public ValueSink {
 
   // Behaviour 1 reads the whole payload before it refuses.
   void begin_timed_hash() override {
-    too_new_ = db_.context().catalog.behaviour < 2;
+    too_new_ = !db_.context().catalog.has(Feature::kRestoreOfFieldDeadlines);
     if (!too_new_) begin(Type::kHash);
   }
 
@@ -153,11 +154,12 @@ class Adder final : public ValueSink {
   }
 
   void stale_length() override {
-    if (db_.context().catalog.behaviour < 2) refuse(kBadData);
+    if (!db_.context().catalog.has(Feature::kRestoreMendsStreamLength)) refuse(kBadData);
   }
 
   void left_out(View what) override {
-    if (db_.context().catalog.behaviour >= 2) refuse(fmt::format("ERR {} is not supported", what));
+    if (db_.context().catalog.has(Feature::kRestoreRefusesOmissions))
+      refuse(fmt::format("ERR {} is not supported", what));
   }
 
  private:

@@ -19,12 +19,12 @@ size_t cache_bytes(const keyspace::Catalog& catalog) {
 
 // What an operation may keep beyond that, out of its own bytes.
 size_t borrowed_bytes_max(const keyspace::Catalog& catalog) {
-  return catalog.behaviour >= 3 ? catalog.work_bytes() / 2 : 0;
+  return catalog.has(Feature::kCompilingCharged) ? catalog.work_bytes() / 2 : 0;
 }
 
 // A stored program must compile at any later time, whatever the prices and the nodes' sizes are by then.
 cache::WorkLimit limit_for(Origin origin, const keyspace::Catalog& catalog) {
-  if (catalog.behaviour < 3) return kCompileLimit;
+  if (!catalog.has(Feature::kCompilingCharged)) return kCompileLimit;
   if (origin == Origin::kStored) return {UINT64_MAX, kCompileLimit.bytes};
   // It is in memory twice while it is made, and while it runs.
   return {kCompileLimit.units,
@@ -105,14 +105,14 @@ class Engine::State {
 const Program& Engine::State::compile(Kind kind, const Digest& digest, View source, Origin origin,
                                       keyspace::Context& context) {
   keyspace::Catalog& catalog = context.catalog;
-  const bool since3 = catalog.behaviour >= 3;
+  const bool is_billed = catalog.has(Feature::kCompilingCharged);
   if (std::exchange(behaviour_, catalog.behaviour) != catalog.behaviour) programs_.clear();
   kept_bytes_ = cache_bytes(catalog);
   // A node has a dozen engines, and only the two that apply the log can afford a program of any size.
   const bool applies = context.txn.kind() == cache::Txn::Kind::kLive || (context.writable && !context.dry);
   kept_alone_bytes_ = applies ? SIZE_MAX : std::max(kept_bytes_, catalog.work_bytes() / 4);
   const uint64_t name = hash64(digest.view(), static_cast<uint64_t>(kind));
-  const bool unlisted = since3 && context.writable && !catalog.since3.programs.lists(name);
+  const bool unlisted = is_billed && context.writable && !catalog.since3.programs.lists(name);
   const cache::WorkLimit limit = limit_for(origin, catalog);
   Bill bill(context.txn, origin, unlisted, free_units_);
 
@@ -128,8 +128,8 @@ const Program& Engine::State::compile(Kind kind, const Digest& digest, View sour
   const bool is_first_use = !programs_.is_used(*entry);
   programs_.use(*entry);
   programs_.fit(kept_bytes_, kept_bytes_ + borrowed_bytes_max(catalog));
-  if (!since3 && origin == Origin::kNew) context.txn.charge(program.compile_units);
-  if (since3 && is_first_use) bill.pay(program.compile_units);
+  if (!is_billed && origin == Origin::kNew) context.txn.charge(program.compile_units);
+  if (is_billed && is_first_use) bill.pay(program.compile_units);
   borrow_room(context);
   if (unlisted) catalog.since3.programs.add(context.txn, name, program.image.bytes.size(), kept_bytes_);
   return program;
@@ -145,28 +145,23 @@ void Engine::State::borrow_room(const keyspace::Context& context) {
 Program Engine::State::build(Kind kind, View source, cache::WorkLimit limit, bool paid, Bill& bill,
                              keyspace::Context& context) {
   cache::Txn& txn = context.txn;
-  const bool since3 = context.catalog.behaviour >= 3;
-  if (since3) limit.units = std::min(limit.units, bill.affordable());
+  const bool is_billed = context.catalog.has(Feature::kCompilingCharged);
+  if (is_billed) limit.units = std::min(limit.units, bill.affordable());
   // If the live transaction always gave up on a stored program, its engine would never have it. If it never did, reads
   // that push each other's programs out would hold up the node.
   const bool pauses = paid || txn.kind() == cache::Txn::Kind::kRetained || (!context.writable && misses_to_pause_ > 0);
   if (misses_to_pause_ > 0) --misses_to_pause_;
-  const Meter meter({.limit = limit,
-                     .since3 = since3,
-                     .since4 = context.catalog.behaviour >= 4,
-                     .since5 = context.catalog.behaviour >= 5,
-                     .txn = &txn,
-                     .txn_pauses = pauses});
+  const Meter meter({.limit = limit, .behaviour = context.catalog.behaviour, .txn = &txn, .txn_pauses = pauses});
   try {
     Program program = sandbox.compile(kind, source);
     if (!pauses) misses_to_pause_ += program.compile_units / kUnitsPerPausedMiss;
     return program;
   } catch (const cache::OverWorkLimit&) {
     if (txn.gave_up()) throw;
-    since3 ? bill.pay(UINT64_MAX) : txn.charge(std::min(meter.units(), kCompileLimit.units) / 2);
+    is_billed ? bill.pay(UINT64_MAX) : txn.charge(std::min(meter.units(), kCompileLimit.units) / 2);
     refuse_as_too_large(kind);
   } catch (const CommandError&) {
-    since3 ? bill.pay(meter.units()) : txn.charge(meter.units());
+    is_billed ? bill.pay(meter.units()) : txn.charge(meter.units());
     throw;
   }
 }

@@ -32,7 +32,7 @@ const Program& compile(Call& call, const Digest& digest, View source, script::Or
 
 const Program& load(Call& call, const Digest& digest, View source, bool keep) {
   // Behaviour 2 refuses a bad source before it looks for the record.
-  if (call.context().catalog.behaviour < 3) compile(call, digest, source, script::Origin::kStored);
+  if (!call.context().catalog.has(Feature::kCompilingCharged)) compile(call, digest, source, script::Origin::kStored);
   cache::Record record = stored(call, digest);
   const Program& program =
       compile(call, digest, source, record.exists() ? script::Origin::kStored : script::Origin::kNew);

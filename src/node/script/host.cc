@@ -57,7 +57,8 @@ View take_arguments(lua_State* lua, Host& host) {
       const double number = lua_tonumber(lua, index);
       surcharge(static_cast<double>(truncated(number)) == number ? 0 : kRealTextTicks);
       host.args.push_back(
-          host.numbers.emplace_back(host.scope->context.catalog.behaviour >= 3 ? number + 0.0 : number).view());
+          host.numbers.emplace_back(host.scope->context.catalog.has(Feature::kRedisLuaDetails) ? number + 0.0 : number)
+              .view());
     } else {
       return "ERR Command arguments must be strings or integers";
     }
@@ -121,7 +122,9 @@ bool answer_wait(const commands::Command& command, resp::Reply& reply) {
 
 // The command as a script runs it, if that is not as the table has it.
 std::optional<commands::Command> variant_for_scripts(const commands::Command* command, const Host& host) {
-  if (command == nullptr || command->run != nullptr || host.scope->context.catalog.behaviour < 2) return std::nullopt;
+  if (command == nullptr || command->run != nullptr ||
+      !host.scope->context.catalog.has(Feature::kNodeCommandsInScripts))
+    return std::nullopt;
   commands::Command variant = *command;
   variant.run = node_command_for(*command);
   variant.flags &= ~commands::kNoScript;

@@ -73,7 +73,8 @@ void info(Call& call) {
   add("memory", "Memory", "maxmemory_policy:noeviction\r\n");
   add("persistence", "Persistence", "loading:0\r\n");
   add("replication", "Replication", "role:master\r\nconnected_slaves:0\r\n");
-  add("cluster", "Cluster", call.context().catalog.behaviour >= 4 ? "cluster_enabled:0\r\n" : "cluster_enabled:1\r\n");
+  add("cluster", "Cluster",
+      call.context().catalog.has(Feature::kScriptsSeeNoCluster) ? "cluster_enabled:0\r\n" : "cluster_enabled:1\r\n");
   add("keyspace", "Keyspace", describe_databases(call.context()));
   call.reply.verbatim(text);
 }

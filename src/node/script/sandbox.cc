@@ -213,7 +213,7 @@ Program Sandbox::compile(Kind kind, View source) {
   program.image = take_image();
   Meter& meter = *Meter::current();
   meter.surcharge(2 * heap_.collection_ticks() + heap_.image().size() / kUncachedImageBytesPerTick);
-  if (meter.since3()) meter.settle();
+  if (meter.has(Feature::kLuaSurcharges)) meter.settle();
   program.compile_units = meter.units();
   program.compile_bytes = meter.bytes();
   return program;
@@ -224,7 +224,7 @@ void Sandbox::run(const Program& program, const Invocation& invocation, commands
   const keyspace::Catalog& catalog = call.context().catalog;
   // Whatever its size, a stored program must have room to run.
   const size_t copy_bytes = std::min(image_bytes - std::min(image_bytes, Heap::kKeptBytes), catalog.work_bytes() / 4);
-  if (catalog.behaviour >= 3 && copy_bytes > 0) call.txn().charge_bytes(copy_bytes);
+  if (catalog.has(Feature::kCompilingCharged) && copy_bytes > 0) call.txn().charge_bytes(copy_bytes);
   const Use use(*this, program.image);
   // A scope of its own: SELECT does not outlast the script, and nothing blocks.
   commands::Scope scope{call.scope.context, call.scope.scripts, call.scope.privilege, call.scope.rules,
@@ -233,13 +233,11 @@ void Sandbox::run(const Program& program, const Invocation& invocation, commands
   host_.scope = &scope;
   host_.read_only = invocation.read_only;
   Meter meter({.limit = call.txn().limit(),
-               .since3 = catalog.behaviour >= 3,
-               .since4 = catalog.behaviour >= 4,
-               .since5 = catalog.behaviour >= 5,
+               .behaviour = catalog.behaviour,
                .txn = &call.txn(),
                .txn_pays = true,
                .txn_pauses = true,
-               .must_call = catalog.behaviour >= 4 && call.context().writable});
+               .must_call = catalog.has(Feature::kScriptsMustCall) && call.context().writable});
   meter.note_heap(heap_.image());
   meter.surcharge((image_bytes - std::min(image_bytes, kCachedImageBytes)) / kUncachedImageBytesPerTick);
   meter.charge(image_bytes / kImageBytesPerTick);
@@ -261,7 +259,7 @@ void Sandbox::run(const Program& program, const Invocation& invocation, commands
     if (commands::EffectDetector* detector = call.context().detector) detector->note_failed_script();
   }
   meter.settle();
-  if (meter.since3())
+  if (meter.has(Feature::kCompilingCharged))
     call.txn().refund_bytes(copy_bytes + heap_.paid_bytes() - image_bytes);  // the next script has the same heap
 }
 

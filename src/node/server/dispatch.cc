@@ -192,7 +192,9 @@ Flow strict(Call& call) {
 // A node that does not serve may not know yet that all have been upgraded, so it only refuses for now.
 std::optional<Flow> keep_until_from_old_nodes(Call& call) {
   Connection& connection = call.connection;
-  if (connection.thread().behaviour() >= 6 || connection.has_written() || connection.has_job()) return std::nullopt;
+  if (has_feature(connection.thread().behaviour(), Feature::kOnceUntil) || connection.has_written() ||
+      connection.has_job())
+    return std::nullopt;
   if (!connection.require_loop(Wait::kLoopToBegin)) return Flow::kLater;
   const std::optional<machine::Refusal> refusal = connection.read_refusal();
   if (!refusal) return reject(call, "ERR ONCE UNTIL needs every node at release 0.7.0");

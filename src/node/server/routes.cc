@@ -44,7 +44,7 @@ View Call::rules_for(std::span<const machine::Step> steps) const {
 
 View Call::logged_user() const {
   constexpr size_t kNameBytesMax = 128;
-  if (!clients.users.required() || connection.thread().behaviour() < 6) return {};
+  if (!clients.users.required() || !has_feature(connection.thread().behaviour(), Feature::kUsersLogged)) return {};
   return View(session.user).substr(0, kNameBytesMax);
 }
 

@@ -478,7 +478,9 @@ bool Target::connect() {
   standby_id_ = server == "lockstep" ? transfer::info_field(info, "cluster_id") : View();
   if (!is_standby() && transfer::info_field(info, "cluster_enabled") == "1")
     fail("{} is in cluster mode. Give --to a server that is not", address());
-  may_admit_ = is_standby() && parse_integer(transfer::info_field(info, "behaviour_version")).value_or(0) >= 5;
+  const uint32_t behaviour =
+      std::clamp<int64_t>(parse_integer(transfer::info_field(info, "behaviour_version")).value_or(0), 0, UINT32_MAX);
+  may_admit_ = is_standby() && has_feature(behaviour, Feature::kAdmittedTransactions);
   if (reverse_key() == key_)
     fail("{} is a node of the cluster that is being exported. Give --to another server", address());
   const Bytes run(transfer::info_field(info, "run_id"));

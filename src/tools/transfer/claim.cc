@@ -7,8 +7,6 @@ namespace {
 
 Bytes claim_on(View name) { return fmt::format("{} claimed", name); }
 
-constexpr uint32_t kBehaviourWithImportMode = 6;
-
 void set_import_mode(Uploader& uploader, View value) {
   const Bytes reply = uploader.ask({"CONFIG", "SET", "import-mode", value});
   if (reply.starts_with('-')) fail("the cluster refused CONFIG SET import-mode: {}", parse(reply).text);
@@ -65,7 +63,7 @@ void Claim::take_over(const Slots& written, bool flushes, Visitor<void(View name
 }
 
 void Claim::expect_import_mode() {
-  if (holder_.limits().behaviour < kBehaviourWithImportMode)
+  if (!has_feature(holder_.limits().behaviour, Feature::kImportMode))
     fail("nothing was imported: --follow needs import mode. Upgrade every node of the cluster to 0.7.0 first");
   if (const Bytes reply = holder_.ask({"CLIENT", "IMPORT-SOURCE", "OFF"}); reply.starts_with('-'))
     fail("nothing was imported: --follow needs import mode, which is for administrators: {}", parse(reply).text);

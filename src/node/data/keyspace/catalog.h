@@ -7,6 +7,7 @@
 #include "common/base/status.h"
 #include "node/data/keyspace/assign.h"
 #include "node/data/keyspace/capacity.h"
+#include "node/data/keyspace/features.h"
 #include "node/data/keyspace/recent_programs.h"
 #include "node/data/keyspace/removals.h"
 #include "node/data/keyspace/settings.h"
@@ -132,6 +133,7 @@ struct Catalog {
   Removals removals;
   FIELDS(last_space, last_id, databases, upheavals, scripts, functions, settings, removals)
   uint32_t behaviour = 1;  // the version in force (machine/behaviour.h); a checkpoint keeps it as its format
+  bool has(Feature feature) const { return has_feature(behaviour, feature); }
 
   // Stays as it is, and is not encoded, until behaviour 2.
   struct Since2 {
@@ -176,7 +178,7 @@ struct Catalog {
   Space keys_of(int database) const { return databases[std::min(database, database_count() - 1)].keys; }
   Space new_space(cache::Txn& txn);
   bool exceeds(const cache::Txn& txn, Space space, Share share) const {
-    return behaviour >= 2 && !capacity.share(share).holds(txn.size(space));
+    return has(Feature::kCapacityShares) && !capacity.share(share).holds(txn.size(space));
   }
 
   // A quick copy for reads. It lacks the members' sizes and the recent programs, which only apply uses, and it refers

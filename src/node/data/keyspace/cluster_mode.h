@@ -11,7 +11,8 @@ constexpr char kSummonsNote = 2;
 constexpr char kSurveyNote = 12;
 
 inline void record_cluster_mode(Context& context, View note) {
-  if (context.catalog.behaviour == 3 && (note.starts_with(kSummonsNote) || note.starts_with(kSurveyNote)))
+  if (context.catalog.has(Feature::kDefaultConsistency) && !context.catalog.has(Feature::kWatchTable) &&
+      (note.starts_with(kSummonsNote) || note.starts_with(kSurveyNote)))
     assign(context.txn, context.catalog.settings.default_consistency, Settings::Consistency::kStrict);
 }
 

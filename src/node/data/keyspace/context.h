@@ -43,24 +43,25 @@ struct Context {
   // Only under behaviour 3, of a script that must take the way of its preflight: new stream ids go by that time.
   std::optional<UnixMs> preflighted_at;
   Rng rng{0};
-  cache::SpaceSize total_before;  // the size of all data
+  cache::SpaceSize total_before;  // the size of all data when the operation began
   bool writable = false;          // a local read changes nothing, not even an expired key
-  bool has_script = false;        // its request has
+  bool has_script = false;        // its request runs a script
   uint64_t data_units = 0;        // see machine::units_for_data_of
-  bool dry = false;               // it will be undone
+  bool dry = false;               // it is a dry run, which will be undone
   // Its client repeats another server's writes, which that server made before the keys expired. So in import mode it
   // finds the keys and fields that are overdue, and may store deadlines that have passed. Others still find none.
   bool is_import_source = false;
   // A dry run of a lone command, which only has to meet its records: nothing will see its writes, so it may skip them.
   bool only_loads = false;
   bool full = false;           // the cluster is at its limit of stored data: commands that can add data are refused
-  bool met_full = false;       // one was, so the whole operation is undone: its OOM promises no effect
-  bool has_room = false;       // however much is stored, since it had when it first ran (machine/skip/first_run.h)
-  bool keeps_scripts = false;  // through a SCRIPT FLUSH, since that replay has calls to come
-  bool is_skipped = false;     // so it only marks the libraries that it would remove, or adds databases
-  bool lacked = false;         // the command was refused for its script or function, or for room in a share
-  bool met_removals = false;   // a watch went by the removals of other keys too
-  bool must_lack = false;      // as it did when it first ran
+  bool met_full = false;       // a command was refused for that, so the whole operation is undone, as its OOM promises
+  bool has_room = false;       // in a replay: it had room when it first ran, so it has now (machine/skip/first_run.h)
+  bool keeps_scripts = false;  // in a replay: SCRIPT FLUSH keeps the scripts, since later operations call them
+  // In a replay: it is skipped, so it only marks the libraries that it would remove, or adds databases.
+  bool is_skipped = false;
+  bool lacked = false;        // the command was refused for its script or function, or for room in a share
+  bool met_removals = false;  // a watch went by the removals of other keys too
+  bool must_lack = false;     // in a replay: the command was refused like `lacked` when it first ran, so it is again
   // What its removals have added, such as lists of pages to free and erasures that wait. None if it has made none.
   std::optional<cache::SpaceSize> room_for_removals;
   // Set by a local read that met a deadline between `now` and the latest that it may be. It is then run again through
@@ -96,7 +97,7 @@ struct Context {
     return must_lack || (!has_room && catalog.exceeds(txn, space, share));
   }
   void note_deadline(uint64_t value_bytes = 0) {  // of a key or a field, which a sweep will have to look at
-    if (catalog.behaviour >= 3) catalog.since3.sweeps.on_deadline(txn, value_bytes);
+    if (catalog.has(Feature::kPacedSweeps)) catalog.since3.sweeps.on_deadline(txn, value_bytes);
   }
   void note_import() { assign(txn, catalog.since6.imported_at, now); }
   void note_use(int database, std::optional<View> key) const {
@@ -104,7 +105,7 @@ struct Context {
     if (is_import_source && writable && key) catalog.imported.set(txn, database, true);
   }
   void note_removal(cache::SpaceSize total_before) {
-    if (catalog.behaviour < 3) return;
+    if (!catalog.has(Feature::kRoomForRemovals)) return;
     const cache::SpaceSize total = txn.total();
     cache::SpaceSize room = room_for_removals.value_or(cache::SpaceSize());
     room.add({total.records - std::min(total.records, total_before.records),

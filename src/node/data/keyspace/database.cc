@@ -103,7 +103,7 @@ void Database::note_doubt(const Header& header) {
 // The expiry index lists a hash no later than its first field's deadline.
 bool Database::may_be_emptied(const Header& header) const {
   return header.indexed != 0 && header.type == Type::kHash && header.indexed < context_->latest_expiry_time() &&
-         context_->catalog.behaviour >= 3;
+         context_->catalog.has(Feature::kHashEndsWithLastField);
 }
 
 bool Database::is_emptied(Object& object) {
@@ -235,7 +235,7 @@ uint64_t Database::scan(uint64_t cursor, size_t count, Visitor<void(View key, Ty
   if (cursor >= kCursors) return 0;
   // The last record listed only marks where to go on, so that a cursor never falls between two of the same top bits.
   for (size_t listed = count + 1;; listed *= 2) {
-    if (context_->writable && context_->catalog.behaviour >= 3)
+    if (context_->writable && context_->catalog.has(Feature::kScansCharged))
       txn().expect_scan(contents().keys, cursor << kCursorShift, listed);
     std::deque<std::pair<Bytes, Type>> found;
     const uint64_t end = txn().scan(contents().keys, cursor << kCursorShift, listed, [&](View key, View head) {
@@ -294,7 +294,8 @@ uint64_t Database::size() {
       (index.count_before(now) > kDueKeysCheckedMax ? context_->needs_sweep : context_->needs_time) = true;
       return keys;
     }
-    if (context_->catalog.behaviour < 3 && index.count_before(now - kCountedAfterDeadlineMs) == 0) return keys;
+    if (!context_->catalog.has(Feature::kExactLoggedDbsize) && index.count_before(now - kCountedAfterDeadlineMs) == 0)
+      return keys;
   }
   index.search(due, [&](View key) {
     Object object = open(key);
@@ -352,7 +353,8 @@ void Database::note_removal(View key, const Header& header) {
 // Keys that arrive in `destination` are noted there too, in case they expire before an EXEC looks for them.
 void Database::note_removal_of_all(Database destination) {
   const cache::SpaceSize size = txn().size(contents().keys);
-  if (size.records > kKeysNotedSinglyMax || (size.bytes > kBytesNotedSinglyMax && context_->catalog.behaviour >= 3)) {
+  if (size.records > kKeysNotedSinglyMax ||
+      (size.bytes > kBytesNotedSinglyMax && context_->catalog.has(Feature::kBulkyFlushesUnlisted))) {
     for (const int index : {index_, destination.index_}) {
       assign(txn(), context_->catalog.upheavals[index].unlisted_removal, context_->version);
     }
@@ -371,7 +373,7 @@ bool Database::changed_since(View key, Version version, UnixMs time) {
   const Catalog& catalog = context_->catalog;
   if (header.version > version) return true;
   if (object.emptied_) header.deadline = FieldDeadlines(*this, object).end_of_hash();
-  if (object && catalog.behaviour >= 3 && has_field_deadlines(header.type, object.body()) &&
+  if (object && catalog.has(Feature::kWatchSeesFieldExpiry) && has_field_deadlines(header.type, object.body()) &&
       first_field_deadline(object.body()) < context_->expiry_time()) {
     const FieldDeadlines fields(*this, object);
     if (fields.count_before(context_->expiry_time()) > fields.count_before(time)) return true;
@@ -381,14 +383,15 @@ bool Database::changed_since(View key, Version version, UnixMs time) {
   context_->met_removals = true;
   if (catalog.upheavals[index_].unlisted_removal > version) return true;
   // A dry run does not see the watch table, which may overrule the guess. So it must find what the operation needs.
-  if (context_->dry && catalog.behaviour >= 5) return false;
+  if (context_->dry && catalog.has(Feature::kHeldWatches)) return false;
   const WatchedRemovals* watched = context_->watched_removals;
   const std::optional<bool> known = watched != nullptr ? watched->any_since(index_, key, version, time) : std::nullopt;
   return known ? *known : catalog.removals.any_since(index_, key, version, time);
 }
 
 void Database::expire_fields(Object& hash, Visitor<bool()> go_on) {
-  if (context_->catalog.behaviour >= 3 && is_emptied(hash)) return remove_emptied(hash);  // in constant time
+  if (context_->catalog.has(Feature::kHashEndsWithLastField) && is_emptied(hash))
+    return remove_emptied(hash);  // in constant time
   const UnixMs first = first_field_deadline(hash.body());
   if (first >= context_->now || !go_on()) return sweep_by(hash, first);
   FieldDeadlines deadlines(*this, hash);

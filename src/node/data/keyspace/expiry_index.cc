@@ -8,7 +8,10 @@ namespace {
 constexpr size_t kTimeBytes = Header::kIndexedTimeBytes;
 
 tree::Shape shape_in(uint32_t behaviour) {
-  return {.ordered = true, .leaf_bytes = 1024, .root_bytes = 1024, .moves_in_two_steps = behaviour < 6};
+  return {.ordered = true,
+          .leaf_bytes = 1024,
+          .root_bytes = 1024,
+          .moves_in_two_steps = !has_feature(behaviour, Feature::kOneStepMoves)};
 }
 
 // The time, most significant byte first, and then the key.

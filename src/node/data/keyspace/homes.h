@@ -9,7 +9,7 @@ namespace lockstep::keyspace {
 
 // Before behaviour 3, a change that left the root alone moved the key's version only if its command saw to that.
 inline void note_change_in_pages(Object& object) {
-  if (object && object.context().catalog.behaviour >= 3) object.touch();
+  if (object && object.context().catalog.has(Feature::kWatchSeesPageChanges)) object.touch();
 }
 
 // The end of a key's body, from `offset` on. It marks the key as paged when the tree first takes a page.

@@ -7,6 +7,7 @@
 
 #include "common/base/numbers.h"
 #include "common/base/size.h"
+#include "node/data/keyspace/features.h"
 
 namespace lockstep::keyspace {
 namespace {
@@ -141,9 +142,10 @@ constexpr auto kSettingsSince4 = [] {
 }  // namespace
 
 std::span<const Setting> all_settings(uint32_t behaviour) {
-  if (behaviour >= 6) return kSettingsSince4;
-  if (behaviour >= 4) return std::span(kSettingsSince4).first(kSettingsBefore6);
-  return std::span(kSettings).first(behaviour < 3 ? kSettingsBefore3 : kSettingsBefore4);
+  if (has_feature(behaviour, Feature::kImportMode)) return kSettingsSince4;
+  if (has_feature(behaviour, Feature::kDatabasesSetting)) return std::span(kSettingsSince4).first(kSettingsBefore6);
+  return std::span(kSettings).first(!has_feature(behaviour, Feature::kDefaultConsistency) ? kSettingsBefore3
+                                                                                          : kSettingsBefore4);
 }
 
 }  // namespace lockstep::keyspace

@@ -40,7 +40,7 @@ struct Pieces {
 Space pages_of(const Database& db) { return db.context().catalog.databases[db.index()].pages; }
 
 bool goes_in_pieces(const Database& db, uint64_t length) {
-  return length > String::kWholeBytesMax && db.context().catalog.behaviour >= 2;
+  return length > String::kWholeBytesMax && db.context().catalog.has(Feature::kStringsInPieces);
 }
 
 // Visits the parts of pieces that a range within the string covers.
@@ -188,7 +188,7 @@ std::span<const View> String::read_parts(uint64_t offset, uint64_t count) {
   count = std::min(count, length - offset);
   // They may all be cold, however little of them the command then uses. Each is paid for once in an operation.
   const bool is_long_write = count > kFreeBytesMax && db_.context().writable;
-  const bool pieces_cost = is_long_write && db_.context().catalog.behaviour >= 3;
+  const bool pieces_cost = is_long_write && db_.context().catalog.has(Feature::kScansCharged);
   ReadAhead read_ahead(db_, pieces, offset + count);
   split_range(offset, count, [&](uint64_t index, size_t within, size_t taken) {
     const uint64_t met = txn.records_met();
@@ -285,7 +285,7 @@ void String::append(View bytes) {
     extend(db_, pieces, bytes);
     object_.set_body(pieces.body());
   } else if (goes_in_pieces(db_, size() + bytes.size())) {
-    if (db_.context().catalog.behaviour >= 5 && bytes.size() > cache::kValueBytesMax)
+    if (db_.context().catalog.has(Feature::kHugeArgumentsCharged) && bytes.size() > cache::kValueBytesMax)
       db_.context().txn.charge_bytes(bytes.size());
     assign(Bytes(object_.body()).append(bytes));
   } else {

@@ -131,7 +131,7 @@ void each_live_node(Context& context, Visitor<void(const Topics&)> visit) {
 
 void record_survivors(Context& context, View bytes) {
   const auto space = static_cast<Space>(context.catalog.since2.subscribers);
-  if (context.catalog.behaviour < 5 || !bytes.starts_with(Survivors::kNoteKind) || space == 0) return;
+  if (!context.catalog.has(Feature::kSurvivorNotes) || !bytes.starts_with(Survivors::kNoteKind) || space == 0) return;
   const std::optional<Survivors> note = deserialize<Survivors>(bytes.substr(1));
   if (!note) return;
   cache::Txn& txn = context.txn;
@@ -148,7 +148,7 @@ void record_survivors(Context& context, View bytes) {
 }
 
 bool record_subscriptions(Context& context, View bytes) {
-  if (context.catalog.behaviour < 2 || !bytes.starts_with(Subscriptions::kNoteKind)) return true;
+  if (!context.catalog.has(Feature::kReceiverCounts) || !bytes.starts_with(Subscriptions::kNoteKind)) return true;
   const std::optional<Subscriptions> note = deserialize<Subscriptions>(bytes.substr(1));
   if (!note) return true;
   cache::Txn& txn = context.txn;

@@ -36,7 +36,7 @@ bool sweep_pass(Context& context, uint32_t pass) {
   SweepPace& pace = catalog.since3.sweeps;
   SweepWidth width = pace.width(catalog.capacity.memory_bytes);
   if (pass > 0) width.items = std::min(width.items, kItemStepsOfLaterPass);
-  if (pass == 0 && catalog.behaviour >= 3) pace.on_sweep(context.txn, context.now, catalog.last_id);
+  if (pass == 0 && catalog.has(Feature::kPacedSweeps)) pace.on_sweep(context.txn, context.now, catalog.last_id);
   const uint64_t stored_bytes = context.txn.total().bytes;
   sweep_within(context, width);
   return pass + 1 < pace.passes(catalog.capacity.memory_bytes) &&

@@ -51,7 +51,7 @@ void Group::destroy() {
   stream_.object_.record({"XGROUP", "DESTROY", stream_.key_, name_});
 }
 
-bool Group::counts_passed_gaps() const { return stream_.db_.context().catalog.behaviour >= 2; }
+bool Group::counts_passed_gaps() const { return stream_.db_.context().catalog.has(Feature::kGroupsCountPastGaps); }
 
 std::optional<uint64_t> Group::read_up_to(Id id) const {
   const Totals totals = stream_.totals();
@@ -160,7 +160,7 @@ PendingList Group::pending(Interval interval, uint64_t limit, std::optional<View
   txn.charge_bytes(range.count * sizeof(Pending));
   PendingList found;
   found.items_.reserve(range.count);
-  const bool charges_names = stream_.db_.context().catalog.behaviour >= 5;
+  const bool charges_names = stream_.db_.context().catalog.has(Feature::kStreamNamesCharged);
   const auto item_of = [&](Pending pending) {
     const auto [name, is_new] = found.names_->insert(std::move(pending.consumer));
     if (is_new && charges_names) txn.charge_bytes(kBytesPerName + name->size());

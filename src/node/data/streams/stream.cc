@@ -147,7 +147,7 @@ std::vector<Bytes> Stream::group_names() const {
   std::vector<Bytes> names;
   read(locate(prefix), prefix, Direction::kForward, [&](Decoder& in) {
     const Bytes name = read_name(in);
-    if (db_.context().catalog.behaviour >= 5) home_.txn().charge_bytes(kBytesPerName + name.size());
+    if (db_.context().catalog.has(Feature::kStreamNamesCharged)) home_.txn().charge_bytes(kBytesPerName + name.size());
     names.push_back(name);  // a copy has no spare room
   });
   return names;

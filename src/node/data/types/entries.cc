@@ -103,7 +103,7 @@ void Entries<kValued>::move_to_table() {
 
 template <bool kValued>
 bool Entries<kValued>::can_create_packed(std::span<const View> strings) const {
-  if (object_ || db_.context().catalog.behaviour < 6) return false;
+  if (object_ || !db_.context().catalog.has(Feature::kPackedCreation)) return false;
   constexpr size_t kStep = kValued ? 2 : 1;
   constexpr size_t kLengthBytesMax = 3;
   size_t bytes = kPackedOffset;

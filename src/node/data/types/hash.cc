@@ -75,7 +75,7 @@ bool Hash::put(View field, View value) {
 
 void Hash::each(Range range, Visit visit) const {
   if (!has_overdue()) return Entries::each(range, visit);
-  if (db_.context().catalog.behaviour >= 3) return LiveFields(db_, object_).each(range, visit);
+  if (db_.context().catalog.has(Feature::kLiveFieldWalks)) return LiveFields(db_, object_).each(range, visit);
   const std::vector<uint32_t>& expired = expired_ranks();
   // The number of expired fields that come before the first one wanted.
   auto next = std::ranges::partition_point(expired, [&](const uint32_t& rank) {
@@ -121,7 +121,7 @@ void Hash::set_deadline(View field, UnixMs deadline) {
 
 void Hash::each_with_deadline(Visitor<void(View field, View value, UnixMs deadline)> visit) const {
   const auto with_deadline = [&](View field, View value) { visit(field, value, deadline_of(field)); };
-  db_.context().catalog.behaviour >= 3 ? each({}, with_deadline) : Entries::each({}, with_deadline);
+  db_.context().catalog.has(Feature::kLiveFieldWalks) ? each({}, with_deadline) : Entries::each({}, with_deadline);
 }
 
 UnixMs Hash::exchange_deadline(View field, UnixMs deadline) {

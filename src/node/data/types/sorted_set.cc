@@ -117,7 +117,7 @@ std::optional<double> score_of(const std::optional<View>& bytes) {
 
 bool SortedSet::indexed() const { return keyspace::has_index(body()); }
 
-bool SortedSet::in_batches() const { return db_.context().catalog.behaviour >= 2 && indexed(); }
+bool SortedSet::in_batches() const { return db_.context().catalog.has(Feature::kSortedSetBatches) && indexed(); }
 
 bool SortedSet::buffers(View member) const { return is_buffered(object_) && is_short(member); }
 
@@ -432,7 +432,7 @@ void SortedSet::fill(Visitor<void(Visit add)> source) {
     record_score(scored.member, scored.score);
   }
   Order(db_, object_).to_edit().fill(strings.sorted());
-  if (db_.context().catalog.behaviour < 2) return index_if_large();
+  if (!db_.context().catalog.has(Feature::kSortedSetBatches)) return index_if_large();
   if (strings.charged_bytes() > kGatheredTwiceBytesMax) {
     strings.free();
     return index_if_large();

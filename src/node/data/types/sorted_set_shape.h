@@ -29,14 +29,15 @@ inline tree::Shape buffered_shape(const keyspace::Catalog& catalog, View body, b
   return {.leaf_bytes = 4 * kKiB,
           .pending_bytes = {for_leaf, kPendingBytesMax, kUpperPendingBytes},
           .filter_by = of_index ? NameTree::key_of : nullptr,
-          .cuts_passes_anywhere = catalog.behaviour < 3};
+          .cuts_passes_anywhere = !catalog.has(Feature::kSoundSortedSetSplits)};
 }
 
 inline tree::Shape shape_for(const keyspace::Object& object, bool of_index) {
   if (!object) return {};
   const keyspace::Catalog& catalog = object.context().catalog;
   if (is_buffered(object)) return buffered_shape(catalog, object.body(), of_index);
-  return {.cuts_passes_anywhere = catalog.behaviour < 3, .moves_in_two_steps = catalog.behaviour < 6};
+  return {.cuts_passes_anywhere = !catalog.has(Feature::kSoundSortedSetSplits),
+          .moves_in_two_steps = !catalog.has(Feature::kOneStepMoves)};
 }
 
 }  // namespace lockstep::types

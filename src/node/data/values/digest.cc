@@ -47,7 +47,8 @@ Result<Bytes> digest(const store::Snapshot& snapshot, const keyspace::Catalog& c
       const Result<Sum> value = hash_of_value(snapshot, contents.pages, header.type, record, now);
       walked = value.status();
       if (!walked.ok()) return false;
-      if (*value == 0 && header.type == Type::kHash && catalog.behaviour >= 3) return true;  // no field is left
+      if (*value == 0 && header.type == Type::kHash && catalog.has(Feature::kHashEndsWithLastField))
+        return true;  // no field is left
       summary.clear();
       Encoder(summary).fixed(header.type).fixed(header.deadline).fixed(*value).raw(key.name);
       total += hash128(summary, database);

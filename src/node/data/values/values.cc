@@ -32,7 +32,8 @@ Object copy_stream(const Database& source_db, Object source, Database destinatio
 bool has_mostly_expired(const Database& db, Object& object) {
   constexpr uint64_t kStoredPerLiveMin = 128;
   const keyspace::Context& context = db.context();
-  if (context.catalog.behaviour < 3 || !keyspace::has_field_deadlines(object.type(), object.body())) return false;
+  if (!context.catalog.has(Feature::kLiveFieldWalks) || !keyspace::has_field_deadlines(object.type(), object.body()))
+    return false;
   if (keyspace::first_field_deadline(object.body()) >= context.expiry_time()) return false;
   const uint64_t stored = tree::Tree::size_of(object.body().substr(keyspace::kTimedOffset));
   return (stored - keyspace::FieldDeadlines(db, object).count_before(context.expiry_time())) * kStoredPerLiveMin <

@@ -126,7 +126,7 @@ bool Admission::are_all_nodes_warm() {
 }
 
 void Admission::tell_if_warm(bool asks) {
-  if (state_.catalog.behaviour >= 6 && !may_meet_cold_records() && warm_nodes_.should_tell(loop_.now()))
+  if (state_.catalog.has(Feature::kWarmNodes) && !may_meet_cold_records() && warm_nodes_.should_tell(loop_.now()))
     say(Warm{asks});
 }
 
@@ -164,7 +164,8 @@ void Admission::note_pace(uint64_t units, Instant began_at) {
   if (units < Pace::kMeasuredUnitsMin) return;
   const Instant now = loop_.now();
   pace_.on_applied(units, now - began_at, now);
-  if (state_.catalog.behaviour < 5 || !slower_nodes_.should_tell(now, listener_.lag(), state_.roster.seats().size()))
+  if (!state_.catalog.has(Feature::kPaceReports) ||
+      !slower_nodes_.should_tell(now, listener_.lag(), state_.roster.seats().size()))
     return;
   if (Outbox* outbox = listener_.outbox()) outbox->add_signal(strain::Pace{pace_.rate(now)});
 }

@@ -17,7 +17,7 @@ cache::WorkLimit limit_of(uint64_t units, uint64_t records, uint64_t disk_units)
 uint64_t Allowances::unforeseen_records(const Request& request, uint32_t behaviour) {
   uint64_t records = 0;
   for (const Step& step : request.steps) {
-    const bool counted = behaviour < 3 && step.command->has(commands::kHidden);
+    const bool counted = !has_feature(behaviour, Feature::kFootprintLimits) && step.command->has(commands::kHidden);
     records += counted ? kScriptRecords + step.args.size() : kOrdinaryRecords;
   }
   return std::min(records, kOrdinaryRecords) + request.watches.size();
@@ -36,7 +36,7 @@ cache::WorkLimit Allowances::grant(const Request& request, size_t request_bytes,
   const uint64_t units = grant(*request.terms, request_bytes);
   const uint64_t planned = request.terms->plan ? request.terms->plan->records : 0;
   return limit_of(units, unforeseen_records(request, behaviour) + planned + planned / 8,
-                  behaviour >= 3 ? units : UINT64_MAX);
+                  has_feature(behaviour, Feature::kDiskUnits) ? units : UINT64_MAX);
 }
 
 cache::WorkLimit Allowances::grant_plain(const Terms& terms, size_t request_bytes) const {

@@ -193,7 +193,7 @@ bool HeavyWriteSlots::await_others(Slot& slot) {
 
 void HeavyWriteSlots::offer(const OpenCall& call, Slot& slot) {
   if (owner_.can_take_slot()) {
-    if (ground_.state.catalog.behaviour >= 5) halt(call, slot);
+    if (ground_.state.catalog.has(Feature::kHalts)) halt(call, slot);
     if (slot.halted_at && !have_all_halted(slot)) return;
     if (slot.halted_at && slot.stragglers_since) budget_.spend(*slot.halted_at, ground_.env.loop.now());
     slot.taken = owner_.take_slot();

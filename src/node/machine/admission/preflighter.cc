@@ -244,7 +244,7 @@ const Preflighter::Preflight* Preflighter::large_one_like(const Preflight& prefl
 
 bool Preflighter::is_needless(Preflight& preflight) {
   const cache::Txn& txn = preflight.sliced_->lane.runner().txn();
-  if (ground_.state.catalog.behaviour < 4) return false;
+  if (!ground_.state.catalog.has(Feature::kLargeJobs)) return false;
   if (txn.units() <= Allowances::kOrdinaryUnits && txn.peak_bytes() <= kLargeWork.bytes) return false;
   // After an earlier try, a miss shows that this one goes another way.
   const bool has_missed = txn.cold() || preflight.sliced_->has_waited || preflight.run_->hold().waits() > 0;

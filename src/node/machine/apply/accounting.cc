@@ -25,7 +25,7 @@ Runner::Run settings_for(const QueuedOperation& queued, const Request& request, 
 
 Charge charge(const QueuedOperation& queued, const Request& request, const cache::Txn& txn, const Outcome& outcome,
               bool was_denied, Checkpoint& state) {
-  Charge cost{.units = txn.units(), .disk_units = state.catalog.behaviour >= 3 ? txn.disk_units() : 0};
+  Charge cost{.units = txn.units(), .disk_units = state.catalog.has(Feature::kDiskUnits) ? txn.disk_units() : 0};
   if (!request.terms) return cost;
   const Terms& terms = *request.terms;
   const uint64_t granted = was_denied ? 0 : state.allowances.grant(terms, queued.bytes.size());
@@ -34,7 +34,7 @@ Charge charge(const QueuedOperation& queued, const Request& request, const cache
   cost.units = ran_out ? granted : std::min(cost.units, granted);
   cost.disk_units = std::min(cost.disk_units, granted);
   state.allowances.spend(terms, queued.bytes.size(), cost.units + cost.disk_units);
-  if (state.catalog.behaviour >= 3) cost.links = state.links.add(terms, outcome.unnamed);
+  if (state.catalog.has(Feature::kFootprintLimits)) cost.links = state.links.add(terms, outcome.unnamed);
   if (outcome.bounced) state.allowances.bounce(queued.origin, terms.connection, queued.version);
   return cost;
 }

@@ -124,7 +124,7 @@ bool Applier::prepare_while_waiting(Instant deadline) {
 void Applier::begin_entry() {
   const feed::Entry& entry = queue_.first_entry();
   in_entry_ = true;
-  if (state_.catalog.behaviour >= 4) state_.watches.on_time(entry.time, state_.catalog.behaviour);
+  if (state_.catalog.has(Feature::kWatchTable)) state_.watches.on_time(entry.time, state_.catalog.behaviour);
   state_.time = time_after_told(entry.time, state_.catalog);
   if (const size_t members = state_.roster.seats().size(); state_.roster.observe(entry)) {
     follow_members(state_, members);
@@ -140,7 +140,7 @@ void Applier::end_entry() {
   for (const feed::Proposal& proposal : entry.proposals) state_.roster.accept(proposal);
   state_.position = entry.position;
   replay_.on_entry_applied();
-  if (state_.catalog.behaviour >= 4 && state_.draw_secret == 0) state_.draw_secret = entry.seed;
+  if (state_.catalog.has(Feature::kDrawSecret) && state_.draw_secret == 0) state_.draw_secret = entry.seed;
   queue_.pop_entry();
   in_entry_ = false;
   preparer_.on_entry_applied();

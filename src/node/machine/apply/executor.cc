@@ -80,12 +80,12 @@ void Executor::note_held_up() {
 }
 
 Executor::Progress Executor::advance(QueuedOperation& first) {
-  if (members_have_changed_ && state_.catalog.behaviour >= 5) [[unlikely]] {
+  if (members_have_changed_ && state_.catalog.has(Feature::kAbandonedPartsErased)) [[unlikely]] {
     if (!erase_abandoned_parts(state_.roster, cache_, [&]() -> cache::Hold& { return queue_.hold_of(first); }))
       return Progress::kWaits;
     members_have_changed_ = false;
   }
-  if (is_part_or_join(first.bytes) && state_.catalog.behaviour >= 4) [[unlikely]] {
+  if (is_part_or_join(first.bytes) && state_.catalog.has(Feature::kRequestsInParts)) [[unlikely]] {
     if (const std::optional<Progress> progress = apply_part(first)) return *progress;
   }
   suspects_.set_running(first.id);
@@ -204,7 +204,7 @@ Runner::End Executor::run_with(Runner& runner, QueuedOperation& first, const Ope
   Runner::Run how = settings_for(first, request, state_, replay_.rerun());
   how.purpose = Runner::Purpose::kApply;
   if (strikes(local_clock_expires_)) how.now = how.clock = env_.loop.wall_ms();
-  how.full = state_.catalog.behaviour < 2 ? full_at_entry_ : full();
+  how.full = !state_.catalog.has(Feature::kFullnessPerOperation) ? full_at_entry_ : full();
   // Somebody may begin to listen while an operation is suspended.
   if (const Observer* observer = listener_.observer(); observer != nullptr && (suspended() || observer->wants_events()))
     how.events = &events_;
@@ -230,7 +230,7 @@ Runner::End Executor::run_with(Runner& runner, QueuedOperation& first, const Ope
     reply = {unsent, resp::Protocol::kResp2};
 
   Task await_others;
-  if (suspended() && request.terms && request.terms->heavy() && state_.catalog.behaviour >= 5) {
+  if (suspended() && request.terms && request.terms->heavy() && state_.catalog.has(Feature::kCommitWaits)) {
     await_others = [this] {
       while (!listener_.may_commit(*current_.held_up_since)) {
         if (!lane_.poll()) return lane_.runner().txn().abandon();
@@ -260,7 +260,8 @@ void Executor::conclude(QueuedOperation& first, const Operation& operation, bool
     upgrade(state_, cache_.sizes());
     note_memory(state_, first.origin, operation.detail);
   }
-  if (has_run && operation.kind == Kind::kSweep && state_.catalog.behaviour >= 2) state_.last_sweep = first.version;
+  if (has_run && operation.kind == Kind::kSweep && state_.catalog.has(Feature::kAllowances))
+    state_.last_sweep = first.version;
   if (operation.kind == Kind::kPlace) begin_purge_if_ordered(state_, operation.detail);
   if (operation.kind == Kind::kAdmission) hear(first.origin, operation.detail);
   if (operation.request.terms && operation.request.terms->heavy())
@@ -290,7 +291,7 @@ bool Executor::settle(QueuedOperation& first, const Operation& operation) {
   if (has_changed_data() && operation.kind == Kind::kRequest && !is_only_about_scripts(request)) ++counters_.writes;
   if (request.terms) changed_in_entry_ += outcome_.changed_bytes;
   const bool is_owed_reply = first.is_owed_reply();
-  if (state_.catalog.behaviour >= 4) follow_watches(first, request);
+  if (state_.catalog.has(Feature::kWatchTable)) follow_watches(first, request);
   if (Observer* observer = current_.held_up_since ? current_.observer : nullptr)
     observer->on_stall(first.origin, request, outcome_, env_.loop.now() - *current_.held_up_since);
   if (cost.units > Allowances::kSmallUnits && cost.units <= Allowances::kOrdinaryUnits && !outcome_.bounced)

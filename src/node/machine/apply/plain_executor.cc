@@ -24,7 +24,7 @@ PlainExecutor::PlainExecutor(const DryRun::Ground& ground, Executor::Parts parts
       runner_(ground.runner) {}
 
 bool PlainExecutor::may_begin() const {
-  return state_.catalog.behaviour >= 5 && general_.is_at_ease() && !parts_.replay.is_under_way() &&
+  return state_.catalog.has(Feature::kPlainWritePath) && general_.is_at_ease() && !parts_.replay.is_under_way() &&
          !parts_.suspects.any() && !chaos_.sometimes("plain writes take the general path");
 }
 

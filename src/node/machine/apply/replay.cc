@@ -15,7 +15,7 @@ bool may_add_databases(const Request& request) {
 void Replay::on_entry_applied() {
   keyspace::Skips& skips = state_.catalog.since3.skips;
   if (is_under_way()) first_run_->on_entry_applied(state_.position, skips);
-  if (state_.catalog.behaviour >= 3 && skips.known_from == 0) skips.known_from = state_.position + 1;
+  if (state_.catalog.has(Feature::kSkipsRecorded) && skips.known_from == 0) skips.known_from = state_.position + 1;
 }
 
 void Replay::recall_request(const QueuedOperation& queued, const Request& request) {

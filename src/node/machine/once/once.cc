@@ -30,7 +30,7 @@ void keep_to(Share share, Context& context) {
 class Reserve {
  public:
   static bool is_needed(const std::optional<Once::User>& user, Context& context) {
-    return user && context.catalog.behaviour >= 5 &&
+    return user && context.catalog.has(Feature::kOnceReserve) &&
            context.exceeds(context.catalog.since2.once.ids, Share::kNewOnceIds);
   }
 
@@ -190,12 +190,12 @@ void give_kept_reply(View kept, const Request& request, resp::Reply& reply) {
 
 OnceLedger::OnceLedger(Context& context, const Request& request, const Once& once)
     : context_(context), sequence_(once.sequence), user_(once.user), request_(request), name_(once_name(once.client)) {
-  const bool current = context.catalog.behaviour >= 2;
+  const bool current = context.catalog.has(Feature::kCompactOnceRecords);
   if (!current || context.txn.size(kOnceSpace).records > 0) {
     old_.emplace(context.txn, OldOnceLedger::record_name(once.client));
   }
   if (!current) return;
-  if (context.catalog.behaviour >= 5) identity_ = StrongHasher().add(once.client).finish();
+  if (context.catalog.has(Feature::kStrongOnceHashes)) identity_ = StrongHasher().add(once.client).finish();
   open_record();
   // Most likely the number before this one is the latest, and its reply will move to the shelf.
   if (context.txn.cold() && sequence_ > 1) Shelf::small(context).fetch(name_, sequence_ - 1);
@@ -243,7 +243,8 @@ void OnceLedger::remember(View resp2, View resp3, const Outcome& outcome) {
                       : KeptReply{fingerprint_of(request_), resp2, resp3}.encode();
   }
   // Nothing reads these numbers, but they are part of the state that nodes of 0.4.0 compare.
-  if (!reply.empty() && !outcome.refused_steps.empty() && context_.catalog.behaviour == 3) {
+  if (!reply.empty() && !outcome.refused_steps.empty() && context_.catalog.has(Feature::kRefusedStepsNoted) &&
+      !context_.catalog.has(Feature::kUnpaddedOnceReplies)) {
     Encoder(reply).varint(outcome.version);
     for (const uint32_t step : outcome.refused_steps) Encoder(reply).varint(step);
   }

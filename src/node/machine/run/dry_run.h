@@ -47,7 +47,7 @@ class DryRun {
   }
 
   static uint64_t new_seed(const Ground& ground) {
-    return ground.env.loop.entropy() & (ground.state.catalog.behaviour >= 3 ? UINT64_MAX : UINT32_MAX);
+    return ground.env.loop.entropy() & (ground.state.catalog.has(Feature::kWideSeeds) ? UINT64_MAX : UINT32_MAX);
   }
 
   // A null request is a sweep. `how` may set a later time, the patience, and `lists_named_keys`.

@@ -130,7 +130,7 @@ void RequestRunner::run_bounded(const Request& request, keyspace::Context& conte
   outcome.bounced = outcome.strayed || (over_limit && txn_.disk_units() > limit.disk_units) ||
                     (over_limit && (txn_.units() > limit.units ? limit.units < most.units : limit.bytes < most.bytes));
   outcome.too_long_to_log = over_limit && !outcome.bounced && !writes(request);
-  if (context.catalog.behaviour >= 3) txn_.forget_units_past_limit();
+  if (context.catalog.has(Feature::kUnitsStopAtLimit)) txn_.forget_units_past_limit();
   reply.error(*error);
   steps_.note_undone(request, reply, start);
 }

@@ -182,7 +182,7 @@ Runner::End Runner::try_run(const Request* request, const Run& how, resp::Reply&
       context.keeps_scripts = how.rerun->keeps_scripts;
       context.is_skipped = how.rerun->is_skipped;
     }
-    const bool limits_footprint = request->terms && catalog_->behaviour >= 3 && hides_keys(*request);
+    const bool limits_footprint = request->terms && catalog_->has(Feature::kFootprintLimits) && hides_keys(*request);
     if (limits_footprint) {
       limit_footprint(*request, how.allows_links);
       if (how.unnamed != nullptr) txn_.note_unnamed_into(*how.unnamed);
@@ -207,7 +207,8 @@ Runner::End Runner::try_run(const Request* request, const Run& how, resp::Reply&
     outcome.turned_down = outcome.refused_as_full || context.lacked;
   }
 
-  if (how.purpose == Purpose::kApply && catalog_->behaviour >= 4 && (request == nullptr || !request->steps.empty()))
+  if (how.purpose == Purpose::kApply && catalog_->has(Feature::kBackdating) &&
+      (request == nullptr || !request->steps.empty()))
     bar_earlier_times(context);
 
   if (how.purpose == Purpose::kApply && txn_.tracks_working_set() && !txn_.cold() && !outcome.bounced) {

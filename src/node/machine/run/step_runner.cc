@@ -97,7 +97,7 @@ bool StepRunner::heeds_guard(const Request& request) const {
 // No preflight sees the watch table, so no plan names these keys. The table's size bounds them instead.
 bool StepRunner::has_changed_under(const keyspace::Watch& others, keyspace::Context& context) {
   cache::WorkLimit limit = txn_.limit();
-  if (context.catalog.behaviour < 5 || limit.records == UINT64_MAX) return changed_since(context, others);
+  if (!context.catalog.has(Feature::kHeldWatches) || limit.records == UINT64_MAX) return changed_since(context, others);
   const uint64_t records_left = std::exchange(limit.records, UINT64_MAX) - txn_.records_met();
   txn_.set_limit(limit);
   const absl::Cleanup limits_again = [&] {
@@ -181,7 +181,7 @@ void StepRunner::run(const Request& request, keyspace::Context& context, resp::R
   }
 
   const auto note_verdict = [&](uint32_t mark) {
-    if (context.catalog.behaviour < 3 || !context.writable || !writes(request)) return;
+    if (!context.catalog.has(Feature::kRefusedStepsNoted) || !context.writable || !writes(request)) return;
     refused_steps_.push_back(mark);
     outcome.refused_steps = refused_steps_;
   };
@@ -199,8 +199,8 @@ void StepRunner::run(const Request& request, keyspace::Context& context, resp::R
       heeds_guard(request) ? watches_.table->judge(request, watches_.origin, has_changed) : WatchTable::Judgement();
   const bool may_run = verdict() == WatchTable::Verdict::kRuns && watches_hold(request, context);
   if (may_run) {
-    const bool may_meet_more = heeds_guard(request) && !request.guard->watch && context.catalog.behaviour >= 5 &&
-                               !watches_.table->watches().empty();
+    const bool may_meet_more = heeds_guard(request) && !request.guard->watch &&
+                               context.catalog.has(Feature::kHeldWatches) && !watches_.table->watches().empty();
     may_meet_more ? judge_as_it_runs(*request.guard, context, run_steps) : run_steps();
   }
   if (!may_run || verdict() != WatchTable::Verdict::kRuns) {

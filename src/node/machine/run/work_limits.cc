@@ -50,15 +50,17 @@ cache::WorkLimit limit_of_lone_read(const cache::WorkLimit& limit, const keyspac
 
 cache::WorkLimit limit_by_settings(const keyspace::Catalog& catalog, cache::SpaceSize total) {
   const cache::WorkLimit& setting = catalog.settings.work;
-  if (catalog.behaviour < 2) return setting;
-  if (catalog.behaviour < 4) return {or_automatic(setting.units, kLoggedLimit.units), catalog.work_bytes()};
+  if (!catalog.has(Feature::kLimitsFollowMemory)) return setting;
+  if (!catalog.has(Feature::kAutomaticWorkLimits))
+    return {or_automatic(setting.units, kLoggedLimit.units), catalog.work_bytes()};
   const cache::WorkLimit automatic = automatic_limit(catalog.capacity, total);
   const uint64_t bytes = std::min(or_automatic(setting.bytes, automatic.bytes), automatic.bytes);
   return {or_automatic(setting.units, automatic.units), std::max(bytes, catalog.work_bytes())};
 }
 
 bool has_default_for_writes(const keyspace::Catalog& catalog) {
-  return catalog.behaviour >= 6 && catalog.settings.work.units == keyspace::Settings::kAutomatic;
+  return catalog.has(Feature::kDefaultUnitsForAllWrites) &&
+         catalog.settings.work.units == keyspace::Settings::kAutomatic;
 }
 
 }  // namespace
@@ -82,7 +84,7 @@ cache::WorkLimit work_limit_of(const keyspace::Context& context) {
   const keyspace::Catalog& catalog = context.catalog;
   cache::WorkLimit limit = limit_by_settings(catalog, context.total_before);
   if (context.stretch != nullptr) return limit_of_lone_read(limit, catalog);
-  if (catalog.behaviour >= 4) {
+  if (catalog.has(Feature::kAutomaticWorkLimits)) {
     if (context.has_script) {
       limit.units = or_automatic(catalog.settings.work.units, std::min(limit.units, kDefaultUnits));
     } else if (context.writable && has_default_for_writes(catalog)) {
@@ -92,13 +94,13 @@ cache::WorkLimit work_limit_of(const keyspace::Context& context) {
       limit.units = std::min(limit.units, automatic_limit(catalog.capacity, {}).units);
     return limit;
   }
-  if (catalog.behaviour < 3 || !context.writable) return limit;
+  if (!catalog.has(Feature::kLoggedWorkCapped) || !context.writable) return limit;
   return {std::min(limit.units, kLoggedLimit.units), std::min(limit.bytes, kLoggedLimit.bytes)};
 }
 
 void choose_accounting(const keyspace::Context& context, bool may_give_up) {
   cache::Txn& txn = context.txn;
-  if (context.catalog.behaviour < 4) return;
+  if (!context.catalog.has(Feature::kLargeJobs)) return;
   if (may_give_up) return txn.overcount_up_to(cache::WorkingSet::surely_within(txn.limit().bytes));
   // One file may be drained while the next write and a preflight fill two more.
   const uint64_t disk_bytes = context.catalog.capacity.share(keyspace::Share::kOneWrite).stored_bytes / 2;
@@ -107,14 +109,14 @@ void choose_accounting(const keyspace::Context& context, bool may_give_up) {
 
 Bytes over_limit_error(const keyspace::Context& context) {
   const cache::WorkLimit limit = work_limit_of(context);
-  if (context.catalog.behaviour >= 6) {
+  if (context.catalog.has(Feature::kDefaultUnitsForAllWrites)) {
     return fmt::format(
         "ERR too much work for one command, transaction or script (the limit is {} units and {} bytes held at once, "
         "half of them for the reply), so it had no effect. Split it, or read with SCAN or in ranges. An operator can "
         "change work-limit-units and work-limit-bytes, as far as the smallest --memory allows",
         limit.units, limit.bytes);
   }
-  if (context.catalog.behaviour >= 4) {
+  if (context.catalog.has(Feature::kAutomaticWorkLimits)) {
     return fmt::format(
         "ERR too much work for one command, transaction or script (the limit is {} units and {} bytes held at once, "
         "half of "
@@ -123,7 +125,7 @@ Bytes over_limit_error(const keyspace::Context& context) {
         "--memory, unless work-limit-units or work-limit-bytes is set",
         limit.units, limit.bytes, context.has_script ? "; a script that calls few commands gets fewer units" : "");
   }
-  const bool capped = context.writable && context.catalog.behaviour >= 3;
+  const bool capped = context.writable && context.catalog.has(Feature::kLoggedWorkCapped);
   const Bytes cap =
       fmt::format(". Only reads can be given over {} units or {} bytes", kLoggedLimit.units, kLoggedLimit.bytes);
   return fmt::format(
@@ -137,10 +139,11 @@ std::optional<Bytes> lack_of_room(cache::SpaceSize before, keyspace::Context& co
   const keyspace::Catalog& catalog = context.catalog;
   const cache::Txn& txn = context.txn;
   if (context.met_full) return Bytes(commands::kFullError);
-  if (catalog.behaviour < 2 || !context.writable || context.has_room || txn.cold()) return std::nullopt;
+  if (!catalog.has(Feature::kCapacityShares) || !context.writable || context.has_room || txn.cold())
+    return std::nullopt;
   const uint64_t bytes_max = catalog.capacity.share(keyspace::Share::kOneWrite).stored_bytes;
-  const bool may_be_large = catalog.behaviour >= 4 ? txn.bytes() > bytes_max || txn.tracks_working_set()
-                                                   : catalog.settings.work.bytes > bytes_max;
+  const bool may_be_large = catalog.has(Feature::kLargeJobs) ? txn.bytes() > bytes_max || txn.tracks_working_set()
+                                                             : catalog.settings.work.bytes > bytes_max;
   const bool too_large = may_be_large && txn.changed_bytes() > bytes_max;
   before.add(context.room_for_removals.value_or(cache::SpaceSize()));
   if (!too_large && !catalog.capacity.is_outgrown(before, txn.total())) return std::nullopt;

@@ -34,10 +34,10 @@ inline cache::WorkLimit within(const cache::WorkLimit& limit, const cache::WorkL
 }
 
 inline cache::WorkMeter::Prices prices_in(uint32_t behaviour) {
-  return {.passes = behaviour >= 2,
-          .huge_records = behaviour >= 3,
-          .large_jobs = behaviour >= 4,
-          .searches = behaviour >= 5};
+  return {.passes = has_feature(behaviour, Feature::kPassesCharged),
+          .huge_records = has_feature(behaviour, Feature::kHugeRecordsCharged),
+          .large_jobs = has_feature(behaviour, Feature::kLargeJobs),
+          .searches = has_feature(behaviour, Feature::kSearchesCharged)};
 }
 
 // For that many bytes more of one that is large already.

@@ -60,7 +60,7 @@ bool shows_past(View bytes, OperationId place, keyspace::Version version) {
 }
 
 bool is_vague(const feed::Roster& roster, feed::Incarnation member) {
-  return roster.seats().at(member).member.behaviour_version < 3;
+  return !has_feature(roster.seats().at(member).member.behaviour_version, Feature::kExactFences);
 }
 
 bool fares_alike(std::span<const NoEffect> at_first, std::span<const NoEffect> in_replay) {

@@ -83,7 +83,7 @@ SkipAgreement::SkipAgreement(const Checkpoint& state, const std::set<OperationId
 void SkipAgreement::read(const feed::Entry& entry, feed::Incarnation own) {
   if (!reading_ || entry.position != read_to_ + 1) return;
   read_to_ = entry.position;
-  if (behaviour_ >= 5) follow_absences(entry);
+  if (has_feature(behaviour_, Feature::kSkipsAwaitAbsentNodes)) follow_absences(entry);
   Operation operation;
   each_operation(entry, roster_, [&](OperationId operation_id, feed::Incarnation origin, View bytes) {
     ++version_;

@@ -89,7 +89,7 @@ class Encoder {
       ++items;
     }
     // In Redis such a key overflows the length, so tables by millisecond or by a large id have always been objects.
-    if (greatest > INT32_MAX && Meter::current()->since3()) return 0;
+    if (greatest > INT32_MAX && Meter::current()->has(Feature::kRedisLuaDetails)) return 0;
     const bool sparse =
         options_.sparse_ratio > 0 && greatest > items * options_.sparse_ratio && greatest > options_.sparse_safe;
     if (!sparse && greatest < INT32_MAX) return static_cast<int>(greatest);

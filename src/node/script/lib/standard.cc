@@ -117,13 +117,13 @@ int load(lua_State* lua) {
   for (;; lua_pop(lua, 1)) {
     lua_pushvalue(lua, 1);
     charge(16);
-    if (!Meter::current()->since3()) {
+    if (!Meter::current()->has(Feature::kRedisLuaDetails)) {
       lua_call(lua, 0, 1);
     } else if (protected_call(lua, 0, 1, 0) != 0) {
       return load_failure(lua);
     }
     if (!lua_isnil(lua, -1) && lua_isstring(lua, -1) == 0) {
-      if (!Meter::current()->since3()) raise(lua, kNoString);
+      if (!Meter::current()->has(Feature::kRedisLuaDetails)) raise(lua, kNoString);
       luaL_where(lua, 1);
       push(lua, kNoString);
       lua_concat(lua, 2);

@@ -72,7 +72,7 @@ uint64_t extra_ticks(const Thread& thread) {
 void on_count(lua_State* lua, lua_Debug* /*place*/) {
   Meter& meter = *Meter::current();
   const uint64_t count = lua_gethookcount(lua);
-  if (meter.since3()) {
+  if (meter.has(Feature::kLuaSurcharges)) {
     meter.surcharge(count * extra_ticks(thread_of(lua)));
     const auto shorter = static_cast<int>(Rng(meter.ticks()).below(kDistances));
     lua_sethook(lua, on_count, LUA_MASKCOUNT, kInstructionsPerCharge - shorter);

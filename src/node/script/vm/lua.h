@@ -44,8 +44,8 @@ template <typename... Args>
 Bytes error_format(fmt::format_string<Args...> format, Args&&... args) {
   constexpr size_t kBytesMax = kMiB;
   Bytes text;
-  fmt::format_to_n(std::back_inserter(text), Meter::current()->since5() ? kBytesMax : SIZE_MAX, format,
-                   std::forward<Args>(args)...);
+  fmt::format_to_n(std::back_inserter(text), Meter::current()->has(Feature::kLuaErrorsCut) ? kBytesMax : SIZE_MAX,
+                   format, std::forward<Args>(args)...);
   return text;
 }
 

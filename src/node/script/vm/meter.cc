@@ -33,7 +33,7 @@ void Meter::settle() {
 }
 
 void Meter::note_heap(View heap) {
-  if (!terms_.since3 || heap_is_large() || heap.size() <= CacheModel::kBytes) return;
+  if (!has(Feature::kLuaSurcharges) || heap_is_large() || heap.size() <= CacheModel::kBytes) return;
   heap_start_ = reinterpret_cast<uintptr_t>(heap.data());
   cache_ = std::make_unique<CacheModel>();
 }

@@ -4,6 +4,7 @@
 #include <exception>
 #include <memory>
 
+#include "node/data/keyspace/features.h"
 #include "node/script/vm/cache_model.h"
 #include "node/storage/cache/txn.h"
 
@@ -19,9 +20,7 @@ class Meter {
  public:
   struct Terms {
     cache::WorkLimit limit;
-    bool since3 = false;        // behaviour 3, which has the surcharges
-    bool since4 = false;        // see long_strings.h
-    bool since5 = false;        // see `error_format` in lua.h
+    uint32_t behaviour = 1;
     cache::Txn* txn = nullptr;  // is told of memory
     bool txn_pays = false;      // else the work may be done on some nodes only
     bool txn_pauses = false;
@@ -40,10 +39,8 @@ class Meter {
     if (owed_ticks_ >= credit_ticks_) settle();
   }
   // For work that behaviour 2 does not count. It is settled with the next charge, so it never throws.
-  void surcharge(uint64_t ticks) { owed_ticks_ += terms_.since3 ? ticks : 0; }
-  bool since3() const { return terms_.since3; }
-  bool since4() const { return terms_.since4; }
-  bool since5() const { return terms_.since5; }
+  void surcharge(uint64_t ticks) { owed_ticks_ += has(Feature::kLuaSurcharges) ? ticks : 0; }
+  bool has(Feature feature) const { return has_feature(terms_.behaviour, feature); }
   // Once the heap has outgrown a processor's cache, there is a surcharge for reaching places in it.
   void note_heap(View heap);
   bool heap_is_large() const { return cache_ != nullptr; }

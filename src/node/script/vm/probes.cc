@@ -64,7 +64,9 @@ const Node* main_position(const Table& table, const Slot& key) {
   }
 }
 
-bool may_be_slow(const Table& table) { return (table.log2_nodes > 3 && Meter::current()->since3()) || heap_is_large(); }
+bool may_be_slow(const Table& table) {
+  return (table.log2_nodes > 3 && Meter::current()->has(Feature::kLuaSurcharges)) || heap_is_large();
+}
 
 // Keys with one hash share a chain, which a search has walked up to the slot that it found.
 void surcharge_search(const Table& table, const Slot& key, const Slot* found) {
@@ -106,7 +108,7 @@ void surcharge_similar(const Globals& globals, const String* string) {
 // share a chain, which a new string has walked from end to end. And this is the only
 // sign that a number was printed, which is slow, so whatever looks like one pays for that.
 PROBE(const String*, intern, "_Z12luaS_newlstrP9lua_StatePKcm", lua_State* lua, const char* data, size_t size) {
-  const String* string = size >= kLongStringBytesMin && Meter::current()->since4()
+  const String* string = size >= kLongStringBytesMin && Meter::current()->has(Feature::kLongStringsHashedWhole)
                              ? intern_long_string(lua, {data, size})
                              : real_intern(lua, data, size);
   uint64_t ticks = 8 + size / 32;
@@ -115,7 +117,7 @@ PROBE(const String*, intern, "_Z12luaS_newlstrP9lua_StatePKcm", lua_State* lua, 
     surcharge(size > 5 && data[size - 5] == 'e' ? 128 : 8);  // an exponent of three digits
   }
   for (const String* link = string->next; link != nullptr; link = link->next) ticks += 2;
-  if (Meter::current()->since3()) surcharge_similar(*thread_of(lua).globals, string);
+  if (Meter::current()->has(Feature::kLuaSurcharges)) surcharge_similar(*thread_of(lua).globals, string);
   charge(ticks);
   return string;
 }
