@@ -29,3 +29,13 @@ So a *turn* is one pass of an event loop, a *sweep* removes what has expired, a 
 - **`Worker` for `Home`.** `io::Worker` is a pool for background jobs, with over 600 uses.
 - **`Run` for a benchmark's trial.** The store has runs, and so has an operation. The bench's reports also have a field `trials`.
 - **`ExpirePass` for the sweep.** A sweep also frees pages and repairs sets, and may itself take several passes.
+
+## Features in place of numbers
+
+About 190 places compared the behaviour with a number, as in `behaviour >= 3`. Nothing said what a version had changed, nor which places belonged together. Each now asks for one of 98 features by name, and `keyspace/features.h` gives each feature its first behaviour and a line of explanation.
+
+A feature is an enumerator whose value is that behaviour, so the question is the same comparison with a constant. The review had proposed a struct of flags that is set once, like `WorkMeter::Prices`. That was not built: it is a second state, which has to follow the number through upgrades, checkpoints, copies for reads and tests that set it, and it saves no instruction. The four tests for one exact version ask for the feature that began the rule and the one that ended it.
+
+A script made the change, and stopped if a feature's value was not the number that it replaced. Then the objects of the development build were disassembled before and after. Of 510, 479 have the same instructions, among them those of the plain path. The other 31 differ in length by at most 31 instructions. In the 14 of them that belong to Lua, the meter now holds the number in place of three flags.
+
+Numbers remain where they are the name: the catalog's formats (`since2`), and the flags of whole commands (`kSince4`).

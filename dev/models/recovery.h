@@ -1,5 +1,6 @@
-// A model of how the log recovers from old disks (docs/log.md), and a search of all its states within given bounds.
-// It checks that no leader lacks an entry that a serving data node has seen, and so may have acknowledged.
+// A model of how the log recovers from old disks (docs/architecture/log.md), and a search of all its states within
+// given bounds. It checks that no leader lacks an entry that a serving data node has seen, and so may have
+// acknowledged.
 //
 // An operator's order may give such entries up, but only where the manual says so. No disk goes back between an order
 // and the first node's seeing it, for only clocks guard that time.

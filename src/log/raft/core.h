@@ -1,6 +1,6 @@
 // One replica's share of consensus: Raft with pre-vote, check-quorum and pipelining, and the rule for disks that have
-// gone back in time (docs/log.md). It does no I/O. The driver sets the time, passes in events, and then takes the work
-// that they caused from `flush`.
+// gone back in time (docs/architecture/log.md). It does no I/O. The driver sets the time, passes in events, and then
+// takes the work that they caused from `flush`.
 #pragma once
 
 #include "log/raft/campaign.h"

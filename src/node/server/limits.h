@@ -1,4 +1,4 @@
-// The bounds and deadlines that clients can run into. docs/limits.md explains them.
+// The bounds and deadlines that clients can run into. docs/reference/limits.md explains them.
 #pragma once
 
 #include "node/machine/request.h"
