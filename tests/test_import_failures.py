@@ -10,7 +10,7 @@ import pytest
 
 from datasets import FAR, contents
 from exporting import await_output, feed, lines_of
-from harness import PROGRAM, Process
+from harness import PROGRAM, Process, wait_until
 from importing import cut_over, held, start_following
 from test_export_faults import Gate
 from test_following import run
@@ -133,13 +133,40 @@ def test_a_value_that_is_too_much_work_for_one_write_arrives_at_once(cluster, so
     assert_written_together(writes, "sales", "union")
 
 
-def test_a_flush_that_is_too_much_for_one_write_goes_in_parts(cluster, redis_server, source, tmp_path):
+def fill_beside_a_foreign_key(cluster, source, keys):
+    cluster.client()("SET", "foreign", 1)
+    source.pipeline([("MSET", *range(2 * first, 2 * first + 2000)) for first in range(0, keys, 1000)])
+
+
+def test_a_large_flush_beside_other_keys_is_one_write(cluster, source, following):
+    fill_beside_a_foreign_key(cluster, source, 60_000)
+    with following("--replace", compares=False) as writes:
+        run(source, "MULTI; SET early 1; FLUSHALL; SET late 1; EXEC")
+    (write,) = (write for write in writes if any("the end" not in command for command in write))
+    assert len(write) == 60_003
+    assert sorted(cluster.client()("KEYS", "*")) == [b"foreign", b"late"]
+
+
+@pytest.mark.parametrize(
+    "keys, units, advice", [(10_000, 20_000, "Raise its work-limit-units"), (101_000, 0, "still has them")]
+)
+def test_or_ends_the_import_and_deletes_nothing(cluster, redis_server, source, tmp_path, keys, units, advice):
     client = cluster.client(strict=True)
-    client("SET", "foreign", 1)
-    source.pipeline([("MSET", *range(first, first + 2000)) for first in range(0, 130_000, 2000)])
+    fill_beside_a_foreign_key(cluster, source, keys)
     with start_following(redis_server, cluster, tmp_path, "--replace") as importer:
         await_output(importer, "following")
-        client("CONFIG", "SET", "work-limit-units", 20_000)
-        run(source, "MULTI; SET early 1; FLUSHALL; SET 0 again; EXEC")
-        cut_over(importer)
-    assert client("MGET", *client("KEYS", "*")) in ([b"1", b"again"], [b"again", b"1"])
+        source("SET", "level", 1)
+        wait_until(lambda: client.ask("EXISTS", "level") == 1, "the import to catch up")
+        client("CONFIG", "SET", "work-limit-units", units)
+        run(source, "MULTI; SET early 1; FLUSHALL; SET late 1; EXEC")
+        assert importer.wait() == 1 and advice in importer.output()
+    assert client("DBSIZE") == keys + 2 and client("EXISTS", "early", "late") == 0
+
+
+def test_another_clients_writes_count_beside_the_sources(cluster, source, following):
+    client = cluster.client(strict=True)
+    source("SET", "gold", 100)
+    with following(compares=False):
+        assert client("INCRBY", "gold", 10) == 110
+        source("INCRBY", "gold", 1)
+    assert client("GET", "gold") == b"111"

@@ -28,6 +28,8 @@ constexpr size_t kFetchedBytesMax = 64 * kMiB;  // past it, the other doubts wai
 // A larger value is staged.
 constexpr uint64_t kPlainBytesMax = 64 * kKiB;
 constexpr uint64_t kUnitsPerPlainByte = 64;
+// A node of the default size deletes so many in one write, which holds up the others for under a second.
+constexpr size_t kFlushedKeysMax = 100'000;
 
 const Command* runnable(resp::Args args) {
   const Command* command = commands::lookup(args);
@@ -347,14 +349,26 @@ class Mirror {
     has_touched_all_ = !keys_.shared();
   }
 
+  // In a shared cluster, the source's keys are deleted by name.
   void flush(int first, int end, resp::Args args) {
     note_touching_all();
     if (!keys_.shared()) uploader_.add(first, args);
-    if (has_caught_up_) uploader_.begin_whole();
+    if (has_caught_up_) expect_few_keys(first, end);
+    has_caught_up_ ? uploader_.begin_whole() : uploader_.end_whole();
     for (int database = first; database < end; ++database) {
       if (keys_.shared()) uploader_.delete_keys(database, [&](View key) { return keys_.holds(database, key); });
       keys_.clear(database);
     }
+  }
+
+  void expect_few_keys(int first, int end) const {
+    size_t keys = 0;
+    for (int database = first; database < end; ++database) keys += keys_.count_held(database);
+    if (keys <= kFlushedKeysMax) return;
+    fail(
+        "the source has flushed {} keys, and beside other keys one write deletes at most {}, so the cluster still has "
+        "them. {}",
+        keys, kFlushedKeysMax, options_.replace ? "Delete them there, and start again" : "Start again with --flush");
   }
 
   void swap_databases(resp::Args args) {

@@ -42,6 +42,7 @@ class SourceKeys {
 
   // Whether what the cluster has under this name is the source's.
   bool holds(int database, View key) const { return !shared_ || held_[database].contains(hash64(key)); }
+  size_t count_held(int database) const { return held_[database].size(); }  // 0 unless the cluster is shared
   void hold(int database, View key) {
     if (shared_) held_[database].insert(hash64(key));
   }

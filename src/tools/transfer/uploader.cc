@@ -230,11 +230,8 @@ std::optional<Result<Bytes>> Uploader::scan_once(int database, Visitor<void(View
 }
 
 void Uploader::delete_keys(int database, Visitor<bool(View key)> chosen) {
-  bool is_first = true;
   const auto visit = [&](View key) {
-    if (!chosen(key)) return;
-    if (whole_ && !std::exchange(is_first, false)) tie_next_loosely();
-    add(database, {"DEL", key});
+    if (chosen(key)) add(database, {"DEL", key});
   };
   for (const Bytes& key : scan(database, visit)) visit(key);
 }

@@ -75,8 +75,6 @@ class Uploader {
     next_bond_ = Bond::kNone;
   }
   void tie_next() { next_bond_ = Bond::kTied; }  // to the last command: both are applied at once, or both fail
-  // It is applied at once with the last command unless that is too much for one transaction, also in a whole.
-  void tie_next_loosely() { next_bond_ = Bond::kLoose; }
   void excuse_missing_key() { gathered_.back().may_miss_key = true; }  // is no failure of the command just added
 
   // Has a value of any size built under a name of its own, ahead of the open whole, which then need only rename it.
@@ -92,10 +90,10 @@ class Uploader {
   // After all that was added. A key may come more than once, and `visit` may add commands. A whole that is still open
   // is not sent, so the keys that it writes are left out, and returned.
   std::set<Bytes, std::less<>> scan(int database, Visitor<void(View key)> visit);
-  void delete_keys(int database, Visitor<bool(View key)> chosen);  // in a whole, loosely tied to each other
+  void delete_keys(int database, Visitor<bool(View key)> chosen);
 
  private:
-  enum class Bond : uint8_t { kNone, kLoose, kWhole, kTied };  // to the command before
+  enum class Bond : uint8_t { kNone, kWhole, kTied };  // to the command before
   struct Command {
     Bond bond;
     int database;

@@ -13,9 +13,6 @@ namespace {
 // A transaction of this size holds up the cluster's other writes for a few milliseconds.
 constexpr size_t kBatchBytes = 256 * kKiB;
 constexpr size_t kBatchElements = 4000;
-// And one of these, for a few tenths of a second.
-constexpr size_t kLooseBytes = 8 * kMiB;
-constexpr size_t kLooseElements = 100'000;
 constexpr int64_t kStagedLifeMs = 3'600'000;  // for what a killed import leaves
 
 bool is_undone(View reply) {
@@ -35,13 +32,8 @@ void Uploader::add(int database, resp::Args args, size_t elements, bool watched)
   Bytes encoded;
   resp::encode_request(args, encoded);
   const Bond bond = std::exchange(next_bond_, whole_ ? Bond::kWhole : Bond::kNone);
-  const size_t bytes = gathered_bytes_ + encoded.size();
-  const bool is_parted = !gathered_.empty() && gathered_[0].bond == Bond::kLoose;  // so the rest gains nothing by size
-  if (bond == Bond::kNone || (bond == Bond::kLoose && is_parted)) {
-    if (bytes > kBatchBytes || gathered_elements_ + elements > kBatchElements) send_gathered();
-  } else if (bond == Bond::kLoose && (bytes > kLooseBytes || gathered_elements_ > kLooseElements)) {
-    send_gathered();
-  }
+  const bool is_full = gathered_bytes_ + encoded.size() > kBatchBytes || gathered_elements_ + elements > kBatchElements;
+  if (bond == Bond::kNone && is_full) send_gathered();
   gathered_bytes_ += encoded.size();
   gathered_elements_ += elements + 1;
   gathered_.push_back({.bond = bond,
@@ -195,9 +187,7 @@ size_t Uploader::settle(Commands commands, Attempt attempt) {
   // With STALESEQ it ran, but its replies were too large to be kept.
   const auto is_refused = [&] { return bytes.starts_with('-') && !bytes.starts_with("-STALESEQ"); };
   if (is_refused() && !is_undone(bytes)) {  // for one command, or for its size or work
-    size_t middle = place_to_part(commands, Bond::kNone);
-    if (middle == 0 && is_error_of_size(bytes)) middle = place_to_part(commands, Bond::kLoose);
-    if (middle > 0) return settle_parts(commands, middle);
+    if (const size_t middle = place_to_part(commands, Bond::kNone); middle > 0) return settle_parts(commands, middle);
     if (place_to_part(commands, Bond::kWhole) > 0 && is_error_of_size(bytes)) bytes = run_staged(commands);
   }
   const resp::Value reply = parse(bytes);
@@ -245,7 +235,7 @@ size_t Uploader::settle_undone(Commands commands, View error) {
 // They cannot be parted, and nothing tells which of them is to blame.
 size_t Uploader::settle_refused(Commands commands, View reply) {
   const resp::Value error = parse(reply);
-  if (place_to_part(commands, Bond::kWhole) > 0 || place_to_part(commands, Bond::kLoose) > 0) {
+  if (place_to_part(commands, Bond::kWhole) > 0) {
     if (!is_error_of_size(reply)) fail("the cluster refused a transaction: {}", error.text);
     // The values that costly commands make can be fetched instead. That is tried once.
     if (!commands[0].is_atomic || !is_too_much_work(reply) || std::ranges::any_of(commands, &Command::was_suspect))
