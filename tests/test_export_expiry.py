@@ -47,6 +47,13 @@ def write_late(client):
         pytest.skip("the machine is too slow: the key has expired here too")
 
 
+def look(server, seen):
+    asked = [("MULTI",), ("LRANGE", "cart", 0, -1), ("HGET", "bag", "gold"), ("HGET", "pass", "day"), ("EXEC",)]
+    cart, gold, day = server.client().pipeline(asked)[-1]
+    seen.add((tuple(cart), gold, day))
+    return PASS
+
+
 def stop_as_it_puts_back(export, gate):
     struck = threading.Event()
 
@@ -67,13 +74,6 @@ def stop_as_it_puts_back(export, gate):
 def test_a_late_write_finds_what_it_builds_on(make_cluster, server, tmp_path, delay):
     cluster, gate, seen = make_cluster(logs=1, nodes=1), Gate(server.port), set()
     client, target = cluster.client(), server.client()
-
-    def look(transaction):
-        asked = [("MULTI",), ("LRANGE", "cart", 0, -1), ("HGET", "bag", "gold"), ("HGET", "pass", "day"), ("EXEC",)]
-        cart, gold, day = server.client().pipeline(asked)[-1]
-        seen.add((tuple(cart), gold, day))
-        return PASS
-
     with exporter(cluster, gate.address, tmp_path) as export:
         await_output(export, "following")
         client.pipeline(EARLY)
@@ -85,7 +85,7 @@ def test_a_late_write_finds_what_it_builds_on(make_cluster, server, tmp_path, de
         time.sleep(0.5)  # for a sweep
         if delay == "stopped twice":
             stop_as_it_puts_back(export, gate)
-        gate.judge = look
+        gate.judge = lambda transaction: look(server, seen)
         export.resume() if delay == "paused" else export.start()
         await_target(client, target)
         finish(export)
@@ -155,26 +155,65 @@ def test_an_export_ends_when_an_operator_cuts_over(make_cluster, server, tmp_pat
 
 
 @needs_valkey
-def test_a_valkey_that_restarts_gets_the_mode_again_and_what_it_expired(make_cluster, tmp_path):
-    cluster = make_cluster(logs=1, nodes=1)
+@pytest.mark.parametrize("flags", [[], ["--import-mode", "yes"]], ids=["off", "on"])
+def test_a_valkey_that_restarts_gets_the_mode_again_and_what_it_expired(make_cluster, tmp_path, flags):
+    """It drops what is overdue as it loads its data, even if it starts in import mode."""
+    cluster, seen = make_cluster(logs=1, nodes=1), set()
     client = cluster.client()
-    with RedisServer(tmp_path / "valkey") as server, exporter(cluster, server.address, tmp_path) as export:
-        await_output(export, "following")
-        client.pipeline(EARLY)
-        await_target(client, server.client())
-        export.pause()
-        write_late(client)
-        wait_until(lambda: not server.client()("EXISTS", "login"))
-        server.client()("SAVE")
-        server.kill()
-        server.start()
-        export.resume()
-        await_target(client, server.client())
-        assert is_in_import_mode(server.client())
-        export.signal(signal.SIGTERM)
-        assert export.wait() == 0, export.output()
+    with RedisServer(tmp_path / "valkey", flags) as server:
+        gate = Gate(server.port)
+        with exporter(cluster, gate.address, tmp_path) as export:
+            await_output(export, "following")
+            client.pipeline(EARLY)
+            await_target(client, server.client())
+            export.pause()
+            write_late(client)
+            wait_until(lambda: not server.client()("EXISTS", "login"))
+            server.client()("SAVE")
+            server.kill()
+            server.start()
+            gate.judge = lambda transaction: look(server, seen)
+            export.resume()
+            await_target(client, server.client())
+            assert is_in_import_mode(server.client())
+            export.signal(signal.SIGTERM)
+            assert export.wait() == 0, export.output()
+        assert seen == {((), None, None), ((b"old", b"new"), b"101", b"1")}
         assert not is_in_import_mode(server.client())
         assert without_bookmark(server.client()) == held(cluster)
+
+
+def test_a_run_that_ended_inside_an_entry_leaves_no_write_to_build_on_nothing(make_cluster, server, tmp_path):
+    """Pipelined writes nearly always share an entry, and the large one ends a transaction."""
+    cluster, gate, seen, struck = make_cluster(logs=1, nodes=1), Gate(server.port), set(), threading.Event()
+    client, target = cluster.client(), server.client()
+    write(client, "SET", "picture", "x" * 2_200_000)
+
+    def stop_at_the_late_write(transaction):
+        if b"\nnew\r" not in transaction:
+            return PASS
+        export.kill()
+        struck.set()
+        return LOSE_REQUEST
+
+    with exporter(cluster, gate.address, tmp_path) as export:
+        await_output(export, "following")
+        gate.judge = stop_at_the_late_write
+        client.pipeline(EARLY)
+        await_target(client, target)
+        late = [("BITOP", "NOT", "negative", "picture"), ("MULTI",), *LATE, ("EXEC",), ("RPUSH", "sales", 1)]
+        if client.pipeline(late)[-2][1] == 0:
+            pytest.skip("the machine is too slow: the key has expired here too")
+        assert struck.wait(60)
+        target("CONFIG", "SET", "import-mode", "no")
+        wait_until(lambda: not target("EXISTS", "cart", "login") and target("HGET", "pass", "day") is None)
+        time.sleep(0.5)  # for a sweep
+        gate.judge = lambda transaction: look(server, seen)
+        export.start()
+        await_output(export, "following", 2)
+        finish(export)
+    assert seen == {((), None, None), ((b"old", b"new"), b"101", b"1")}
+    assert without_bookmark(target) == held(cluster)
 
 
 @pytest.mark.parametrize("rule", ["-config", "-client"])

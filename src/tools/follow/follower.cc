@@ -160,6 +160,12 @@ uint32_t Follower::ancestry() const {
   return secret == 0 ? 0 : static_cast<uint32_t>(hash64(std::to_string(secret))) | 1;
 }
 
+void Follower::pause_at(Position position) {
+  pause_at_ = position;
+  is_paused_ = applied() >= position;
+  machine_->applier().resume();
+}
+
 bool Follower::takes_entry() {
   return !is_paused_ && applied_bytes_ < std::min<uint64_t>(kAppliedBytesMax, options_.memory_bytes / 32);
 }
@@ -170,7 +176,7 @@ void Follower::on_entry_applied() {
   if (!applied.writes.empty()) quiet_since_ = state.position;
   is_paused_ = state.position == pause_at_;
   if (state.position <= given_) return;
-  is_paused_ = pauses_ && applied.is_incomplete;
+  is_paused_ = is_paused_ || (pauses_ && applied.is_incomplete);
   applied_bytes_ += weight_of(applied_.emplace_back(std::move(applied)));
 }
 

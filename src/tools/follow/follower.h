@@ -37,10 +37,7 @@ class Follower final : private transfer::LogTail::Owner, private machine::Machin
   void expect(raft::Stamp stamp);  // fails, now or then, unless the log has that entry
   // After an incomplete entry it then applies no more until the next `wait`, so that `copy` is as of that entry.
   void pause_at_incomplete() { pauses_ = true; }
-  void pause_at(Position position) {  // likewise after that entry
-    pause_at_ = position;
-    is_paused_ = applied() >= position;
-  }
+  void pause_at(Position position);  // likewise after that entry
 
   const transfer::Origin::Head& head() const { return head_; }  // as it was at the start
   Position opened() const { return opened_; }

@@ -46,6 +46,8 @@ struct Progress {
   OtherWriters others;
   bool lacks_expired = false;  // import mode has been off, and what expired then is not yet back
 
+  Position last() const { return std::max(exact, entry.position); }  // the target has no write past it
+
   Bytes note() const {
     const Bytes part = commands_of_next > 0 ? fmt::format("{}{}", kPartMark, commands_of_next) : "0";
     return fmt::format("{} {} {} {} {} {} {} {} {} {} {} {} {} {} {} {} {}", exact, entry.position, entry.term.epoch,
@@ -151,10 +153,12 @@ class LiveExport {
   }
 
   void resume() {
-    const Position start = sent_->exact;
-    follower_.pause_at(start);
+    const Progress found = *sent_;
+    follower_.pause_at(found.last());
     sent_ = take_over();
-    if (!sent_ || sent_->exact < start) fail("{} has just lost writes. Run this again", target_.address());
+    if (!sent_ || sent_->exact < found.exact || sent_->last() < found.last())
+      fail("{} has just lost writes. Run this again", target_.address());
+    follower_.pause_at(sent_->last());
     follower_.expect(sent_->entry);
     if (follower_.skips_up_to(sent_->entry.position).size() > sent_->skips)
       fail("{} has the effect of an operation that is now skipped. Empty it, and run this again", target_.address());
@@ -166,22 +170,50 @@ class LiveExport {
       gather({{sent_->staged_in, {"DEL", target_.staging_key()}}});
       send_gathered();
     }
-    const bool is_at_start = sent_->exact == start && sent_->entry.position <= start;
     const bool is_source = target_.enter_import_mode([&] {
       sent_->lacks_expired = true;
       send_gathered();  // for a later run, which will find the mode on
     });
-    if (is_source && sent_->lacks_expired && is_at_start) send_expired_again();
+    if (is_source && (sent_->lacks_expired || target_.vitals().run != sent_->vitals.run)) send_expired_again();
     sent_->lacks_expired = false;
   }
 
-  // The target has expired keys and fields since the last run ended, and the writes to come may build on them. They go
-  // back as they were then, and only this export finds them.
+  // The target has expired keys and fields while the mode was off, or as it restarted, and the writes to come may build
+  // on them. They go back as they were after the bookmark's entry, and only this export finds them.
   void send_expired_again() {
-    for (; follower_.applied() < sent_->exact; follower_.save_if_due()) follower_.wait();
-    spell_expiring(follower_.copy(), target_.take_expired(),
+    const Position last = sent_->last();
+    for (; follower_.applied() < last; follower_.save_if_due()) gather_writes(last - 1);
+    const Copy copy = follower_.copy();
+    while (std::optional<Follower::Applied> applied = follower_.next(last)) {
+      mend_late_writes(applied->writes, copy);
+      gather_entry(*applied);
+    }
+    if (!wholes_.empty()) send_gathered();
+    spell_expiring(copy, target_.take_expired(),
                    [&](std::vector<Effects::Command> part, bool goes_on) { gather(std::move(part), goes_on); });
     send_gathered();
+  }
+
+  // The bookmark may lie inside its entry, and no copy shows the data there. So if the entry's other writes build on
+  // what has expired, they become one write that ends by replacing those keys.
+  void mend_late_writes(std::vector<Effects::Write>& writes, const Copy& after) const {
+    const auto unsent = std::ranges::upper_bound(writes, sent_->version, {}, &Effects::Write::version);
+    StaleKeys late;
+    for (const Effects::Write& write : std::span(unsent, writes.end())) {
+      Batch{&write, 0, write.size()}.each([&](const Effects::Command& command, size_t /*place*/) {
+        late.note(command, target_.expired_until());
+        return true;
+      });
+    }
+    if (late.empty()) return;
+    const auto append = [&](std::span<const Effects::Command> commands, bool /*goes_on*/ = false) {
+      unsent->commands.insert(unsent->commands.end(), commands.begin(), commands.end());
+      return true;
+    };
+    for (const Effects::Write& write : std::span(unsent + 1, writes.end())) write.visit(0, write.size(), append);
+    for (const auto& [database, key] : late.take()) spell_key(after, database, key, append);
+    unsent->version = writes.back().version;
+    writes.erase(unsent + 1, writes.end());
   }
 
   std::optional<Progress> take_over() {
@@ -287,16 +319,20 @@ class LiveExport {
     while (!is_full()) {
       std::optional<Follower::Applied> applied = follower_.next(at_most);
       if (!applied) break;
-      reached_ = applied->stamp;
-      for (Effects::Write& write : applied->writes) {
-        const size_t first = pass_over_sent(write);
-        if (first == write.size()) continue;
-        if (write.shelved.empty()) {
-          write.commands.erase(write.commands.begin(), write.commands.begin() + static_cast<ptrdiff_t>(first));
-          add(std::move(write.commands), reached_, write.version);
-        } else {
-          send_alone(std::move(write), first, reached_);
-        }
+      gather_entry(*applied);
+    }
+  }
+
+  void gather_entry(Follower::Applied& entry) {
+    reached_ = entry.stamp;
+    for (Effects::Write& write : entry.writes) {
+      const size_t first = pass_over_sent(write);
+      if (first == write.size()) continue;
+      if (write.shelved.empty()) {
+        write.commands.erase(write.commands.begin(), write.commands.begin() + static_cast<ptrdiff_t>(first));
+        add(std::move(write.commands), reached_, write.version);
+      } else {
+        send_alone(std::move(write), first, reached_);
       }
     }
   }
@@ -529,12 +565,18 @@ class LiveExport {
 }  // namespace
 
 void run_live_export(transfer::Origin origin, const Options& options, const transfer::Destination& destination) {
-  LiveExport live(origin, options, destination);
-  origin.errand.stop_gently();
-  fmt::print("following the log from position {}\n", live.position());
-  std::ignore = std::fflush(stdout);
-  while (!origin.errand.asked_to_stop()) live.step();
-  live.finish(origin.head().commit);
+  while (true) {
+    try {
+      LiveExport live(origin, options, destination);
+      origin.errand.stop_gently();
+      fmt::print("following the log from position {}\n", live.position());
+      std::ignore = std::fflush(stdout);
+      while (!origin.errand.asked_to_stop()) live.step();
+      return live.finish(origin.head().commit);
+    } catch (const Target::Restarted&) {
+      log_warning("the target has restarted or failed over, so the export resumes from its bookmark");
+    }
+  }
 }
 
 }  // namespace lockstep::follow

@@ -325,8 +325,7 @@ Result<Target::Outcome> Target::run(Batch batch, const Staging& staging, View no
     const std::optional<Bytes> found = watch();
     if (!found) continue;
     if (*found != bookmark_ && *found != next) {
-      if (std::exchange(has_looked_twice, true))
-        fail("another export has taken over {}, or it has lost writes. In that case, run this again", address());
+      if (std::exchange(has_looked_twice, true)) fail_for_other_bookmark();
       disconnect();
       errand_.sleep(kStalenessMax);
       continue;
@@ -349,6 +348,10 @@ Result<Target::Outcome> Target::run(Batch batch, const Staging& staging, View no
     if (ran->ok()) bookmark_ = next;
     return *std::move(ran);
   }
+}
+
+void Target::fail_for_other_bookmark() const {
+  fail("another export has taken over {}, or it has lost writes. In that case, run this again", address());
 }
 
 std::optional<Bytes> Target::watch() {
@@ -484,18 +487,18 @@ bool Target::connect() {
   if (reverse_key() == key_)
     fail("{} is a node of the cluster that is being exported. Give --to another server", address());
   const Bytes run(transfer::info_field(info, "run_id"));
-  const bool has_restarted = std::exchange(server_run_, run) != run && !is_standby();  // or failed over
-  if (!is_import_source_) return true;
-  request.clear();
-  if (has_restarted) {
-    expired_until_ = keyspace::kNever;
-    encode_request({"CONFIG", "SET", "import-mode", "yes"}, request);
+  if (!is_import_source_) {
+    server_run_ = run;
+    return true;
   }
-  const auto marked = exchange(request + import_source_requests(), has_restarted ? 3 : 2);
-  if (!marked) {
-    if (has_restarted) server_run_.clear();
-    return false;
+  if (run != server_run_ && !is_standby()) {
+    const std::optional<Bytes> found = watch();  // which fails while the server loads its data
+    if (!found) return false;
+    if (!found->starts_with(fmt::format("{:016x}.", run_id_))) fail_for_other_bookmark();
+    throw Restarted();
   }
+  const auto marked = exchange(import_source_requests(), 2);
+  if (!marked) return false;
   if (is_error(marked->back())) fail("{} refused import mode: {}", address(), quoted(parse(marked->back()).text));
   return true;
 }

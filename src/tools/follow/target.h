@@ -36,6 +36,9 @@ class Target {
   void drop_staged(View note) { run_for_staged({"DEL", staged_list()}, note); }
   [[noreturn]] void give_up_staged(const Status& cause, View note);
   void condemn(View note);  // leaves a last note, or else no bookmark
+  // Any call throws this once a server that was in import mode has restarted or failed over. It has then dropped what
+  // was overdue, even if it starts in the mode, so the export must resume from its bookmark as a new run would.
+  struct Restarted {};
   // In import mode a server removes nothing for its deadline, and this export's commands find what is overdue. Redis
   // has none. `before_turning_on` is called if the mode is off. Returns whether the export is now an import source.
   bool enter_import_mode(Visitor<void()> before_turning_on);
@@ -78,6 +81,7 @@ class Target {
   Bytes staged_list() const { return key_ + ":commands"; }
   void run_for_staged(std::vector<Bytes> words, View note);
   bool connect();
+  [[noreturn]] void fail_for_other_bookmark() const;
   void disconnect();
   Bytes import_source_requests() const;
   bool is_write(const Bytes& command);  // by the target's own account
