@@ -88,15 +88,15 @@ void Queue::produce(Client& client) {
 
 void Queue::work(Client& client) {
   if (!prepared_) return;
-  const bool is_resent = !client.pop.empty();
-  if (!is_resent) {
-    client.first_sent = cluster_.clients().loop.now();
+  if (client.pop.empty()) {
+    client.first_sent.reset();
     client.pop = pop_of(client);
     if (once_) client.pop.insert(client.pop.begin(), {"ONCE", client.id, std::to_string(++client.sequence)});
   }
-  client.connection->send(client.pop, [this, &client, is_resent](const Answer& answer) {
+  client.connection->send(client.pop, [this, &client, sent = cluster_.clients().loop.now()](const Answer& answer) {
     const bool is_purged =
-        is_resent && client.first_sent < cluster_.purged_until && answer.value.text.starts_with("STALESEQ");
+        client.first_sent && *client.first_sent < cluster_.purged_until && answer.value.text.starts_with("STALESEQ");
+    if (answer.kind != Answer::Kind::kRefused) client.first_sent = client.first_sent.value_or(sent);
     verdict_.require(!answer.is(resp::Type::kError) || is_purged, "a blocking pop failed: {}", answer.value.text);
     pops_in_doubt_ += is_purged ? 1 : 0;
     if (!once_ || answer.kind == Answer::Kind::kReply) client.pop.clear();

@@ -22,8 +22,8 @@ class Queue {
     std::unique_ptr<io::Alarm> alarm;
     Bytes id;
     uint64_t sequence = 0;
-    Words pop;  // under ONCE it is sent again, to any node, until it is answered
-    Instant first_sent;
+    Words pop;                          // under ONCE it is sent again, to any node, until it is answered
+    std::optional<Instant> first_sent;  // of its attempts that may have run
   };
 
   bool ready(Client& client);

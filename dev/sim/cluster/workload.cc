@@ -136,13 +136,13 @@ void Workload::push_once(Player& player) {
                     "RPUSH",
                     player.retry->ledger->key(),
                     element_for(player.retry->token)};
-  const std::optional<Instant> sent_before = player.retry->first_sent;
-  if (!sent_before) player.retry->first_sent = cluster_.clients().loop.now();
-  player.connection->send(words, [this, &player, sent_before](const Answer& answer) {
-    if (answer.kind != Answer::Kind::kReply) return;
-    const bool may_be_purged = sent_before && *sent_before < cluster_.purged_until;
-    if (may_be_purged && answer.value.text.starts_with("STALESEQ")) return player.retry.reset();
+  player.connection->send(words, [this, &player, sent = cluster_.clients().loop.now()](const Answer& answer) {
+    if (answer.kind == Answer::Kind::kRefused) return;
     Player::Retry& retry = *player.retry;
+    const bool may_be_purged = retry.first_sent && *retry.first_sent < cluster_.purged_until;
+    retry.first_sent = retry.first_sent.value_or(sent);
+    if (answer.kind != Answer::Kind::kReply) return;
+    if (may_be_purged && answer.value.text.starts_with("STALESEQ")) return player.retry.reset();
     verdict_.require(answer.is(Type::kInteger) && retry.reply.value_or(answer.value.number) == answer.value.number,
                      "ONCE replied {} to a repeat of what it had answered with {}", answer.value.text,
                      retry.reply.value_or(-1));

@@ -27,7 +27,7 @@ class Workload {
       Ledger* ledger;
       uint64_t token;
       std::optional<int64_t> reply;
-      std::optional<Instant> first_sent;
+      std::optional<Instant> first_sent;  // of the attempts that may have run
     };
     std::optional<Retry> retry;
     std::unique_ptr<io::Alarm> alarm;
