@@ -171,6 +171,8 @@ def test_going_back_to_just_before_a_mistake(cluster, restore, tmp_path):
         r"^(\S+) .*flushall$", lockstep("restore", "--from", backup, "--find", "FLUSHALL").stdout, re.M
     )
     assert steps("--before", mistake) == [b"by position", b"by time", b"last"]
+    said = lockstep("restore", "--from", backup, "--before", mistake, "--rdb", tmp_path / "old.rdb", check=True).stdout
+    assert f"as of the moment before {mistake} " in said
     assert steps("--time", moment) == [b"by position", b"by time"]
     assert steps("--position", position) == [b"by position"]
     assert steps() == [b"too late"]

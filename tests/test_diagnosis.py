@@ -215,3 +215,12 @@ def test_status_shows_each_members_release(make_cluster):
     wait_until(lambda: shown() == wanted, "all releases")
     text = lockstep("status", *cluster.admin_flags).stdout
     assert dict(re.findall(r"^(127\S+) .* (\d+\.\d+\.\d+)$", text, re.MULTILINE)) == wanted
+
+
+def test_status_does_not_show_a_stopped_node_as_serving(make_cluster):
+    cluster = make_cluster(logs=1, nodes=2)
+    stopped = cluster.nodes[1]
+    assert stopped.stop() == 0
+    text = lockstep("status", *cluster.admin_flags).stdout
+    assert re.search(rf"^{stopped.peer_address} +\S+ +(no answer|unreachable)", text, re.MULTILINE), text
+    assert "All is well" not in text

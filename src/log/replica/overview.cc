@@ -100,8 +100,11 @@ std::vector<raft::Address> Overview::nodes_to_greet(size_t nodes_max) const {
 }
 
 std::optional<Bytes> Overview::release_of(const raft::Address& member) const {
-  const auto found = releases_.find(member);
-  return found == releases_.end() ? std::nullopt : std::optional(found->second);
+  return releases_ && releases_->contains(member) ? std::optional(releases_->at(member)) : std::nullopt;
+}
+
+bool Overview::is_mute(const NodeStanding& greeted) const {
+  return greeted.is_heard() && releases_ && !releases_->contains(greeted.member.peer_address);
 }
 
 void Overview::take_rates_from(const Overview& earlier, Duration elapsed) {
@@ -423,8 +426,11 @@ Bytes Overview::text(size_t nodes_max) const {
   std::map<View, size_t> counts;
   for (const NodeStanding& node : nodes_) ++counts[state_of(node)];
   rows = {{"NODE", "CLIENTS", "STATE", "BEHIND", "MEMORY", "DISK", "DEPTH", "RELEASE", "ZONE"}};
+  std::vector<Bytes> mute;
   for (const NodeStanding* node : shown) {
-    rows.push_back({node->member.peer_address, node->member.client_address, Bytes(state_of(*node))});
+    if (is_mute(*node)) mute.push_back(node->member.peer_address);
+    const View state = is_mute(*node) ? "no answer" : state_of(*node);
+    rows.push_back({node->member.peer_address, node->member.client_address, Bytes(state)});
     if (!node->vitals) continue;
     const feed::Report& report = node->vitals->report;
     rows.back().insert(
@@ -441,7 +447,11 @@ Bytes Overview::text(size_t nodes_max) const {
     text += fmt::format("These are the worst of {} nodes: {}. --all lists every one.\n", nodes_.size(),
                         fmt::join(parts, ", "));
   }
-  const std::vector<Bytes> wrong = problems();
+  std::vector<Bytes> wrong = problems();
+  if (!mute.empty()) {
+    wrong.push_back(fmt::format("{}: just stopped, very busy, or out of this command's reach. Ask again in {} s.",
+                                some_of(mute), Census::kUnreachableAfter / 1s));
+  }
   return text + (wrong.empty() ? "\nAll is well.\n" : fmt::format("\n{}\n", fmt::join(wrong, "\n")));
 }
 

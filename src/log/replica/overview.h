@@ -41,6 +41,7 @@ class Overview {
   Position lag_of(const NodeStanding& node) const;
   std::vector<const NodeStanding*> worst_nodes(size_t nodes_max) const;
   std::optional<Bytes> release_of(const raft::Address& member) const;
+  bool is_mute(const NodeStanding& greeted) const;  // the log has just heard from it, but it has not answered here
   void explain_no_leader(std::vector<Bytes>& problems) const;
   void explain_replicas(std::vector<Bytes>& problems) const;
   void explain_nodes(std::vector<Bytes>& problems) const;
@@ -53,7 +54,7 @@ class Overview {
   std::vector<NodeStanding> nodes_;
   std::optional<Rates> rates_;
   std::optional<Room> room_;
-  Releases releases_;
+  std::optional<Releases> releases_;
 };
 
 }  // namespace lockstep::log

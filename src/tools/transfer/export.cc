@@ -12,8 +12,8 @@ namespace fs = std::filesystem;
 
 }  // namespace
 
-void write_rdb(Errand& errand, const Scratch& scratch, View store_directory, View path,
-               std::span<const Bytes> patterns) {
+void write_rdb(Errand& errand, const Scratch& scratch, View store_directory, View path, std::span<const Bytes> patterns,
+               std::optional<Bytes> moment) {
   io::Disk& disk = errand.env().disk;
   const std::unique_ptr<store::Store> store = must(store::open(errand.env(), store_in(store_directory)));
   const std::shared_ptr<const store::Snapshot> snapshot = store->snapshot();
@@ -31,7 +31,8 @@ void write_rdb(Errand& errand, const Scratch& scratch, View store_directory, Vie
   const uint64_t keys = must(rdb::write_snapshot({*snapshot, state.catalog, state.time, go_on, patterns}, *file));
   must(disk.rename(partial, path));
   must(disk.sync_directory((fs::path(".") / path).parent_path().native()));
-  fmt::print("wrote {} keys as of position {} to {} ({})\n", keys, state.position, path, rough_size(file->size()));
+  fmt::print("wrote {} keys as of {} to {} ({})\n", keys, moment.value_or(fmt::format("position {}", state.position)),
+             path, rough_size(file->size()));
 }
 
 Bytes file_to_replace(View path) {

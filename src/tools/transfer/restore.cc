@@ -199,6 +199,11 @@ Restored make_new_cluster(Errand& errand, const store::Options& options) {
   return {state.cluster, state.position, state.time};
 }
 
+// With --before, the data is not as of any position.
+std::optional<Bytes> moment_of(const RestoreOptions& options) {
+  return options.before ? std::optional(fmt::format("the moment before {}", *options.before)) : std::nullopt;
+}
+
 void finish_directory(Errand& errand, const store::Options& store, const RestoreOptions& options) {
   io::Disk& disk = errand.env().disk;
   const Restored restored = make_new_cluster(errand, store);
@@ -206,7 +211,8 @@ void finish_directory(Errand& errand, const store::Options& store, const Restore
   must(disk.remove(fmt::format("{}/{}", store.directory, node::Identity::kRestoringFileName)));
   must(disk.sync_directory(store.directory));
   must(io::write_sealed(disk, options.directory, node::Identity::kRestoredFileName, serialize(restored)));
-  fmt::print("restored position {} ({}) into {}\n", restored.position, format_time(restored.time), options.directory);
+  fmt::print("restored {} ({}) into {}\n", moment_of(options).value_or(fmt::format("position {}", restored.position)),
+             format_time(restored.time), options.directory);
   if (!options.rdb_path.empty()) return;
   fmt::print(
       "Next, start empty log replicas, run `lockstep init --from {0}`, start any other nodes, and then a node with "
@@ -272,7 +278,7 @@ Status run_restore(Errand& errand, const RestoreOptions& options, Guard* guard) 
   if (!scratch) finish_directory(errand, store, options);
   if (!rdb_path.empty())
     write_rdb(errand, scratch ? *scratch : scratch.emplace(errand, rdb_path), store.directory, rdb_path,
-              options.matched);
+              options.matched, moment_of(options));
   return hindsight ? hindsight->verdict() : Status();
 }
 

@@ -180,7 +180,7 @@ StrongHash strong_hash_of(const Request& request) {
 void give_kept_reply(View kept, const Request& request, resp::Reply& reply) {
   const KeptReply first = KeptReply::decode(kept);
   if (kept.empty()) {
-    reply.error("STALESEQ this number is too old, or its reply too large, for the reply to be known; it was not run");
+    reply.error("STALESEQ this number is too old, or its reply was too large or is now purged; it was not run again");
   } else if (!is_reply_to(first, request)) {
     reply.error(OnceLedger::kReusedError);
   } else {
