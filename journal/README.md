@@ -151,6 +151,7 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [An export renames `server` by Lua's rules of scope](export-renames-by-scope.md)
 - [What running it as an operator found](operating.md)
 - [An export keeps its target in import mode](export-uses-import-mode.md)
+- [A copy shows only states that its source had](copies-show-only-whole-states.md)
 - [Import mode: a copy that waits for its source's deletions](import-mode.md)
 - [A large write is staged on a list, and committed by one command](large-writes-are-committed.md)
 - [Replaying one log on both programs](replaying-on-both-programs.md)

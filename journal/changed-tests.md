@@ -265,6 +265,13 @@ It covers every removed or altered line of the tests, the simulator and the mode
 `test_a_fresh_log_gives_the_same_state_in_a_restore_and_on_a_node` asserted that a new node copies no peer. But a node does that by design when its replay is slow, and with six such tests on one disk it did so each time, on an earlier build too.
 The other nodes are now stopped during the replay. A second reader (a model) saw that they could then copy the new node unnoticed, so no node may have copied or been repaired.
 
-## Still laxer than it need be
+## `STALESEQ` after a purge
 
-After a purge, the simulator excuses `STALESEQ` for any resend, even if each earlier try had been refused and so had left no reply to forget.
+The simulator excused it for any resend, even if each earlier try had been refused and so had left no reply to forget. Now only a try that was answered or in doubt counts.
+
+The history test lets no two stale copies excuse each other. A second reader (a model) checked that change. The copies that may excuse are a subset of the former ones, so nothing passes that failed.
+And a right `STALESEQ` after a purge needs a copy that ran, whose own outcome is its reply or a doubt, so no correct run fails.
+
+## A flush in parts
+
+`test_a_flush_that_is_too_much_for_one_write_goes_in_parts` asserted [the fault itself](copies-show-only-whole-states.md). Two tests replace it: a flush is one write, or it ends the import and deletes nothing.

@@ -74,7 +74,7 @@ With `--replace` or a shard, a source's flush deletes its keys one by one. As on
 | 20,000 cold, at 5 ms a read | 28 s | 1.5 s, its deadline |
 | 1,500,000 | the import ended after 19 s, named the limit, and had deleted none | 1.6 s |
 
-An import that ends is worse than a flush that is seen in parts, so [a large one now goes in parts](imports-undo-what-fails.md#no-write-need-be-huge).
+An import that ends is worse than a flush that is seen in parts, so [a large one went in parts](imports-undo-what-fails.md#no-write-need-be-huge). We [took that back](copies-show-only-whole-states.md).
 
 ## Tests
 

@@ -33,7 +33,7 @@ Three details come from asking whether it always makes headway:
 | A source's transaction with a command that is too much work here | The import ended | Its keys are fetched. That is tried once |
 | A flush in a shared cluster | One write, so the import ended past about 300,000 keys | One write for the first 50,000 keys, halved while the cluster refuses it, and ordinary batches for the rest. With 50,000 in every write, 250,000 keys took 17 s, against 4 s as one commit |
 
-For the flush we looked for a way to hide the keys at once. One deadline for all would do that in import mode, but readers would see that deadline, and it would have to be chosen before knowing how long it takes to set.
+The parts of a flush [were removed later](copies-show-only-whole-states.md). For the flush we looked for a way to hide the keys at once. One deadline for all would do that in import mode, but readers would see that deadline, and it would have to be chosen before knowing how long it takes to set.
 
 **What is left.** Commands that fail on new keys in every round trip to the source leave no moment without doubts, as [sorts into new keys](import-mode.md#what-the-import-still-fetches) do. A large value that is fetched behind a flush or swap in the same write is built in place, since those would take its staged copy. A killed import's staged value stays for an hour, and until the mode ends.
 
