@@ -118,6 +118,7 @@ def _bench_command(deployment: Deployment, verb: str, args: list[str]) -> list[s
     cores = deployment.spare_cores
     threads = ["--threads", str(len(cores))] if cores else []
     nodes = ["--nodes", deployment.endpoints, *deployment.login_flags]
+    nodes += ["--tls-ca-file", str(deployment.certificate)] if deployment.setup.tls else []
     return pinned([deployment.setup.bench, "bench", verb, *nodes, *threads, *args], cores)
 
 

@@ -10,6 +10,8 @@ TRADES = "--write-share 0.4 --traders 32 --weights trade_multi=100,trade_watch=1
 LONE = "--only custom --write 'SET k{any:100} {bytes:100}' --read 'GET k{any:100}' --write-share 0.5 --rate 200"
 SETS = "--only custom --write 'SET k{any:100000} {bytes:100}' --pipeline 16"
 RANKS = "--rate 40000 --write-share 0.5 --only add_score,rank,deep_page --connections 512"
+LOGINS = "--rate 20000 --logins 3000 --login-period 1"
+ONCE = "--only custom --write 'ONCE id{any:4000000000} 1 INCR purchases'"  # nearly every id is new
 MANY_MULTIPLEXED = "--multiplexed --connections 32"
 WARM_ALL = "verify"  # which reads every key
 SLOW_SYNC_US = 2000
@@ -108,8 +110,23 @@ GROUPS = {
             Row("mux2", MANY_MULTIPLEXED),
             Row("get16", f"{HOT} --pipeline 16"),
             Row("trades", TRADES),
+            Row("multi", "--write-share 0.4 --write-as multi"),
+            Row("scripts", "--write-share 0.4 --write-as script"),
+            Row("once", ONCE, for_valkey=False),
             Row("board", f"{HOT} --rate 20000", for_valkey=False, rebuilds=True),
         ],
+    ),
+    "port": Group(
+        {"nodes": 1, "memory_mb": 4096, "strict_port": True},
+        "--players 100000",
+        WARM_ALL,
+        [Row("port", "--strict", for_valkey=False), Row("port-mux", f"--strict {MANY_MULTIPLEXED}", for_valkey=False)],
+    ),
+    "tls": Group(
+        {"nodes": 1, "memory_mb": 4096, "tls": True},
+        "--players 100000",
+        WARM_ALL,
+        [Row("tls", ""), Row("tls-mux", MANY_MULTIPLEXED)],
     ),
     "eight": Group(
         {"nodes": 1, "memory_mb": 4096, "node_cores": 8},
@@ -129,6 +146,7 @@ GROUPS = {
         "run --cold-share 0.8 --seconds 5 --warm-up 0 --verify nothing",
         [Row("cold8", "--cold-share 0.8 --connections 512")],
     ),
+    "logins": Group({"nodes": 1}, "--players 1000000", "", [Row("logins", LOGINS)], warm_up_s=5),
     "saves": Group(
         {"nodes": 1},
         "--players 3000 --save-min 20kb --save-max 280kb",

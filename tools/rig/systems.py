@@ -5,6 +5,7 @@ import json
 import shutil
 import secrets
 import socket
+import ssl
 import subprocess
 import time
 from collections.abc import Callable
@@ -45,6 +46,8 @@ class Setup:
     sync_delay_us: int = 0  # added to each sync of a replica
     server_args: list[str] = field(default_factory=list)
     local_reads: bool = False  # the bench uses the ports that a Sentinel names, as a user with that rule
+    strict_port: bool = False  # the bench uses those ports, as a user without that rule
+    tls: bool = False  # on the clients' ports
     fresh: bool = False
     one_of: int = 1  # above 1, the first node stands for one of so many, and a second one for all the others
     others_cores: int = 1  # of that second node
@@ -58,9 +61,17 @@ class Setup:
         return str(self.generator or self.binary)
 
 
-def send(port: int, command: str, timeout_s: float = 5, host: str = HOST, password: str = "") -> str:
+def send(
+    port: int,
+    command: str,
+    timeout_s: float = 5,
+    host: str = HOST,
+    password: str = "",
+    tls: ssl.SSLContext | None = None,
+) -> str:
     """The beginning of the reply to one inline command."""
-    with socket.create_connection((host, port), timeout_s) as connection:
+    plain = socket.create_connection((host, port), timeout_s)
+    with plain, tls.wrap_socket(plain, server_hostname=host) if tls else plain as connection:
         if password:
             connection.sendall(f"AUTH {password}\r\n".encode())
             connection.recv(1 << 16)
@@ -79,13 +90,20 @@ def info(port: int, password: str = "") -> dict[str, str]:
     return dict(line.split(":", 1) for line in text.splitlines() if ":" in line)
 
 
-def await_reply(address: str, command: str, wanted: str, check_alive: Callable[[], None], password: str = "") -> None:
+def await_reply(
+    address: str,
+    command: str,
+    wanted: str,
+    check_alive: Callable[[], None],
+    password: str = "",
+    tls: ssl.SSLContext | None = None,
+) -> None:
     host, _, port = address.rpartition(":")
     deadline = time.monotonic() + START_LIMIT_S
     while time.monotonic() < deadline:
         check_alive()
         try:
-            if wanted in send(int(port), command, host=host.strip("[]"), password=password):
+            if wanted in send(int(port), command, host=host.strip("[]"), password=password, tls=tls):
                 return
         except OSError:
             pass  # not listening yet
@@ -149,6 +167,8 @@ class Deployment:
             self.others_directory = setup.others_directory / f"{self.directory.name}-{unique}"
         self.replica_addresses = [f"{HOST}:{setup.port + 2 * setup.nodes + i}" for i in range(setup.replicas)]
         self.password = secrets.token_hex(16) if setup.local_reads else ""
+        self.certificate, self._key = self.directory / "tls.crt", self.directory / "tls.key"
+        self._tls: ssl.SSLContext | None = None
         self._cleanup = ExitStack()
 
     @property
@@ -172,7 +192,7 @@ class Deployment:
 
     def send(self, command: str, timeout_s: float) -> str:
         """To the first node."""
-        return send(self.ports[0], command, timeout_s, password=self.password)
+        return send(self.ports[0], command, timeout_s, password=self.password, tls=self._tls)
 
     def __enter__(self) -> Self:
         directories = (self.directory, self.others_directory)
@@ -181,6 +201,8 @@ class Deployment:
             for directory in directories:
                 shutil.rmtree(directory, ignore_errors=True)
         self.directory.mkdir(parents=True, exist_ok=True)
+        if self.setup.tls:
+            self._make_certificate()
         starters = {"lockstep": self._lockstep, "kvrocks": self._kvrocks, "prototype": self._prototype}
         with ExitStack() as self._cleanup:
             starters.get(self.setup.system, self._valkey)()
@@ -190,6 +212,17 @@ class Deployment:
 
     def __exit__(self, *_: object) -> None:
         self._cleanup.close()
+
+    def _make_certificate(self) -> None:
+        request = f"openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=bench -addext subjectAltName=IP:{HOST}"
+        files = ["-out", str(self.certificate), "-keyout", str(self._key)]
+        subprocess.run(request.split() + files, check=True, capture_output=True)
+        self._tls = ssl.create_default_context(cafile=self.certificate)
+
+    @property
+    def _tls_flags(self) -> list[str]:
+        """Lockstep and Valkey spell them alike."""
+        return ["--tls-cert-file", str(self.certificate), "--tls-key-file", str(self._key)] if self._tls else []
 
     def _take_cores(self, count: int) -> list[int]:
         if self.setup.cores and len(self.spare_cores) < count:
@@ -223,16 +256,18 @@ class Deployment:
         for i, (cores, memory_mb) in enumerate(nodes):
             self.ports.append(setup.port + i)
             listen, peer = self._address_at(setup.port + i), f"{HOST}:{setup.port + setup.nodes + i}"
-            flags = setup.server_args
+            flags = setup.server_args + self._tls_flags + self.login_flags
             if setup.local_reads:
                 (self.directory / "users").write_text(f"user default on >{self.password} ~* &* +@all local-reads\n")
-                flags = [*flags, *self.login_flags, "--strict-listen", listen]
+            if setup.local_reads or setup.strict_port:
+                flags += ["--strict-listen", listen]
                 listen = f"{HOST}:{setup.port + 2 * setup.nodes + setup.replicas + i}"
             command = node_command(setup.binary, self._directory_of(f"node{i}"), listen, peer, replicas, memory_mb)
             self.nodes.append(self._start(f"node{i}", command + flags, cores, memory_mb))
 
     def _peer(self, name: str, command: list[str], offset: int, cores: int, memory_mb: int) -> Member:
-        place = ["--port", str(self.setup.port + offset), "--bind", HOST, "--dir", str(self.directory / name)]
+        place = ["--port", "0", "--tls-auth-clients", "no", *self._tls_flags, "--tls-port"] if self._tls else ["--port"]
+        place += [str(self.setup.port + offset), "--bind", HOST, "--dir", str(self.directory / name)]
         return self._start(name, command + place + self.setup.server_args, self._take_cores(cores), memory_mb)
 
     def _kvrocks(self) -> None:
@@ -266,7 +301,7 @@ class Deployment:
             self._await(setup.port + i, "INFO replication", "master_link_status:up")
 
     def _await(self, port: int, command: str, wanted: str) -> None:
-        await_reply(self._address_at(port), command, wanted, self.check_alive, self.password)
+        await_reply(self._address_at(port), command, wanted, self.check_alive, self.password, self._tls)
 
     def await_serving(self) -> None:
         for port in self.ports:
