@@ -29,6 +29,7 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [Edits in place beside readers on other threads](edits-in-place.md)
 - [A path of their own for plain requests](plain-path.md)
 - [Where the time goes](where-the-time-goes.md)
+- [The closing figures of 0.7.0](closing-figures.md)
 - [From 47,000 towards 100,000 pooled requests a second](towards-the-prototype.md)
 - [One budget for the background](one-budget-for-the-background.md)
 - [Fewer dry runs](fewer-dry-runs.md)

@@ -4,7 +4,7 @@ The main job on 0.6.0 (cd7822db), before the work on the plain path and the tail
 **This is one node of twelve on one machine,** not a cluster: a virtual machine with 32 AMD EPYC cores that ran nothing else.
 The node is from `make build`. It has 2 cores, 256 MB over 3 GB and the disk to itself, and applies the writes of eleven more nodes but relays no log.
 Clients are on loopback and sleep between requests. Each sync of the log takes 2 ms longer.
-**Each figure is of one run,** and the manual quotes only the last two sections, [the first](#after-the-speed-work-of-070) and [the second](#after-lending-cores-and-fewer-merges) timing of 0.7.0. No reply was wrong; one player in 20 was read back after Lockstep's runs.
+**Each figure is of one run,** and the last two sections are of development builds of 0.7.0. [The closing figures](closing-figures.md) came after them. No reply was wrong; one player in 20 was read back after Lockstep's runs.
 
 ```sh
 tools/headline.py --dir DIR --cores 0-31 twelve --rows p50 --seconds 600 --explain

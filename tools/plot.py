@@ -4,18 +4,33 @@
   tools/plot.py load out.svg Lockstep=search.json Valkey=v1.json,v2.json   latency against load, from every trial
   tools/plot.py timeline out.svg leader-killed=run.json                    throughput and latency over time
   tools/plot.py scaling out.svg reads=n3.json,n12.json,n100.json           rate and latency against the node count
+
+`load` also takes what tools/headline.py printed, in files that end in .txt, and draws their pooled rows.
 """
 
 import argparse
 import json
+import re
 from pathlib import Path
+from statistics import median
 from typing import Any
 
 import matplotlib
 from matplotlib.figure import Figure
 
 LIMITS_MS = {"read": 5, "write": 20}
+POOLED_ROW = re.compile(r"^\w+ p(\d+) .* p99 ([\d.]+)/([\d.]+) ", re.MULTILINE)
 Curves = dict[str, list[dict[str, Any]]]
+
+
+def read_report(path: Path) -> dict[str, Any]:
+    if path.suffix != ".txt":
+        return dict(json.loads(path.read_text()))
+    trials = [
+        {"offered_rate": int(rate) * 1000, "reads": {"p99_ms": float(read)}, "writes": {"p99_ms": float(write)}}
+        for rate, read, write in POOLED_ROW.findall(path.read_text())
+    ]
+    return {"trials": trials}
 
 
 def latency_axis(axis: Any, side: str) -> None:
@@ -25,11 +40,14 @@ def latency_axis(axis: Any, side: str) -> None:
 
 
 def load(figure: Any, curves: Curves) -> None:
-    for axis, side in zip(figure.subplots(1, 2), LIMITS_MS):
+    """Each trial is a dot, and the line joins each rate's median."""
+    for axis, side in zip(figure.subplots(1, 2, sharey=True), LIMITS_MS):
         for label, reports in curves.items():
-            trials = [trial for report in reports for trial in report["trials"] if trial[f"{side}s"]["count"]]
+            trials = [trial for report in reports for trial in report["trials"] if trial[f"{side}s"]["p99_ms"]]
             points = sorted((trial["offered_rate"] / 1000, trial[f"{side}s"]["p99_ms"]) for trial in trials)
-            axis.plot(*zip(*points), "o", markersize=4, label=label)
+            medians = {rate: median(ms for at, ms in points if at == rate) for rate, _ in points}
+            (line,) = axis.plot(*zip(*medians.items()), linewidth=1, label=label)
+            axis.plot(*zip(*points), "o", markersize=3, color=line.get_color())
         axis.set(xlabel="offered (thousand operations/s)", xlim=0)
         latency_axis(axis, side)
 
@@ -77,7 +95,7 @@ def main() -> None:
     options = parser.parse_args()
     curves: Curves = {}
     for label, _, paths in (curve.rpartition("=") for curve in options.curves):
-        curves[label or paths] = [json.loads(Path(path).read_text()) for path in paths.split(",")]
+        curves[label or paths] = [read_report(Path(path)) for path in paths.split(",")]
 
     matplotlib.rcParams.update({"svg.fonttype": "none", "svg.hashsalt": "", "axes.grid": True, "grid.alpha": 0.3})
     figure = Figure(figsize=(9, 3.5), layout="constrained")
