@@ -1,33 +1,21 @@
 // A write-back cache of whole records over the store. Transactions (txn.h) are the way in.
 //
-// Eviction is S3-FIFO, weighted by size: a record starts in a short probation queue, and only further uses earn it a
-// place in the main one, so a scan or a burst of cold keys leaves the hot ones alone. A miss costs about the same
-// whatever the size, so a large record needs more uses to stay than a small one. A changed record that is due to go
-// waits in a third queue for a spill to the store. The last stop is a queue of spare records, mostly from the main
-// queue, which still serve, and are memory that can be had at once however much of the rest is unwritten.
+// Its parts keep the state: SpaceTable finds an item, EvictionQueues says which is next to leave, Pins which may not,
+// LoadTable has the reads from the store, and WriteQueue the writes to it. This class moves items between them, and
+// shares out one budget of memory.
 //
 // Changed records may take only a part of the cache. Those that change most stay so, and reach the disk once a
 // checkpoint; the others are spilled (changes.h).
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-#include <absl/container/node_hash_map.h>
-
-#include "common/base/random.h"
-#include "node/storage/cache/changes.h"
+#include "node/storage/cache/eviction_queues.h"
 #include "node/storage/cache/expected.h"
-#include "node/storage/cache/ghosts.h"
-#include "node/storage/cache/hash_index.h"
-#include "node/storage/cache/heap.h"
 #include "node/storage/cache/hold.h"
-#include "node/storage/cache/key_locks.h"
-#include "node/storage/cache/load_queue.h"
-#include "node/storage/cache/overflow.h"
-#include "node/storage/cache/presence_guess.h"
-#include "node/storage/cache/queue.h"
+#include "node/storage/cache/load_table.h"
 #include "node/storage/cache/recent_changes.h"
+#include "node/storage/cache/removals.h"
 #include "node/storage/cache/streaks.h"
-#include "node/storage/cache/versions.h"
+#include "node/storage/cache/write_queue.h"
 
 namespace lockstep::cache {
 
@@ -54,7 +42,7 @@ class Cache final : private store::Store::Reader {
   // The most that one operation may be charged for. The room that is kept for one, and for its reads, follows it.
   void set_work_bytes(size_t bytes) {
     idle_bytes_max_ = bytes;
-    load_queue_.set_work_bytes(work_bytes_ = std::min(bytes, kWorkBytesMax));
+    loads_.queue().set_work_bytes(work_bytes_ = std::min(bytes, kWorkBytesMax));
   }
   size_t idle_bytes_max() const { return idle_bytes_max_; }  // see WorkingSet
   size_t work_bytes() const { return work_bytes_; }
@@ -105,15 +93,18 @@ class Cache final : private store::Store::Reader {
   bool nearly_congested() const { return unwritten_share() > kUnwrittenToWait || unsaved_share() > kUnsavedToWait; }
   // Change no more until a spared snapshot has ended, and keep asking. Not inside a transaction.
   bool awaits_snapshot() {
-    return (held_back_since_ && congested()) || (versions_.memory_bytes() > version_bytes_max() && spares_versions());
+    return (removals_.are_held_back() && congested()) ||
+           (versions_.memory_bytes() > version_bytes_max() && spares_versions());
   }
   // From 0 to 1, as the write under way keeps more memory waiting. It is 1 before the cache is nearly congested.
   double write_lateness() const;
   void write(std::optional<Bytes> checkpoint, Task done);
 
-  bool has_space(Space id) const { return spaces_.contains(id); }  // else it is empty, or has been dropped
+  bool has_space(Space id) const { return spaces_.is_live(id); }  // else it is empty, or has been dropped
   // Whether holds keep so much that what is read ahead now might be gone before its turn.
-  bool much_is_held() const { return held_bytes_ > held_bytes_max() / 2 || load_bytes_ > load_bytes_max() / 2; }
+  bool much_is_held() const {
+    return holds_.bytes() > held_bytes_max() / 2 || loads_.memory_bytes() > load_bytes_max() / 2;
+  }
 
   void submit_reads() { store_.submit_reads(); }  // not inside a transaction
 
@@ -129,13 +120,10 @@ class Cache final : private store::Store::Reader {
   // to stay until it is written.
   bool read_ahead(const store::Key& key, uint64_t tag);
   void on_read_ahead(Callback<void(uint64_t tag, const Item& item)> listener) { on_read_ahead_ = std::move(listener); }
-  // Looks at so many records, and visits those that have proved to be in use, the likeliest to be used again first.
-  // Returns false at the end. The cache may change between two calls, and some are then missed or met twice.
-  struct HotWalk {
-    size_t queue = 0;
-    size_t passed = 0;
-  };
-  bool visit_hot(HotWalk& walk, size_t count, Visitor<void(const store::Key&)> visit) const;
+  using HotWalk = EvictionQueues::HotWalk;  // of the records that are worth reading into a new cache
+  bool visit_hot(HotWalk& walk, size_t count, Visitor<void(const store::Key&)> visit) const {
+    return queues_.visit_hot(walk, count, visit);
+  }
   void count_as_hot(const store::Key& key);  // if it is here
   // Visits the records that are supposed to equal the store's, in the first part of a range of hashes. Returns the last
   // hash of that part.
@@ -143,10 +131,10 @@ class Cache final : private store::Store::Reader {
 
   RecentChanges& recent_changes() { return recent_changes_; }  // see Txn::note_changes
 
-  SpaceSizes sizes() const;
-  SpaceSize total() const { return total_; }  // of all spaces, with the running transaction's writes
-  uint64_t stored_bytes() const { return total_.stored_bytes(); }
-  uint64_t cold_records() const;
+  SpaceSizes sizes() const { return spaces_.sizes(); }
+  SpaceSize total() const { return spaces_.total(); }  // of all spaces, with the running transaction's writes
+  uint64_t stored_bytes() const { return total().stored_bytes(); }
+  uint64_t cold_records() const { return spaces_.cold_records(); }
   const Overflow& overflow() const { return overflow_; }
   const Counters& counters() const { return counters_; }
 
@@ -183,33 +171,12 @@ class Cache final : private store::Store::Reader {
   static constexpr size_t kBytesBetweenCollections = 64 * kKiB;
   static constexpr size_t kBytesWorthCollecting = 12 * kKiB;
 
-  enum QueueId : uint8_t { kProbation, kMain, kLeaving, kSpare };
-  struct NamedSpace {
-    Space id = 0;
-    SpaceState* state = nullptr;
-  };
   struct PlantedBugs {
     bool late_reads_win;  // each read lands a second time, after the next one
     bool probes_once;
     bool evicts_chains;
-    bool reads_before_drain;
-  };
-  struct KeyHash {
-    size_t operator()(const store::Key& key) const { return key.hash; }
   };
 
-  SpaceState& space(Space id) {  // makes it if need be
-    SpaceState* found = find_space(id);
-    return found != nullptr ? *found : make_space(id);
-  }
-  SpaceState& make_space(Space id);
-  SpaceState* find_space(Space id) const {  // also a dropped one that snapshots can still read
-    NamedSpace& recent = recent_spaces_[id % recent_spaces_.size()];
-    if (recent.state == nullptr || recent.id != id) recent = {id, look_up_space(id)};
-    return recent.state;
-  }
-  SpaceState* look_up_space(Space id) const;
-  std::span<const NamedSpace> ordered_spaces();  // by id, without the dropped ones
   void drop(Space id);
   void forget_dropped(Space id);
   Item* find(const store::Key& key) const;
@@ -222,51 +189,35 @@ class Cache final : private store::Store::Reader {
     return item != nullptr ? item : admit(space, key, lookup.expect == Lookup::Expect::kAbsent);
   }
   Load& begin_load(Item* placeholder);
-  void pin_until_read(Load& load);
   OldVersion* loadable_version(const Item& named) const;  // an `unread` one that the store still has
   bool load_erased(const Item& named);                    // returns whether there is one
   bool is_open(const Item& item) const { return live_read_set_ != nullptr && live_read_set_->has_original(item); }
-  bool may_be_stored(const store::Key& key);
   bool forget(Load& load);
   Item* make_item(const store::Key& key, std::optional<View> value);
   Item* insert(const store::Key& key, std::optional<View> value);  // null if it is not wanted
   Item* install(Item* old, std::optional<View> value);
   void erase(const store::Key& key);  // whether it is in memory or not. The caller counts it
   void keep_unread_version(SpaceState& space, const store::Key& key);  // before a change, if the record is cold
-  void enqueue(Item* item);
   bool may_edit(SpaceState& space, const Item& item);         // in place, by the live transaction and to its end
   void change(SpaceState& space, Item* old, Item* item);      // which a write has made of it
   void replace(SpaceState& space, Item* old, Item* item);     // with no regard for snapshots
   bool take_place(SpaceState& space, Item* old, Item* item);  // likewise. Returns whether `old` has no owner left
-  ChangeBatch* frozen_in(const Item* item) const {
-    for (const auto& batch : batches_) {
-      if (batch->changes.holds(item) || batch->of_dropped_spaces.holds(item)) return batch.get();
-    }
-    return nullptr;
-  }
-  bool frozen(const Item* item) const { return frozen_in(item) != nullptr; }
-  void end_load(const Load& load);
-  bool is_held_back(const ChangeBatch& batch);
-  bool rescue_erased(SnapshotNumber oldest, SnapshotNumber until);
-  void divide_last_batch();
   void write_first_batch();
   void count_store_write();
-  void discard_some();
   void on_read(const store::Key& key, std::optional<View> value) override;
   void on_damage(const Status& cause) override { on_damage_(cause); }
 
   // In draining.cc. A commit gives its overflow file, and then the stub of each record that it has left there.
   void take_overflow(std::unique_ptr<OverflowFile> file);
   void outdate(SpaceState& space, const Item& stub);
-  bool repeats_stale_read(const store::Key& key);  // false: what the store has just said of it is current
   void drain_first_overflow();
 
   size_t unwritten_bytes_max() const { return std::max(budget_bytes_ / 4, 512 * kKiB); }
   // Changed records cannot be dropped, so their share leaves the largest operation its room at any moment.
-  size_t unsaved_bytes() const { return changed_.total_bytes() + frozen_bytes_; }
+  size_t unsaved_bytes() const { return changed_.total_bytes() + batches_.frozen_bytes(); }
   size_t unsaved_bytes_max() const;
   static double share(size_t bytes, size_t most) { return static_cast<double>(bytes) / static_cast<double>(most); }
-  double unwritten_share() const { return share(unwritten_bytes_, unwritten_bytes_max()); }
+  double unwritten_share() const { return share(queues_.unwritten_bytes(), unwritten_bytes_max()); }
   double unsaved_share() const { return share(unsaved_bytes(), unsaved_bytes_max()); }
   size_t spill_bytes() const;
   void limit_staying_changes();
@@ -275,10 +226,6 @@ class Cache final : private store::Store::Reader {
   size_t version_bytes_max() const { return std::max(budget_bytes_ / 4, std::min(16 * kMiB, work_bytes_ / 3 * 2)); }
   size_t load_bytes_max() const { return std::max(budget_bytes_ / 8, work_bytes_ / 6); }
   size_t held_bytes_max() const { return std::max(budget_bytes_ / 6, 2 * kMiB); }
-  void pin(uint64_t hash) { ++pins_[hash]; }
-  void unpin(uint64_t hash);
-  void wake_later(Hold* hold);
-  void wake_holds();
 
   size_t used_bytes() const;
   size_t slack_bytes() const { return (budget_bytes_ / kSlackShare) + leeway_bytes_; }
@@ -287,12 +234,9 @@ class Cache final : private store::Store::Reader {
   void shrink_at_leisure();
   void reclaim();          // frees what only snapshots and readers have kept
   bool spares_versions();  // past their limit
-  size_t steps_max() const;
   bool shrink_to(size_t bytes, size_t slack_bytes, size_t steps_at_leisure);
   bool compact(int slabs_at_leisure);
   size_t spare_bytes() const;
-  bool earns_a_pass(Item& item);
-  bool is_pinned(const Item& item) const { return !pins_.empty() && pins_.contains(item.hash); }
   void prepare_steps(const Queue& from);
   void step(Queue& from);
   void evict(Item* item);
@@ -305,7 +249,6 @@ class Cache final : private store::Store::Reader {
   Heap heap_;
   store::Store& store_;
   const uint64_t batch_bytes_max_ = store_.batch_bytes_max();
-  io::Chaos& chaos_;
   Callback<void(const Status&)> on_damage_;
   Callback<void(uint64_t, const Item&)> on_read_ahead_;
   Task late_read_;
@@ -319,62 +262,29 @@ class Cache final : private store::Store::Reader {
   bool (*allocated_much_)() = nullptr;
   size_t grown_bytes_ = 0;
 
-  size_t table_bytes_ = 0;
-  absl::flat_hash_map<Space, std::unique_ptr<SpaceState>> spaces_;
-  absl::flat_hash_map<Space, std::unique_ptr<SpaceState>> dropped_spaces_;  // until the store is told
-  mutable std::array<NamedSpace, 16> recent_spaces_;  // each record that is opened or written looks up its space
-  std::vector<NamedSpace> ordered_spaces_;            // empty after a change, until a snapshot needs it
-  SpaceSize total_;
-  std::array<Queue, 4> queues_{Queue(kProbation), Queue(kMain), Queue(kLeaving), Queue(kSpare)};
-  Ghosts ghosts_;
-  Rng rounding_{0};
+  SpaceTable spaces_;
+  EvictionQueues queues_;
 
   const ReadSet* live_read_set_ = nullptr;  // of the live transaction, which pins nothing since it never waits
-  Versions versions_{epochs_, heap_, [this](Space id) { return find_space(id); }};
+  Versions versions_{epochs_, heap_, [this](Space id) { return spaces_.find(id); }};
   size_t outdated_bytes_left_ = 0;  // by the last collection
   size_t outdated_bytes_kept_ = 0;  // the least since the last one that followed a snapshot's end
-  // The first snapshots that need nothing of what has been dropped or erased unread, and of what the store is told so.
-  SnapshotNumber removals_until_ = 0;
-  SnapshotNumber stored_removals_until_ = 0;
-  struct ErasedUnread {
-    Space space;
-    Bytes name;
-    SnapshotNumber until;
-  };
-  std::deque<ErasedUnread> erased_unread_;  // the latest that a snapshot saw
-  std::optional<Instant> held_back_since_;  // the first batch
+  Removals removals_{loop_, versions_};
   std::unique_ptr<io::Alarm> held_back_poll_;
   std::unique_ptr<io::Alarm> shrinker_;
   RecentChanges recent_changes_;
   Changes changed_;
-  std::vector<std::unique_ptr<ChangeBatch>> batches_;  // the store is writing the first
   Overflow overflow_;
-  size_t overflows_without_batch_ = 0;
-  std::vector<store::Key> reads_after_drain_;
-  absl::flat_hash_set<const Item*> overtaken_reads_;  // by a drain's end. These are their placeholders
-  std::vector<Space> dropped_;
-  std::vector<Item*> discarded_;  // superseded in batches that are done
-  std::unique_ptr<io::Alarm> discarder_;
-  size_t batch_bytes_ = 0;      // that those and the batches take besides cached items
-  size_t frozen_bytes_ = 0;     // of the batches, with their items
-  size_t written_ = 0;          // items at the front of the leaving queue that a finished write has covered
-  size_t unwritten_bytes_ = 0;  // of those behind them
+  WriteQueue batches_;
 
-  absl::node_hash_map<store::Key, Load, KeyHash> loads_;
-  size_t load_bytes_ = 0;
-  PresenceGuess presence_;
-  LoadQueue load_queue_;
+  Pins pins_;
+  LoadTable loads_;
   Streaks streaks_;
-  absl::flat_hash_map<uint64_t, uint32_t> pins_;  // by hash, since an item moves when it changes
-  size_t held_bytes_ = 0;
-  size_t held_apart_bytes_ = 0;
   size_t stuck_bytes_ = 0;  // what was left, and pinned, if the last shrinking fell short
   size_t stuck_pins_ = 0;
   size_t immovable_bytes_ = 0;  // the loose bytes that were left, if the last compaction fell short
-  Hold* favoured_ = nullptr;
   Windows windows_{store_};
-  std::vector<Hold*> woken_;
-  std::unique_ptr<io::Alarm> waker_;
+  Hold::Group holds_{loop_};
   Counters counters_;
 };
 

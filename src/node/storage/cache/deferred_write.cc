@@ -45,7 +45,7 @@ void DeferredWrite::install_all() {
   visit_changes([&](Change& change) {
     const Slot& slot = *change.slot;
     if (slot.item == slot.original) return;
-    SpaceState& state = cache().space(slot.item->space);
+    SpaceState& state = cache().spaces_.find_or_make(slot.item->space);
     // The node pauses for all of this, so the misses in the processor's cache must overlap.
     while (&opened().slots()[place] != &slot) ++place;
     state.table.fetch_cell_to_write(opened().hash_near(place + 2 * kSlotsAhead));
@@ -63,8 +63,8 @@ void DeferredWrite::install_all() {
     install(change, state, cached);
     mark_dirty(slot.item);
   });
-  for (const auto& [id, space] : own_spaces_) cache().space(id).size = space->size;
-  cache().total_ = own_total_;
+  for (const auto& [id, space] : own_spaces_) cache().spaces_.find_or_make(id).size = space->size;
+  cache().spaces_.total() = own_total_;
 }
 
 }  // namespace lockstep::cache

@@ -3,7 +3,7 @@
 namespace lockstep::cache {
 
 SpaceSize DirectWrite::size(Space space) const {
-  const SpaceState* state = cache().find_space(space);
+  const SpaceState* state = cache().spaces_.find(space);
   return state != nullptr ? state->size : SpaceSize{};
 }
 

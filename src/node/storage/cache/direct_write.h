@@ -8,12 +8,12 @@ namespace lockstep::cache {
 
 class DirectWrite final : public Write {
  public:
-  DirectWrite(Cache& cache, ReadSet& opened, WorkMeter& meter) : Write(cache, opened, meter, cache.total_) {}
+  DirectWrite(Cache& cache, ReadSet& opened, WorkMeter& meter) : Write(cache, opened, meter, cache.spaces_.total()) {}
 
   SpaceSize size(Space space) const override;
 
  private:
-  SpaceState& counted_space(Space space) override { return cache().space(space); }
+  SpaceState& counted_space(Space space) override { return cache().spaces_.find_or_make(space); }
   bool may_edit(const Change& change) const override;
   void settle_changes(bool committed) override;
 };

@@ -1,5 +1,4 @@
 // The cache's side of a commit whose changes lie partly in an overflow file. See overflow.h.
-#include "common/base/planted.h"
 #include "node/storage/cache/cache.h"
 #include "node/storage/cache/stub.h"
 
@@ -13,7 +12,7 @@ constexpr size_t kDrainedBytesMin = 256 * kKiB;
 
 void Cache::take_overflow(std::unique_ptr<OverflowFile> file) {
   overflow_.add_file(std::move(file));
-  ++overflows_without_batch_;
+  batches_.note_overflow();
   windows_.set_paused(true);
 }
 
@@ -25,7 +24,7 @@ void Cache::outdate(SpaceState& space, const Item& stub) {
   ++counters_.evictions;
   keep_unread_version(space, key);
   // The drain waits for no snapshot, so none can count on the store for the old value.
-  stored_removals_until_ = removals_until_;
+  removals_.give_up_all();
   Item* old = find(key);
   if (old == nullptr || old->loading != 0) return;
 
@@ -37,33 +36,20 @@ void Cache::outdate(SpaceState& space, const Item& stub) {
   space.cached_records -= old->present;
   if (changed_.holds(old)) (changed_.staying.holds(old) ? changed_.staying : changed_.leaving).remove(old);
   // A record is read once at a time, so a read that the item had overtaken gets its place back.
-  const auto load = loads_.find(key);
-  load != loads_.end() ? space.table.replace(old, load->second.item) : void(space.table.erase(old));
-}
-
-bool Cache::repeats_stale_read(const store::Key& key) {
-  if (strikes(planted_.reads_before_drain)) return false;
-  if (overflow_.is_stale(key)) {
-    reads_after_drain_.push_back(loads_.at(key).item->key());
-    return true;
-  }
-  if (overtaken_reads_.empty() || overtaken_reads_.erase(loads_.at(key).item) == 0) return false;
-  store_.read(loads_.at(key).item->key());
-  return true;
+  const Load* load = loads_.find(key);
+  load != nullptr ? space.table.replace(old, load->item) : void(space.table.erase(old));
 }
 
 void Cache::drain_first_overflow() {
   const size_t batch_bytes =
       std::min<uint64_t>(std::max(budget_bytes_ / kDrainShare, kDrainedBytesMin), batch_bytes_max_);
   overflow_.drain_first(batch_bytes, [this] {
-    --batches_.front()->overflows;
-    for (const auto& [key, load] : loads_) {
-      if (load.issued && overflow_.is_stale(key)) overtaken_reads_.insert(load.item);
-    }
+    --batches_.first().overflows;
+    loads_.before_drain_ends();
     count_store_write();  // before client threads may use the store again
     overflow_.forget_first();
     windows_.set_paused(overflow_.store_is_stale());
-    for (const store::Key& key : std::exchange(reads_after_drain_, {})) repeats_stale_read(key);
+    loads_.after_drain();
     write_first_batch();
   });
 }

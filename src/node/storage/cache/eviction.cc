@@ -25,11 +25,6 @@ constexpr size_t kOverdraftShare = 32;
 constexpr size_t kSpareBytesMax = 64 * kMiB;
 constexpr size_t kBytesBetweenWarnings = kMiB;
 constexpr size_t kExcessShare = 8;  // of the work limit
-constexpr size_t kBudgetBytesPerGhost = 1024;
-constexpr uint64_t kCreditToLeaveProbation = 2;
-constexpr uint8_t kUsesOfGhost = 2;
-constexpr uint64_t kCreditMax = 7;
-constexpr double kBytesDoublingReadCost = 8 * kKiB;
 
 size_t spare_bytes_max(size_t budget_bytes) { return std::min(budget_bytes / kSpareShare, kSpareBytesMax); }
 
@@ -37,11 +32,11 @@ size_t spare_bytes_max(size_t budget_bytes) { return std::min(budget_bytes / kSp
 
 void Cache::set_budget(size_t bytes, size_t leeway_bytes) {
   budget_bytes_ = std::min(bytes, budget_bytes_max_);
-  ghosts_.fit(budget_bytes_ / kBudgetBytesPerGhost);
+  queues_.fit(budget_bytes_);
   reclaim();
   leeway_bytes_ = used_bytes() > budget_bytes_ + (budget_bytes_ / kSlackShare) ? leeway_bytes : 0;
   if (leeway_bytes_ > 0) {
-    leisurely_steps_left_ = steps_max();
+    leisurely_steps_left_ = queues_.steps_max();
     shrinker_->next_turn();
   }
   shrink();
@@ -91,13 +86,12 @@ bool Cache::spares_versions() {
 }
 
 size_t Cache::used_bytes() const {
-  return queues_[kProbation].bytes() + queues_[kMain].bytes() + queues_[kLeaving].bytes() + queues_[kSpare].bytes() +
-         batch_bytes_ + table_bytes_ + ghosts_.memory_bytes() + changed_.memory_bytes() + load_bytes_ +
-         versions_.memory_bytes();
+  return queues_.memory_bytes() + batches_.own_bytes() + spaces_.index_bytes() + changed_.memory_bytes() +
+         loads_.memory_bytes() + versions_.memory_bytes();
 }
 
 size_t Cache::unsaved_bytes_max() const {
-  const size_t kept = operation_bytes() + held_bytes_ + held_apart_bytes_ + load_bytes_ + versions_.memory_bytes();
+  const size_t kept = operation_bytes() + holds_.total_bytes() + loads_.memory_bytes() + versions_.memory_bytes();
   const size_t room = std::max(budget_bytes_ - std::min(kept, budget_bytes_), budget_bytes_ / 4);
   return std::max(std::min<uint64_t>(room, batch_bytes_max_), kMiB);
 }
@@ -119,34 +113,22 @@ bool Cache::awaits_write() const {
 
 double Cache::write_lateness() const {
   if (awaits_write() || overflow_.files_to_drain() > 0) return 1;
-  const double waiting = std::max(unwritten_share(), share(batch_bytes_, (budget_bytes_ / 2) + 1));
+  const double waiting = std::max(unwritten_share(), share(batches_.own_bytes(), (budget_bytes_ / 2) + 1));
   return std::clamp(std::max((waiting - kUnwrittenOnTime) / (kUnwrittenLate - kUnwrittenOnTime),
                              (unsaved_share() - kUnsavedOnTime) / (kUnsavedLate - kUnsavedOnTime)),
                     0.0, 1.0);
 }
 
 bool Cache::has_room_to_hold(size_t bytes) const {
-  return held_bytes_ + held_apart_bytes_ + bytes + unsaved_bytes() <=
-         std::max(budget_bytes_ / 3 * 2, operation_bytes());
-}
-
-// One that comes back has a head start, but is still weighed by its size.
-void Cache::enqueue(Item* item) {
-  if (ghosts_.holds(item->hash)) item->uses = kUsesOfGhost;
-  queues_[kProbation].push(item);
+  return holds_.total_bytes() + bytes + unsaved_bytes() <= std::max(budget_bytes_ / 3 * 2, operation_bytes());
 }
 
 // What waits for a write takes the room of spare records, so that it pushes nothing else out.
-size_t Cache::spare_bytes() const { return queues_[kSpare].bytes() + queues_[kLeaving].bytes() + batch_bytes_; }
+size_t Cache::spare_bytes() const { return queues_.departing_bytes() + batches_.own_bytes(); }
 
 void Cache::evict_all() {
   shrink_to(0, 0, 0);
   reclaim();
-}
-
-// Enough to wear down every item's uses; what is left after that is pinned or waits for a write.
-size_t Cache::steps_max() const {
-  return (kCreditMax + 5) * (queues_[kProbation].size() + queues_[kMain].size() + written_ + queues_[kSpare].size());
 }
 
 // Within the slack it takes only so many steps. Returns whether it has left some for that reason.
@@ -156,10 +138,10 @@ bool Cache::shrink_to(size_t bytes, size_t slack_bytes, size_t steps_at_leisure)
   if (pins_.size() > std::max(stuck_pins_ / 2, kFewPins) && used_bytes() < stuck_bytes_ + stuck_bytes_ / 8)
     return false;
   stuck_bytes_ = 0;
-  Queue& probation = queues_[kProbation];
-  Queue& main = queues_[kMain];
-  Queue& spare = queues_[kSpare];
-  const size_t last_step = steps_max();
+  Queue& probation = queues_.probation();
+  Queue& main = queues_.main();
+  Queue& spare = queues_.spare();
+  const size_t last_step = queues_.steps_max();
   size_t idle_steps = 0;  // in a row. Once they have gone round the main queue, no more can free anything
   for (size_t steps = 0; used_bytes() > bytes + (steps < steps_at_leisure ? 0 : slack_bytes); ++steps) {
     if (steps == last_step || idle_steps > main.size()) {
@@ -167,14 +149,11 @@ bool Cache::shrink_to(size_t bytes, size_t slack_bytes, size_t steps_at_leisure)
       stuck_pins_ = pins_.size();
       return false;
     }
-    if (written_ > 0) {
-      --written_;
-      step(queues_[kLeaving]);
-    }
+    if (queues_.written() > 0) step(queues_.claim_written());
     const bool spare_is_full = spare_bytes() > spare_bytes_max(bytes);
-    if (spare.size() > 0 && (spare_is_full || probation.size() + main.size() == 0)) {
+    if (spare.size() > 0 && (spare_is_full || queues_.active() == 0)) {
       step(spare);
-    } else if (written_ > 0 && spare_is_full) {
+    } else if (queues_.written() > 0 && spare_is_full) {
       continue;
     } else if (congested() && used_bytes() < bytes + bytes / kOverdraftShare) {
       return false;  // going on would send every changed record to the leaving queue, and make the wait for it far
@@ -182,10 +161,10 @@ bool Cache::shrink_to(size_t bytes, size_t slack_bytes, size_t steps_at_leisure)
     } else if (probation.size() > 0 && (probation.bytes() > bytes / kProbationShare || main.size() == 0)) {
       step(probation);
     } else if (main.size() > 0) {
-      const bool is_idle = pins_.size() > kFewPins && is_pinned(*main[0]);
-      idle_steps = is_idle && written_ == 0 ? idle_steps + 1 : 0;
+      const bool is_idle = pins_.size() > kFewPins && pins_.holds(main[0]->hash);
+      idle_steps = is_idle && queues_.written() == 0 ? idle_steps + 1 : 0;
       step(main);
-    } else if (written_ == 0) {
+    } else if (queues_.written() == 0) {
       ++idle_steps;
     }
   }
@@ -197,9 +176,10 @@ bool Cache::compact(int slabs_at_leisure) {
   if (heap_.loose_bytes() < immovable_bytes_ + (immovable_bytes_ / 4)) return false;
   immovable_bytes_ = 0;
   const auto can_move = [&](const Item& item) {
-    return !is_open(item) && item.loading == 0 && !frozen(&item) && !is_pinned(item) && find(item.key()) == &item;
+    return !is_open(item) && item.loading == 0 && !batches_.is_frozen(&item) && !pins_.holds(item.hash) &&
+           find(item.key()) == &item;
   };
-  const auto move = [&](Item* item) { replace(space(item->space), item, heap_.copy(*item)); };
+  const auto move = [&](Item* item) { replace(spaces_.find_or_make(item->space), item, heap_.copy(*item)); };
   for (int failures = 0; heap_.loose_bytes() > budget_bytes_ / kLooseShare;) {
     const bool is_urgent =
         used_bytes() + heap_.loose_bytes() > budget_bytes_ + (budget_bytes_ / kLooseShare) + slack_bytes();
@@ -212,22 +192,6 @@ bool Cache::compact(int slabs_at_leisure) {
   return false;
 }
 
-// Each use since its last turn earns a record of the mean size one pass through the main queue.
-bool Cache::earns_a_pass(Item& item) {
-  uint64_t credit = item.credit;
-  if (const uint8_t uses = item.take_uses(); uses > 0) {
-    const auto bytes = static_cast<double>(item.allocation());
-    const double mean_bytes = (static_cast<double>(queues_[kMain].bytes() + queues_[kProbation].bytes()) + bytes) /
-                              static_cast<double>(queues_[kMain].size() + queues_[kProbation].size() + 1);
-    const double worth =
-        (mean_bytes / bytes) * (kBytesDoublingReadCost + bytes) / (kBytesDoublingReadCost + mean_bytes);
-    credit = std::min(credit + static_cast<uint64_t>((uses * worth) + rounding_.fraction()), kCreditMax);
-  }
-  const bool earned = credit >= (item.queue == kProbation ? kCreditToLeaveProbation : 1);
-  item.credit = earned ? credit - 1 : 0;
-  return earned;
-}
-
 // Fetches what the next steps will need besides their items' headers, and the headers for the steps after those.
 void Cache::prepare_steps(const Queue& from) {
   for (size_t index = kStepsPrepared; index < std::min(2 * kStepsPrepared, from.size()); ++index)
@@ -237,39 +201,25 @@ void Cache::prepare_steps(const Queue& from) {
     changed_.staying.fetch_place_of(item);
     changed_.leaving.fetch_place_of(item);
     if (pins_.size() > kFewPins) pins_.prefetch(item->hash);
-    if (item->queue != kMain) prefetch_places({item->space, item->hash});
+    if (!EvictionQueues::is_in_main(*item)) prefetch_places({item->space, item->hash});
   }
 }
 
 void Cache::step(Queue& from) {
   if (from.popped() % kStepsPrepared == 0) prepare_steps(from);
   Item* item = from.pop();
-  const bool on_probation = item->queue == kProbation;
-  const bool used = earns_a_pass(*item);
+  const bool used = queues_.earns_a_pass(*item);
   // Among so many pinned items, each further pass for one that is in use would take long.
-  const bool is_crowded_out =
-      pins_.size() > kFewPins && pins_.size() > (queues_[kMain].size() + queues_[kProbation].size()) / 8 * 7;
-  if (is_open(*item) || is_pinned(*item) || (used && !is_crowded_out && has_space(item->space))) {
-    queues_[kMain].push(item);
-    return;
-  }
-  if (on_probation || (item->queue == kSpare && !ghosts_.holds(item->hash))) ghosts_.add(item->hash);
+  const bool is_crowded_out = pins_.size() > kFewPins && pins_.size() > queues_.active() / 8 * 7;
+  if (is_open(*item) || pins_.holds(item->hash) || (used && !is_crowded_out && has_space(item->space)))
+    return queues_.keep(item);
+  queues_.note_departure(*item);
   if (changed_.staying.holds(item)) {
     changed_.staying.remove(item);
     changed_.leaving.add(item);
   }
-  if (changed_.leaving.holds(item) || frozen(item)) {
-    queues_[kLeaving].push(item);
-    unwritten_bytes_ += item->allocation();
-    return;
-  }
-  // Records that failed their probation are many and seldom wanted again, so they only fill what room is left.
-  const bool failed = on_probation || (item->queue == kLeaving && ghosts_.holds(item->hash));
-  const bool unwanted = failed && spare_bytes() > spare_bytes_max(budget_bytes_) / 8 * 7;
-  if (item->queue != kSpare && !unwanted) return queues_[kSpare].push(item);
-  if (item->awaited == 0) return evict(item);
-  item->awaited = 0;
-  queues_[kProbation].push(item);  // the spare queue may be next to empty, and would give it no time
+  if (changed_.leaving.holds(item) || batches_.is_frozen(item)) return queues_.keep_until_written(item);
+  if (!queues_.keep_as_spare(item, spare_bytes() > spare_bytes_max(budget_bytes_) / 8 * 7)) evict(item);
 }
 
 void Cache::expect_growth(size_t bytes) {
@@ -280,7 +230,7 @@ void Cache::expect_growth(size_t bytes) {
 }
 
 void Cache::evict(Item* item) {
-  SpaceState* state = find_space(item->space);
+  SpaceState* state = spaces_.find(item->space);
   if (state != nullptr && state->table.erase(item)) {
     windows_.keep(*item);
     state->cached_records -= item->present;

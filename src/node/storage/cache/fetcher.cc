@@ -22,7 +22,7 @@ constexpr int kRunsOnMax = 12;
 bool Fetcher::wait_for(const store::Key& key, Lookup::Expect expect) {
   const bool known_absent = expect == Lookup::Expect::kAbsent;
   const bool may_be_huge = expect == Lookup::Expect::kMaybeHuge;
-  Load& load = cache_.loads_.find(key)->second;
+  Load& load = cache_.loads_.of(key);
   if (in_apply_) ++misses_in_apply_;
   // Reads that were not foreseen are made one by one, and running on cold finds the rest sooner. But no hold keeps what
   // was only glanced at, so only waiting is sure to end.
@@ -30,9 +30,9 @@ bool Fetcher::wait_for(const store::Key& key, Lookup::Expect expect) {
     reads_ahead_ = runs == 0 && ++unforeseen_ <= kUnforeseenMax;
   if (may_explore_ && is_too_large_to_keep_ && !load.issued && may_suspend() && ++unforeseen_ > kMissesBeforeExploring)
     explores_ = cold_ = true;
-  if (may_be_huge) cache_.load_queue_.hold_back(load);
+  if (may_be_huge) cache_.loads_.queue().hold_back(load);
   const size_t at_once = !may_be_huge ? LoadQueue::kMissesAtOnce : in_apply_ ? 1 : 0;
-  if (known_absent || missed_.size() < at_once) cache_.load_queue_.issue(load);
+  if (known_absent || missed_.size() < at_once) cache_.loads_.queue().issue(load);
   if (known_absent || !may_suspend()) return false;
   CHECK(hold_ != nullptr);
   // What the transaction has opened stays in memory without the hold. What earlier runs have found is still ahead of
@@ -44,7 +44,7 @@ bool Fetcher::wait_for(const store::Key& key, Lookup::Expect expect) {
 }
 
 bool Fetcher::wait_to_glance(const store::Key& key) {
-  const Item* item = cache_.find_or_admit(cache_.space(key.space), key, {});
+  const Item* item = cache_.find_or_admit(cache_.spaces_.find_or_make(key.space), key, {});
   return item->loading != 0 && may_suspend() && wait_for(key, Lookup::Expect::kUsual);
 }
 
@@ -96,7 +96,7 @@ void Fetcher::note_miss(Item* placeholder, size_t records_opened) {
 
 size_t Fetcher::misses_max(size_t records_opened) const {
   const bool urgent = hold_ != nullptr && hold_->urgent_;
-  if (cache_.load_bytes_ > cache_.load_bytes_max() * (urgent ? 2 : 1)) return 1;
+  if (cache_.loads_.memory_bytes() > cache_.load_bytes_max() * (urgent ? 2 : 1)) return 1;
   return std::clamp(kMissesPerRecordFound * (records_opened - missed_.size()), kMissesAlwaysAllowed,
                     std::max(cache_.budget_bytes() / kBudgetBytesPerMiss, kMissesMaxAtLeast));
 }
@@ -108,7 +108,7 @@ Item* Fetcher::make_placeholder(const store::Key& key) {
 }
 
 void Fetcher::want_scan(const Footprint::Range& range) {
-  const SpaceState* state = cache_.find_space(range.space);
+  const SpaceState* state = cache_.spaces_.find(range.space);
   if (state == nullptr || state->is_all_cached() || cache_.windows_.showing(range.space, range.from) != nullptr) return;
   want_listing({range.space, range.from, range.records_to_list()});
 }
@@ -124,19 +124,19 @@ void Fetcher::release_listings() {
 }
 
 bool Fetcher::read_ahead(const store::Key& key, Lookup::Expect expect, Urge urge) {
-  SpaceState* state = cache_.find_space(key.space);
+  SpaceState* state = cache_.spaces_.find(key.space);
   if (state == nullptr || (cache_.much_is_held() && urge == Urge::kIfRoom)) return false;
   if (state->table.find(key.hash, key.name) != nullptr || cache_.admit(*state, key, false)->loading == 0) return false;
-  Load& load = cache_.loads_.find(key)->second;
-  expect == Lookup::Expect::kMaybeHuge ? cache_.load_queue_.hold_back(load) : cache_.load_queue_.issue(load);
+  Load& load = cache_.loads_.of(key);
+  expect == Lookup::Expect::kMaybeHuge ? cache_.loads_.queue().hold_back(load) : cache_.loads_.queue().issue(load);
   return true;
 }
 
 View Fetcher::look_ahead(Space space, View name) {
   const store::Key key = store::Key::of(space, name);
   if (const Item* item = cache_.find(key)) return item->value();
-  SpaceState* state = cache_.find_space(space);
-  if (state != nullptr && cache_.load_bytes_ < cache_.load_bytes_max() / 2) cache_.admit(*state, key, false);
+  SpaceState* state = cache_.spaces_.find(space);
+  if (state != nullptr && cache_.loads_.memory_bytes() < cache_.load_bytes_max() / 2) cache_.admit(*state, key, false);
   return {};
 }
 
@@ -155,8 +155,8 @@ void Fetcher::wait_with(Hold& hold, const ReadSet& opened) {
     if (slot.original->loading == 0) hold.keep(slot.hash, slot.item->allocation());
   }
   for (const Item* item : missed_) {
-    if (const auto load = cache_.loads_.find(item->key()); load != cache_.loads_.end()) {
-      hold.await(load->second);
+    if (Load* load = cache_.loads_.find(item->key())) {
+      hold.await(*load);
     } else if (const Item* arrived = cache_.find(item->key())) {  // during a pause
       hold.keep(arrived->hash, arrived->allocation());
     }

@@ -82,7 +82,7 @@ class Fetcher {
   // memory, as it is now whatever this transaction sees. The view ends with the next charge or lookup.
   View look_ahead(Space space, View name);
   size_t looks_ahead_max() const { return cache_.budget_bytes() / kBudgetBytesPerLookAhead; }  // that the cache keeps
-  size_t huge_reads_at_once() const { return cache_.load_queue_.huge_at_once(); }
+  size_t huge_reads_at_once() const { return cache_.loads_.queue().huge_at_once(); }
   uint64_t loads_begun() const { return cache_.counters().misses; }  // by anybody
   Streaks& streaks() { return cache_.streaks_; }
 

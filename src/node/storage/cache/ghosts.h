@@ -1,6 +1,7 @@
 // Remembers, in two bytes each, roughly which records lately left the cache.
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 #include <vector>
 

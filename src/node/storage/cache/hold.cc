@@ -12,9 +12,8 @@ constexpr int kFetchedAtOnce = 4096;  // about a millisecond of lookups
 
 Hold::~Hold() {
   let_go({});
-  cache_.held_bytes_ -= listed_bytes_;
-  if (queued_) std::ranges::replace(cache_.woken_, this, nullptr);
-  if (cache_.favoured_ == this) cache_.favoured_ = nullptr;
+  cache_.holds_.remove_bytes(listed_bytes_, false);
+  cache_.holds_.forget(*this);
 }
 
 View Hold::fetch(View footprint) {
@@ -22,23 +21,23 @@ View Hold::fetch(View footprint) {
   bytes_max_ = std::max(cache_.work_bytes_ / 3 * 2, cache_.budget_bytes() / 6);
   if (bytes_ >= bytes_max_) return {};
   const auto on_record = [&](const store::Key& key) {
-    SpaceState* space = cache_.find_space(key.space);
+    SpaceState* space = cache_.spaces_.find(key.space);
     if (space == nullptr) return;
     const Item* item = cache_.find_or_admit(*space, key, {});
     if (item->loading == 0) return keep(item->hash, item->allocation());
-    Load& load = cache_.loads_.find(key)->second;
+    Load& load = cache_.loads_.of(key);
     if (std::ranges::count(load.waiters, this, &Load::Waiter::hold) > 0) return;
-    if (missing_ < int{LoadQueue::kMissesAtOnce}) cache_.load_queue_.issue(load);
+    if (missing_ < int{LoadQueue::kMissesAtOnce}) cache_.loads_.queue().issue(load);
     await(load);
   };
   const auto on_range = [&](const Footprint::Range& range) {
-    const SpaceState* space = cache_.find_space(range.space);
+    const SpaceState* space = cache_.spaces_.find(range.space);
     if (space == nullptr || space->is_all_cached() || windows_are_crowded()) return;
     await_listing(range.space, range.from, range.records_to_list());
   };
   for (int left = kFetchedAtOnce; left > 0 && !footprint.empty() && bytes_ < bytes_max_; --left) {
     footprint = Footprint::read(footprint, on_record, on_range);
-    if (missing_ > 0 && cache_.load_bytes_ > cache_.load_bytes_max()) break;
+    if (missing_ > 0 && cache_.loads_.memory_bytes() > cache_.load_bytes_max()) break;
   }
   return footprint;
 }
@@ -48,15 +47,15 @@ void Hold::let_go(Kept except) {
     if (load != nullptr) forsake(load);
   }
   loads_.clear();
-  for (; pins_.size() > except.pins; pins_.pop_back()) cache_.unpin(pins_.back());
-  total_bytes() -= bytes_ - except.bytes;
+  for (; pins_.size() > except.pins; pins_.pop_back()) cache_.pins_.remove(pins_.back());
+  cache_.holds_.remove_bytes(bytes_ - except.bytes, apart_);
   bytes_ = except.bytes;
   arrived_bytes_ = 0;
 }
 
 void Hold::make_urgent() {
   if (std::exchange(urgent_, true) || missing_ == 0) return;
-  if (!loads_.empty() && loads_[0] != nullptr) cache_.load_queue_.issue(*loads_[0]);
+  if (!loads_.empty() && loads_[0] != nullptr) cache_.loads_.queue().issue(*loads_[0]);
   cache_.store_.hurry_reads();
 }
 
@@ -69,21 +68,16 @@ void Hold::forsake(Load*& load) {
 
 void Hold::keep(uint64_t hash, size_t bytes) {
   // Many large cold reads at once would hold more than there is. One of them goes on, and the others take their chance.
-  if (!urgent_ && cache_.held_bytes_ + bytes > cache_.held_bytes_max()) {
-    if (cache_.favoured_ == nullptr) cache_.favoured_ = this;
-    if (cache_.favoured_ != this) return;
-  }
+  if (!urgent_ && cache_.holds_.bytes() + bytes > cache_.held_bytes_max() && !cache_.holds_.favours(*this)) return;
   if ((!urgent_ || apart_) && !pins_.empty() && !cache_.has_room_to_hold(bytes)) {
     lost_records_ = true;
     return;
   }
-  cache_.pin(hash);
+  cache_.pins_.add(hash);
   pins_.push_back(hash);
   bytes_ += bytes;
-  total_bytes() += bytes;
+  cache_.holds_.add_bytes(bytes, apart_);
 }
-
-size_t& Hold::total_bytes() const { return apart_ ? cache_.held_apart_bytes_ : cache_.held_bytes_; }
 
 void Hold::await(Load& load) {
   if (missing_ == 0) loads_.clear();  // a suspended transaction waits again and again, each time for a first miss
@@ -101,12 +95,12 @@ void Hold::await_listing(Space space, uint64_t from, size_t count) {
     lost_windows_ = true;
     if (listings_missing_ > 0) return;
     windows_.clear();
-    cache_.held_bytes_ -= std::exchange(listed_bytes_, 0);
+    cache_.holds_.remove_bytes(std::exchange(listed_bytes_, 0), false);
   }
   // Counted before it is read, or dry runs would ask for thousands while the operation ahead of them waits.
   const size_t bytes = urgent_ ? 0 : std::min(count, Windows::kListedMax) * Windows::kBytesPerListed;
   listed_bytes_ += bytes;
-  cache_.held_bytes_ += bytes;
+  cache_.holds_.add_bytes(bytes, false);
   ++missing_;
   ++listings_missing_;
   const auto urgency = [this] { return logged_ ? 1 + int{urgent_} : 0; };
@@ -145,9 +139,33 @@ void Hold::one_less() {
 }
 
 void Hold::wake_unless_waiting() {
-  if (waiting()) return;
-  queued_ = true;
-  cache_.wake_later(this);
+  if (!waiting()) cache_.holds_.wake_later(*this);
+}
+
+bool Hold::Group::favours(Hold& hold) {
+  if (favoured_ == nullptr) favoured_ = &hold;
+  return favoured_ == &hold;
+}
+
+void Hold::Group::wake_later(Hold& hold) {
+  hold.queued_ = true;
+  woken_.push_back(&hold);
+  waker_->this_turn();
+}
+
+void Hold::Group::forget(Hold& hold) {
+  if (hold.queued_) std::ranges::replace(woken_, &hold, nullptr);
+  if (favoured_ == &hold) favoured_ = nullptr;
+}
+
+void Hold::Group::wake_all() {
+  for (size_t index = 0; index < woken_.size(); ++index) {  // NOLINT(modernize-loop-convert): waking may add more
+    Hold* hold = std::exchange(woken_[index], nullptr);
+    if (hold == nullptr) continue;
+    hold->queued_ = false;
+    if (hold->missing_ == 0) hold->wake_();
+  }
+  woken_.clear();
 }
 
 }  // namespace lockstep::cache

@@ -5,6 +5,7 @@
 
 #include <vector>
 
+#include "common/io/loop.h"
 #include "node/storage/cache/windows.h"
 
 namespace lockstep::cache {
@@ -15,6 +16,8 @@ struct Load;
 // Ends before its cache does.
 class Hold {
  public:
+  class Group;
+
   static constexpr int kStubbornWaits = 8;
 
   // `wake` is called from the loop, outside any transaction, each time the wait ends. It may destroy the hold.
@@ -62,7 +65,6 @@ class Hold {
   void let_go(Kept except);  // which it kept first
   void forsake(Load*& load);
   void keep(uint64_t hash, size_t bytes);
-  size_t& total_bytes() const;  // of the holds of its kind
   void await(Load& load);
   void await_listing(Space space, uint64_t from, size_t count);
   bool windows_are_crowded() const;
@@ -90,6 +92,31 @@ class Hold {
   bool apart_ = false;
   bool logged_ = false;
   bool queued_ = false;  // to be woken
+};
+
+// What all holds of one cache share: the count of the memory that they keep, and the line in which they are woken.
+class Hold::Group {
+ public:
+  explicit Group(io::Loop& loop) : waker_(loop.alarm([this] { wake_all(); })) {}
+
+  // What is kept `apart`, as by a running transaction on a snapshot, does not make other holds keep less.
+  void add_bytes(size_t bytes, bool apart) { (apart ? apart_bytes_ : bytes_) += bytes; }
+  void remove_bytes(size_t bytes, bool apart) { (apart ? apart_bytes_ : bytes_) -= bytes; }
+  size_t bytes() const { return bytes_; }  // without those
+  size_t total_bytes() const { return bytes_ + apart_bytes_; }
+
+  bool favours(Hold& hold);  // so it may keep more than the limit. That is the first to ask, until it ends
+  void wake_later(Hold& hold);
+  void forget(Hold& hold);  // which ends
+
+ private:
+  void wake_all();
+
+  size_t bytes_ = 0;
+  size_t apart_bytes_ = 0;
+  Hold* favoured_ = nullptr;
+  std::vector<Hold*> woken_;
+  std::unique_ptr<io::Alarm> waker_;
 };
 
 }  // namespace lockstep::cache

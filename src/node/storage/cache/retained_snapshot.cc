@@ -11,7 +11,7 @@ constexpr Duration kSpared = 250ms;  // for a client thread to get its core, and
 
 RetainedSnapshot::RetainedSnapshot(Cache& cache, Task on_revoked)
     : Snapshot(cache), total_(cache.total()), on_revoked_(std::move(on_revoked)) {
-  for (const auto& [id, state] : cache.ordered_spaces()) {
+  for (const auto& [id, state] : cache.spaces_.ordered()) {
     if (state->size.records > 0) spaces_.push_back({id, state->size, state});
   }
   cache.versions_.add(*this);
@@ -19,7 +19,7 @@ RetainedSnapshot::RetainedSnapshot(Cache& cache, Task on_revoked)
 
 RetainedSnapshot::RetainedSnapshot(Cache& cache, Visitor<bool(Space)> has_keys, KeyLocks& locks)
     : Snapshot(cache), total_(cache.total()), generation_(locks.generation()), detached_(true) {
-  for (const auto& [id, state] : cache.ordered_spaces())
+  for (const auto& [id, state] : cache.spaces_.ordered())
     spaces_.push_back({id, state->size, state, state->has_keys = state->has_keys || has_keys(id)});
   locks.open();
 }
@@ -61,8 +61,8 @@ Snapshot::Found RetainedSnapshot::open(const store::Key& key, Lookup lookup, Fet
   // Nobody knows how large the cold ones are, so a hold decides later which to keep. The first guarantees progress.
   if (found.item->loading == 0 || found.known_absent || fetcher.misses() == 0) {
     found.pinned_bytes = static_cast<uint32_t>(found.item->allocation());
-    cache().pin(key.hash);
-    cache().held_apart_bytes_ += found.pinned_bytes;
+    cache().pins_.add(key.hash);
+    cache().holds_.add_bytes(found.pinned_bytes, true);
   }
   return found;
 }
@@ -74,7 +74,7 @@ Snapshot::Found RetainedSnapshot::locate(const store::Key& key, Lookup lookup, F
     SpaceState* state = cached_space(key.space, fetcher);
     if (state == nullptr) return {.known_absent = true};
     item = state->table.find(key.hash, key.name, lookup.bytes, number());
-    if (item == nullptr && fetcher.explores() && !known_absent && cache().may_be_stored(key)) return {};
+    if (item == nullptr && fetcher.explores() && !known_absent && cache().loads_.may_be_stored(key)) return {};
     // The store's filters pass some absent keys, and one miss would make a long operation run twice.
     if (item == nullptr) item = cache().admit(*state, key, known_absent || state->is_all_cached());
     if (item->unread != 0 && !cache().load_erased(*item)) fail(fetcher);
@@ -85,8 +85,8 @@ Snapshot::Found RetainedSnapshot::locate(const store::Key& key, Lookup lookup, F
 
 void RetainedSnapshot::release(Slot& slot) {
   if (slot.pinned_bytes == 0) return;
-  cache().unpin(slot.hash);
-  cache().held_apart_bytes_ -= std::exchange(slot.pinned_bytes, 0);
+  cache().pins_.remove(slot.hash);
+  cache().holds_.remove_bytes(std::exchange(slot.pinned_bytes, 0), true);
 }
 
 void RetainedSnapshot::end(ReadSet& opened, uint64_t lookups) {
@@ -108,10 +108,10 @@ SpaceState* RetainedSnapshot::cached_space(Space space, Fetcher& fetcher) {
   if (detached_) fetcher.give_up();
   const SeenSpace* seen = find_space(space);
   if (seen != nullptr && seen->state() == nullptr) fail(fetcher);
-  if (SpaceState* state = cache().find_space(space)) return state;
+  if (SpaceState* state = cache().spaces_.find(space)) return state;
   if (seen != nullptr) fail(fetcher);  // one that rests is not told
   // It was empty, and may have been dropped since, which nothing must undo. Only apply knows that it has not.
-  return fetcher.in_apply() ? &cache().space(space) : nullptr;
+  return fetcher.in_apply() ? &cache().spaces_.find_or_make(space) : nullptr;
 }
 
 }  // namespace lockstep::cache

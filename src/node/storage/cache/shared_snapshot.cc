@@ -77,7 +77,7 @@ Item* SharedSnapshot::probe(const store::Key& key, Lookup lookup, Fetcher& fetch
 }
 
 const SpaceState* SharedSnapshot::state_of(Space space) const {
-  if (retained_ == nullptr) return cache().find_space(space);
+  if (retained_ == nullptr) return cache().spaces_.find(space);
   const RetainedSnapshot::SeenSpace* seen = retained_->find_space(space);
   return seen != nullptr ? seen->state() : nullptr;
 }
@@ -85,7 +85,7 @@ const SpaceState* SharedSnapshot::state_of(Space space) const {
 // Only the writer's thread can tell whether a scan needs the disk.
 SpaceState* SharedSnapshot::cached_space(Space space, Fetcher& fetcher) {
   if (retained_ != nullptr) fetcher.give_up();
-  return cache().find_space(space);
+  return cache().spaces_.find(space);
 }
 
 }  // namespace lockstep::cache

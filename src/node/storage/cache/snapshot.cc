@@ -56,7 +56,7 @@ std::optional<Snapshot::Reach> Snapshot::list(const Wanted& wanted, const ReadSe
     if (item->present != 0) records.push_back({item->hash, item->name(), Window::head_of(*item)});
   };
   records.clear();
-  const auto is_idle = [&](const Item& item) { return !cache_.is_open(item) && !cache_.pins_.contains(item.hash); };
+  const auto is_idle = [&](const Item& item) { return !cache_.is_open(item) && !cache_.pins_.holds(item.hash); };
   if (cached_state != nullptr) cached_state->table.visit_for_scan(from, last, add, number_, is_idle);
   if (is_lost) fail(fetcher);
   for (auto at = window->heads.lower_bound({from, {}}); at != window->heads.end() && at->first.first <= last; ++at) {
@@ -76,7 +76,7 @@ std::optional<Snapshot::Reach> Snapshot::list(const Wanted& wanted, const ReadSe
   return Reach{last, window->last};
 }
 
-SpaceSize Snapshot::size(Space space) const { return or_empty(cache_.find_space(space)).size; }
+SpaceSize Snapshot::size(Space space) const { return or_empty(cache_.spaces_.find(space)).size; }
 
 SpaceSize Snapshot::total() const { return cache_.total(); }
 
@@ -84,7 +84,7 @@ bool Snapshot::is_cached(Space space) const { return cache_.has_space(space); }
 
 const HashIndex& Snapshot::table_of(Space space) const { return or_empty(state_of(space)).table; }
 
-const SpaceState* Snapshot::state_of(Space space) const { return cache_.find_space(space); }
+const SpaceState* Snapshot::state_of(Space space) const { return cache_.spaces_.find(space); }
 
 bool Snapshot::make_room(size_t bytes) {
   cache_.expect_growth(bytes);
@@ -92,7 +92,7 @@ bool Snapshot::make_room(size_t bytes) {
   return true;
 }
 
-SpaceState* Snapshot::cached_space(Space space, Fetcher& /*fetcher*/) { return cache_.find_space(space); }
+SpaceState* Snapshot::cached_space(Space space, Fetcher& /*fetcher*/) { return cache_.spaces_.find(space); }
 
 void Snapshot::fail(Fetcher& fetcher) { fetcher.give_up(); }
 
@@ -105,7 +105,7 @@ void LiveSnapshot::end(ReadSet& opened, uint64_t lookups) {
 }
 
 Snapshot::Found LiveSnapshot::open(const store::Key& key, Lookup lookup, Fetcher& fetcher) {
-  SpaceState& state = cache().space(key.space);
+  SpaceState& state = cache().spaces_.find_or_make(key.space);
   Item* item = nullptr;
   do {
     item = cache().find_or_admit(state, key, lookup);

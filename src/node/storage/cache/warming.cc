@@ -24,7 +24,7 @@ void Cache::warm(std::span<Expected> records, Expected::Use use) {
   size_t count = 0;
   const SpaceState* state = nullptr;
   for (Expected& record : records) {
-    if (state == nullptr || record.space != all[count - 1].record->space) state = find_space(record.space);
+    if (state == nullptr || record.space != all[count - 1].record->space) state = spaces_.find(record.space);
     record.is_cached = false;
     if (state == nullptr) continue;
     copies ? state->table.fetch_cell_to_write(record.hash) : state->table.fetch_cell(record.hash);
@@ -45,7 +45,7 @@ void Cache::warm(std::span<Expected> records, Expected::Use use) {
     }
     item->fetch(sizeof(Item) + item->name_bytes + std::min<size_t>(item->value_bytes, kValueBytesMax));
     changed_.staying.fetch_place_of(item);
-    if (copies && item->loading == 0) queues_[item->queue].fetch_place_of(item);
+    if (copies && item->loading == 0) queues_.fetch_place_of(item);
   }
 }
 

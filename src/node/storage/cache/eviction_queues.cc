@@ -1,5 +1,4 @@
-// Names the records that are worth reading into a new cache.
-#include "node/storage/cache/cache.h"
+#include "node/storage/cache/eviction_queues.h"
 
 namespace lockstep::cache {
 namespace {
@@ -9,7 +8,7 @@ constexpr uint8_t kUsesOfHot = 2;
 
 }  // namespace
 
-bool Cache::visit_hot(HotWalk& walk, size_t count, Visitor<void(const store::Key&)> visit) const {
+bool EvictionQueues::visit_hot(HotWalk& walk, size_t count, Visitor<void(const store::Key&)> visit) const {
   constexpr std::array kOrder{kMain, kProbation, kSpare};
   constexpr size_t kRecordBytesMax = 64 * kKiB;  // few larger ones fit, so their reads cannot add up to much
   for (; walk.queue < kOrder.size(); walk = {walk.queue + 1, 0}) {
@@ -24,9 +23,8 @@ bool Cache::visit_hot(HotWalk& walk, size_t count, Visitor<void(const store::Key
   return false;
 }
 
-void Cache::count_as_hot(const store::Key& key) {
-  Item* item = find(key);
-  while (item != nullptr && item->count_uses() < kUsesOfHot) item->note_use();
+void EvictionQueues::count_as_hot(Item& item) {
+  while (item.count_uses() < kUsesOfHot) item.note_use();
 }
 
 }  // namespace lockstep::cache
