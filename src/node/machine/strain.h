@@ -69,7 +69,7 @@ struct Release {
   FIELDS(applied)
 };
 
-// An operator has chosen its copy, after the audit at this position ended in a tie: member/choice.cc. The two come in
+// An operator has chosen its copy, after the audit at this position ended in a tie: member/choice.h. The two come in
 // this order. Release 0.6.0 logs only the second, and so chooses for any tie.
 struct ChosenAfter {
   static constexpr View kWord = "ct";

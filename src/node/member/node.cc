@@ -16,8 +16,6 @@ namespace lockstep::node {
 namespace {
 
 constexpr Duration kTick = 100ms;
-constexpr Duration kClosedIn = 250ms;
-constexpr size_t kUnappliedSignalsMax = 1024;
 constexpr int kStoreFilesMax = 2048;
 
 }  // namespace
@@ -53,9 +51,7 @@ Status Node::start() {
   files_max_ = env_.disk.reserve_files(kStoreFilesMax);
   const Result<Directory> directory = Directory::examine(env_.disk, options_.directory);
   RETURN_IF_ERROR(directory.status());
-  disputed_at_ = directory->identity.tie;
-  tie_ = directory->chosen_after.value_or(disputed_at_);
-  if (directory->chosen_after) RETURN_IF_ERROR(accept_choice());
+  RETURN_IF_ERROR(choice_.on_started(*directory, env_.disk, store_options().directory));
   if (directory->has_foundling) RETURN_IF_ERROR(store::destroy(env_, store_options()));
   cluster_ = directory->identity.cluster;
   saved_health_ = directory->chosen_after ? Identity::Health::kSound : directory->identity.health;
@@ -64,11 +60,11 @@ Status Node::start() {
                                            [this](Task write) { file_jobs_.run_at_once(std::move(write), nullptr); });
   RETURN_IF_ERROR(origin_->status());
   promise_ = std::make_shared<feed::Promise>(env_, options_.directory, options_.memento);
-  if (disputed()) explain_dispute();
-  has_unchecked_file_ = owes_size_check_ =
-      !absl::IsNotFound(io::read_sealed(env_.disk, options_.directory, Identity::kUncheckedFileName).status());
+  if (disputed()) choice_.explain_dispute();
+  size_check_mark_.read();
+  owes_size_check_ = size_check_mark_.is_on_disk();
   catchup::Tail::clear(env_.disk, options_.directory + "/tail");
-  disk_room_.measure(store_options().directory);
+  disk_.room().measure(store_options().directory);
   if (!recovery_.is_damaged()) {
     const auto gate = file_jobs_.make_gate();
     RETURN_IF_ERROR(adopt_copy(gate, store::open(gate->env(), store_options())));
@@ -82,7 +78,7 @@ Status Node::start() {
   });
   purger_.emplace(env_.disk, endpoint_, options_, hot_keys_, file_jobs_, [this] {
     return Purger::Ground{usable() && !disputed() ? machine() : nullptr, tail_ ? nullptr : outbox_if_current(),
-                          disk_in_use_};
+                          disk_.used_bytes()};
   });
   endpoint_.serve(wire::Service::kRoom, [this](std::unique_ptr<wire::Link> link) {
     if (!usable()) return;
@@ -95,7 +91,7 @@ Status Node::start() {
                                      .small_nodes = machine::small_nodes(catalog),
                                      .purge = Purger::activity_of(machine)});
   });
-  slowdown_requester_.begin(env_.loop.now());
+  own_lag_.on_started();
   join();
   tick();
   return {};
@@ -163,14 +159,14 @@ Status Node::adopt_copy(std::shared_ptr<Gate> gate, FileJobs::Opened store) {
 
 void Node::close_copy() {
   hot_keys_.detach();
-  abandon_dump("the node is replacing its copy of the data");
+  dump_.abandon("the node is replacing its copy of the data");
   if (copy_) {
     observed_ = std::max(observed_, copy_->machine().state().version);
     owes_size_check_ = copy_->owes_size_check();
     options_.skips.on_copy_closed(applied());
   }
   lease_.revoke(env_.loop.now());
-  shared_copy_.withdraw();
+  thread_reads_.withdraw();
   file_jobs_.forget_outcomes();
   if (recovery_.is_damaged() || recovery_.is_outgrown()) long_reads_->give_up_checkpoints();
   if (std::shared_ptr<Copy> copy = std::move(copy_)) file_jobs_.retire(copy->close(), copy);
@@ -204,7 +200,7 @@ void Node::on_joined(ClusterId cluster, feed::Incarnation incarnation) {
   outbox_.emplace(env_.loop, *log_, incarnation, &instruments_.stages);
   if (const Status announced = skipper_.announce(*outbox_, cluster, incarnation); !announced.ok())
     return on_fatal_(announced);
-  if (const Status prepared = prepare_choice(); !prepared.ok()) return on_fatal_(prepared);
+  if (const Status prepared = choice_.on_joined(incarnation_, machine()); !prepared.ok()) return on_fatal_(prepared);
   work_on_files(
       [&disk = env_.disk, path = fmt::format("{}/{}", options_.directory, Identity::kRestoredFileName)] {
         disk.remove(path).IgnoreError();  // most have none
@@ -262,11 +258,10 @@ void Node::on_entry(feed::Entry entry) {
   if (age > 1s && !entry.proposals.empty()) late_write_at_ = now - age;
   share_copy();
   if (recovery_.phase() == Recovery::Phase::kTryingLog) {
-    recovery_.on_entry_read(entry.position, has_choice(entry));
+    recovery_.on_entry_read(entry.position, Choice::is_in(entry));
     return pace_entries();
   }
-  // On a small disk, far less than a tick's writes can fill what room there is.
-  if (bytes_since_disk_fit_ += entry.bytes; bytes_since_disk_fit_ > options_.self.disk_bytes / 256) fit_disk();
+  if (disk_.on_entry(entry.bytes)) fit_disk();
   if (tail_) {
     tail_->append(std::move(entry));
     return drain_tail();
@@ -354,7 +349,7 @@ void Node::on_rest() {
   machine::Machine& machine = copy_->machine();
   if (machine.applier().outgrown()) return seek_later_state();
   if (recovery_.gives_up_replay()) return;
-  settle_choice();
+  if (recovery_.is_chosen()) choice_.settle(machine, outbox_if_current());
   drain_tail();
   if (checkpoint_wanted_ != 0 && applied() >= checkpoint_wanted_) {
     if (machine.checkpointed() < std::exchange(checkpoint_wanted_, 0)) machine.checkpoint_soon();
@@ -368,44 +363,23 @@ void Node::on_room() {
   if (submitter_ != nullptr) submitter_->on_progress();
 }
 
-// A lease that ends although the log has lately answered has ended because this node is behind. One that stays just
-// within its lease is no better for its clients, and nothing else would move them.
-void Node::review_probation() {
-  const Instant now = env_.loop.now();
-  const bool is_current = usable() && lease_.is_current(now);
-  if (probation_.is_on()) {
-    probation_.observe(now, is_current, is_current ? copy_->lag() : 0us, is_current && copy_->is_needed());
-  } else if (announced_state_ == feed::NodeState::kServing && usable() && has_served() &&
-             (is_current ? copy_->stays_behind(now, lease_.is_vouched()) : copy_->lag() > Lease::kLength / 2) &&
-             lease_.hears_log(now + Lease::kLength / 2)) {
-    log_warning("this node applies the log too slowly, and serves no clients until it keeps up");
-    probation_.begin(now);
-  }
-}
-
-void Node::say_too_slow() {
-  const Instant now = env_.loop.now();
-  if (!probation_.is_on() || now < said_too_slow_at_ + Throttle::kTooSlowPeriod) return;
-  said_too_slow_at_ = now;
-  if (outbox_ && outbox_->operations() < kUnappliedSignalsMax) outbox_->add_signal(machine::strain::TooSlow{});
-}
-
 void Node::announce() {
-  review_probation();
+  own_lag_.review(usable() ? copy_.get() : nullptr, announced_state_ == feed::NodeState::kServing && has_served());
   const Position checkpointed = usable() ? copy_->machine().checkpointed() : 0;
   lease_.set_withheld(!log_ || !log_->may_serve_with(checkpointed) || !usable() || !copy_->is_introduced() ||
-                      disputed() || recovery_.is_chosen() || recovery_.awaits_chosen_copy() || probation_.is_on());
+                      disputed() || recovery_.is_chosen() || recovery_.awaits_chosen_copy() ||
+                      own_lag_.probation().is_on());
   share_copy();
   const feed::NodeState current = state();
   if (log_) {
-    const bool too_slow = probation_.is_on() && current == feed::NodeState::kCatchingUp;
+    const bool too_slow = own_lag_.probation().is_on() && current == feed::NodeState::kCatchingUp;
     // Until it has a checkpoint to report, nothing else tells a peer that it may have a copy.
     const feed::NodeState shown = recovery_.is_opening_repair() ? feed::NodeState::kDiverged : current;
     log_->report({.state = too_slow ? feed::NodeState::kTooSlow : shown,
                   .applied = applied(),
                   .checkpointed = checkpointed,
                   .memory_used = memory_.used_bytes(),
-                  .disk_used = disk_in_use_});
+                  .disk_used = disk_.used_bytes()});
   }
   if (current == announced_state_ && applied() == announced_position_) return;
   if (current != announced_state_) log_info("{} at position {}", name_of(current), applied());
@@ -422,7 +396,7 @@ void Node::tick() {
   fit_disk();
   if (tail_) pace_entries();
   if (copy_) copy_->digests().drop_unwanted();
-  update_unchecked_file();
+  size_check_mark_.update(owes_size_check());
   origin_->repeat_failed_writes();
   go_past_skip();
   if (!recovery_.gives_up_replay()) watch_replay();
@@ -431,22 +405,21 @@ void Node::tick() {
   announce();
   if (usable()) copy_->machine().store().set_has_clients(announced_state_ == feed::NodeState::kServing);
   if (outbox_if_current() != nullptr) mind_older_members(copy_->machine().state(), *log_);
-  say_too_slow();
-  ask_for_slowdown();
+  own_lag_.say_if_too_slow(outbox_if_joined());
+  const uint64_t steps = copy_ ? copy_->machine().state().version : seeker_ ? seeker_->chunks_received() : 0;
+  own_lag_.ask_for_slowdown(copy_.get(), steps, disputed() ? nullptr : outbox_if_joined());
   look_for_pause();
   ticker_->after(kTick);
 }
 
-void Node::ask_for_slowdown() {
-  const Instant now = env_.loop.now();
-  const bool closed_in = copy_ && lease_.is_current(now) && copy_->lag() < kClosedIn;
-  if (closed_in || !lease_.hears_log(now)) slowdown_requester_.end();
-  // A return may bring a lease for a moment, and so probation, before the node has closed in. It then goes on asking.
-  if (!probation_.is_on() && (!copy_ || !lease_.hears_log(now))) slowdown_requester_.begin(now);
-  const uint64_t steps = copy_ ? copy_->machine().state().version : seeker_ ? seeker_->chunks_received() : 0;
-  if (!slowdown_requester_.asks(now, steps) || !outbox_ || disputed()) return;
-  ++counters_.slowdown_requests;
-  outbox_->add_signal(machine::strain::Returning{});
+void Node::fit_disk() {
+  const bool fits = disk_.fit({.copy = copy_.get(),
+                               .seeker = seeker_ ? &*seeker_ : nullptr,
+                               .tail = tail_ ? &*tail_ : nullptr,
+                               .has_tail_files = tail_ || tails_leaving_ > 0,
+                               .is_serving = announced_state_ == feed::NodeState::kServing,
+                               .outbox = outbox_if_joined()});
+  if (!fits) on_too_much();
 }
 
 void Node::make_room_for_clients(size_t unseen_bytes) {

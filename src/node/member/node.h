@@ -1,25 +1,26 @@
 // A data node behind its server: it joins the log, keeps a copy current, and replaces the copy when it must.
 //
 // Node connects the parts that decide: Recovery says how to get a sound copy, Lease whether it is current enough to
-// serve, MemoryBudget how large the cache may be, and Skipper what to do about --skip.
+// serve, OwnLag what to do when it is behind, MemoryBudget and DiskBudget how its room is shared out, Choice what
+// follows from a tied audit, and Skipper what to do about --skip. All run on the loop but ClientThreadReads.
 #pragma once
 
 #include "node/machine/instruments/instruments.h"
-#include "node/machine/reads/cold_reads.h"
-#include "node/member/brake.h"
+#include "node/member/choice.h"
+#include "node/member/client_thread_reads.h"
 #include "node/member/copy.h"
-#include "node/member/disk_room.h"
+#include "node/member/disk_budget.h"
 #include "node/member/file_jobs.h"
 #include "node/member/hot_keys.h"
 #include "node/member/identity.h"
 #include "node/member/memory_budget.h"
 #include "node/member/own_copy_check.h"
-#include "node/member/probation.h"
+#include "node/member/own_lag.h"
 #include "node/member/purger.h"
 #include "node/member/recovery.h"
 #include "node/member/resignation.h"
 #include "node/member/seeker.h"
-#include "node/member/shared_copy.h"
+#include "node/member/size_check_mark.h"
 #include "node/member/skipper.h"
 #include "node/member/slow_replay.h"
 #include "node/storage/catchup/tail.h"
@@ -51,13 +52,21 @@ class Node final : public machine::Backend,
     if (copy_) copy_->machine().publish();
   }
   size_t confirm(machine::ReadStamps stamps, bool timely) override;
-  size_t confirm_on_client_thread(machine::ReadStamps stamps, bool timely, Instant now, size_t thread) override;
-  bool serves_on_client_thread(Instant now, size_t thread) override;
+  size_t confirm_on_client_thread(machine::ReadStamps stamps, bool timely, Instant now, size_t thread) override {
+    return thread_reads_.confirm(stamps, timely, now, thread);
+  }
+  bool serves_on_client_thread(Instant now, size_t thread) override { return thread_reads_.serves(now, thread); }
   Read read_plain(machine::PlainRead& read, resp::Reply& reply, Waiter& waiter) override;
   Read read_on_client_thread(const machine::Request& request, Instant now, resp::Reply& reply, size_t thread,
-                             machine::ColdReads* cold_reads, Waiter& waiter, machine::Outcome& outcome) override;
-  std::shared_ptr<machine::ColdReads> cold_reads(io::Loop& loop) override;
-  void expect_keys(int database, std::span<const uint64_t> hashes, size_t thread) override;
+                             machine::ColdReads* cold_reads, Waiter& waiter, machine::Outcome& outcome) override {
+    return thread_reads_.read(request, now, reply, thread, cold_reads, waiter, outcome);
+  }
+  std::shared_ptr<machine::ColdReads> cold_reads(io::Loop& loop) override {
+    return thread_reads_.make_cold_reads(loop);
+  }
+  void expect_keys(int database, std::span<const uint64_t> hashes, size_t thread) override {
+    thread_reads_.expect_keys(database, hashes, thread);
+  }
   std::optional<machine::Refusal> refusal() override;
   View hindrance() const override;
   bool gives_way(size_t write_bytes) override { return copy_ && copy_->gives_way(env_.loop.now(), write_bytes); }
@@ -132,8 +141,8 @@ class Node final : public machine::Backend,
   }
   void on_damage(const Status& cause) override { on_drift(Identity::health_after(cause), cause); }
   void on_drift(Identity::Health health, const Status& cause) override;
-  void on_divergence(Position position) override;
-  void on_choice(bool own, Position tie) override;
+  void on_divergence(Position position) override { choice_.on_divergence(copy_->machine(), position); }
+  void on_choice(bool own, Position tie) override { choice_.on_choice(copy_->machine(), own, tie); }
   machine::Outbox* outbox() override;
   machine::Submitter* submitter() override { return submitter_; }
   machine::Outbox* outbox_if_current() override;
@@ -167,11 +176,11 @@ class Node final : public machine::Backend,
   bool usable() const { return copy_ && !recovery_.is_damaged(); }
   bool disputed() const { return recovery_.is_disputed(); }
   bool is_sound() const { return !recovery_.is_damaged() && !disputed(); }
-  UnixMs wall_at(Instant now, size_t thread);
+  bool owes_size_check() const { return copy_ ? copy_->owes_size_check() : owes_size_check_; }
   size_t outgoing_bytes() { return outbox_->bytes() + copy_->machine().admission().waiting_bytes(); }
   store::Options store_options() const;
   Status adopt_copy(std::shared_ptr<Gate> gate, FileJobs::Opened store);
-  void abandon_dump(View cause);
+  void adopt_records(const machine::ColdReads::Offer& offer);
   void finish_stopping();
   void work_on_files(Callback<Status()> job, Task done);
   void join();
@@ -184,38 +193,25 @@ class Node final : public machine::Backend,
   void watch_replay();
   void cut_replay_short(OtherCopies::Count others);
   void count_other_copies();
-  void explain_dispute() const;
   void drain_tail();
   Result<store::Options> prepare_to_fill();
 
-  // In choice.cc.
-  static bool has_choice(const feed::Entry& entry);
-  Status accept_choice();
-  Status prepare_choice();
-  void settle_choice();
-  void await_chosen_copy();
-
-  // In room.cc.
-  uint64_t tail_bytes_max() const;
-  void fit_disk();
+  // In too_small.cc.
   void seek_later_state();
   Status check_size_for(View checkpoint);
   bool fits_beside_own_copy(View checkpoint) const;
-  void brake(uint64_t room_bytes, uint64_t steps);
   void refuse_as_too_small(View flag, uint64_t bytes);
-  void update_unchecked_file();
+  void on_size_check_marked(const Status& status);
 
   // In pauses.cc.
   void look_for_pause();
   std::optional<machine::PauseLog::Cause> why_writes_are_held(Instant now);
 
   void settle();
-  void review_probation();
-  void say_too_slow();
   void announce();
   void share_copy();  // with client threads. Call it at once whenever the node may have stopped serving
   void tick();
-  void ask_for_slowdown();
+  void fit_disk();
   void fit_memory(size_t coming_bytes = 0) { memory_.fit(machine(), coming_bytes); }
 
   io::Env& env_;
@@ -223,11 +219,7 @@ class Node final : public machine::Backend,
   Options options_;
   Callback<void(const Status&)> on_fatal_;
   const bool lease_runs_from_receipt_;  // a planted bug
-  struct alignas(64) ClockReading {
-    Instant now;
-    UnixMs wall = 0;
-  };
-  std::array<ClockReading, io::kClientThreadsMax> clock_readings_;  // each thread's last
+  WallClockReading wall_;               // the loop's
   machine::Submitter* submitter_ = nullptr;
   machine::Observer* observer_ = nullptr;
 
@@ -249,17 +241,14 @@ class Node final : public machine::Backend,
   FileJobs file_jobs_{env_, [this] { on_fatal_(failure("the store cannot write to its disk")); }};
   std::unique_ptr<Copy> copy_;
   HotKeys hot_keys_{env_, options_};  // after `copy_`, whose cache it uses
-  std::weak_ptr<machine::Dump> dump_;
+  DumpSlot dump_;
   Lease lease_;
-  SharedCopy shared_copy_;
-  const std::shared_ptr<machine::ColdReads::Shared> threads_reads_ =
-      std::make_shared<machine::ColdReads::Shared>(options_.memory_bytes, options_.read_delay);
-  const std::shared_ptr<Node*> offers_to_ =
-      std::make_shared<Node*>(this);  // an offer may be on its way when the node ends
-  Instant now_;                       // as `state` last read it
-  uint64_t barriers_before_ = 0;      // numbers used by earlier log clients
-  uint64_t last_barrier_ = 0;         // the highest number given out or answered
-  bool paused_ = false;               // entries
+  // After `copy_` too: it waits for the reads that are running when it ends.
+  ClientThreadReads thread_reads_{env_, options_, [this](const auto& offer) { adopt_records(offer); }};
+  Instant now_;                   // as `state` last read it
+  uint64_t barriers_before_ = 0;  // numbers used by earlier log clients
+  uint64_t last_barrier_ = 0;     // the highest number given out or answered
+  bool paused_ = false;           // entries
   Position checkpoint_wanted_ = 0;
   keyspace::Version observed_ = 0;  // the last operation that an earlier copy applied
   keyspace::Version answered_ = 0;
@@ -267,10 +256,11 @@ class Node final : public machine::Backend,
   Task on_left_;
   std::vector<uint64_t> lost_;  // tickets submitted while there was no log to send them to
 
-  bool refused_ = false;                    // to go on: it is too small, or was told to skip what it may not
-  bool owes_size_check_ = false;            // as the last copy did when it was closed, or the node's last run
-  std::optional<bool> has_unchecked_file_;  // none while it is being written or removed
-  bool offered_as_newcomer_ = false;        // by the last checkpoint that a peer offered
+  bool refused_ = false;              // to go on: it is too small, or was told to skip what it may not
+  bool owes_size_check_ = false;      // as the last copy did when it was closed, or the node's last run
+  bool offered_as_newcomer_ = false;  // by the last checkpoint that a peer offered
+  SizeCheckMark size_check_mark_{env_.disk, file_jobs_, options_,
+                                 [this](auto& status) { on_size_check_marked(status); }};
   std::optional<Resignation> resignation_;
   std::unique_ptr<io::Worker> tail_worker_ = env_.loop.worker("tail", io::Urgency::kPrompt);
   size_t tails_leaving_ = 0;           // whose files are still there
@@ -279,31 +269,20 @@ class Node final : public machine::Backend,
   std::optional<OwnCopyCheck> own_copy_check_;
   OtherCopies other_copies_{env_.loop, endpoint_, options_.self.peer_address};
   SlowReplay slow_replay_{env_.loop, other_copies_, [this](auto others) { cut_replay_short(others); }};
-  bool has_fetched_ = false;                  // or begun to, since it last was current
-  cache::SpaceSize own_copy_size_;            // when it cut a replay short
-  Position tie_ = 0;                          // the last that this copy took part in, or was chosen after
-  Position disputed_at_ = 0;                  // the first tie of its last dispute
-  std::optional<Position> choice_logged_at_;  // the highest of all while it is on its way
-  Brake brake_;
-  Instant braked_at_;
-  SlowdownRequester slowdown_requester_;
-  Probation probation_;
-  Instant said_too_slow_at_;
+  bool has_fetched_ = false;        // or begun to, since it last was current
+  cache::SpaceSize own_copy_size_;  // when it cut a replay short
+  OwnLag own_lag_{env_.loop, lease_};
 
   feed::NodeState announced_state_ = feed::NodeState::kCatchingUp;
   Position announced_position_ = 0;
   Position received_ = 0;  // by the copy, which may not have applied it yet
   MemoryBudget memory_{env_.loop, options_};
-  size_t bytes_since_disk_fit_ = 0;
-  uint64_t disk_in_use_ = 0;
-  DiskRoom disk_room_{env_.loop, options_};
+  DiskBudget disk_{env_.loop, options_, *long_reads_, dump_};
 
   struct Counters {  // for INFO
     uint64_t leases_lost = 0;
     uint64_t times_out_of_service = 0;
     uint64_t repairs = 0;
-    uint64_t brakings = 0;
-    uint64_t slowdown_requests = 0;
     uint64_t snapshots_installed = 0;
     uint64_t snapshot_bytes = 0;
   } counters_;
@@ -311,6 +290,7 @@ class Node final : public machine::Backend,
   std::unique_ptr<io::Alarm> ticker_;
   std::unique_ptr<io::Alarm> rejoiner_;
   Recovery recovery_{env_.loop, *this};
+  Choice choice_{options_, recovery_};
   std::optional<Purger> purger_;
 };
 

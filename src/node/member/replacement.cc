@@ -7,8 +7,8 @@
 namespace lockstep::node {
 
 void Node::save_identity() {
-  if (!is_sound()) shared_copy_.withdraw();
-  const Identity identity{.cluster = cluster_, .health = recovery_.health(), .tie = disputed_at_};
+  if (!is_sound()) thread_reads_.withdraw();
+  const Identity identity{.cluster = cluster_, .health = recovery_.health(), .tie = choice_.disputed_at()};
   auto written = std::make_shared<Status>();
   file_jobs_.run_at_once([&disk = env_.disk, written, identity,
                           directory = options_.directory] { *written = identity.write(disk, directory); },
@@ -25,23 +25,9 @@ void Node::on_drift(Identity::Health health, const Status& cause) {
     return recovery_.on_wrong_copy(health, store::damaged_table(cause));
   }
   if (health != Identity::Health::kDisputed) return;
-  tie_ = copy_->judged_audit();
   log_error("{}", message_of(cause));
-  if (!disputed()) {
-    disputed_at_ = tie_;
-    recovery_.on_tie();
-  }
-  explain_dispute();
+  choice_.on_tie(copy_->judged_audit());
   announce();
-}
-
-// It goes on applying the log and taking part in audits, so that a member which missed the tie meets it again.
-void Node::explain_dispute() const {
-  log_error(
-      "the nodes' copies differ and no majority says which is right, so this node keeps its own and does not serve. To "
-      "choose one: stop all nodes, write the position of the tie to a file in its directory (`echo {} > DIR/chosen`), "
-      "replace the others' directories by copies of it, and start them",
-      tie_);
 }
 
 bool Node::replays() {
@@ -95,7 +81,7 @@ void Node::start_fetch(Position log_end) {
       [this] { return prepare_to_fill(); },
       [this](Seeker::Result result) {
         // The next try, into an empty store, is the last.
-        if (result == Seeker::Result::kNoRoom) disk_room_.disregard();
+        if (result == Seeker::Result::kNoRoom) disk_.room().disregard();
         recovery_.on_fetch_result(result);
       });
 }
@@ -114,7 +100,7 @@ Result<store::Options> Node::prepare_to_fill() {
   RETURN_IF_ERROR(check_size_for(seeker_->offer()));
   if (!recovery_.accepts_offer()) return failure("the damaged files must go first");
   store::Options options = store_options();
-  options.disk_bytes = disk_room_.bytes() - tail_bytes_max();
+  options.disk_bytes = disk_.bytes_beside_tail();
   options.snapshots_are_brief = true;
   return options;
 }
