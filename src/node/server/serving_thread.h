@@ -66,6 +66,11 @@ class ServingThread {
   Bytes early_reply;
   machine::Operation rerun;
   machine::Step rerun_step;
+  Bytes& empty_early_reply() {
+    if (early_reply.capacity() > kUnsentBytes) Bytes().swap(early_reply);
+    early_reply.clear();
+    return early_reply;
+  }
 
   RerunBudget rerun_budget;
   ComingReads coming_reads;

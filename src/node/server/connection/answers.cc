@@ -76,11 +76,9 @@ void Pipeline::complete(InFlight& request, View reply, const machine::Outcome& o
       refusals_.on_write_answered(inbox_.received(), clients_.running_time());
     }
   }
-  current_until_ = request.received;
+  freshness_.on_applied(request.received, request.tells_time);
   Bytes receivers;
-  if (request.tells_time) {
-    timely_until_ = request.received;
-  } else {
+  if (!request.tells_time) {
     note_applied(request, outcome);
     if (const Publication* publication = request.publication.get();
         publication != nullptr && thread_->is_loop() && publication->counted_at != clients_.census.changes()) {

@@ -7,6 +7,10 @@
 
 namespace lockstep::server {
 
+class ServingThread;
+
+constexpr uint64_t kUnitsAtOneGo = 8192;  // of early reads, or of reruns at one point: a millisecond or two
+
 struct EarlyRead final : Started {
   enum class Verdict : uint8_t {
     kOpen,   // it has not run, or it was cold
@@ -18,6 +22,23 @@ struct EarlyRead final : Started {
 
   bool waits() const { return waiter.hold && waiter.hold->waiting(); }
   size_t reserved_bytes() const { return sizeof *this + request.size() + growth_bytes; }  // besides its reply
+  // One that was made further back in the queue had to guess what the commands ahead of it would do to the session.
+  bool is_short_for(const machine::Request& due) const {
+    return verdict == Verdict::kShort && stamp.database == due.database && protocol == due.protocol &&
+           privilege == due.privilege && is_import_source == due.is_import_source;
+  }
+
+  // The reply is the thread's `early_reply`.
+  machine::Backend::Read run_briefly(machine::Request& to_run, ServingThread& thread, machine::Outcome& outcome);
+
+  // Once it is passed, it may have to run again after its input is gone.
+  void keep_request(Arena& arena, const machine::Request& dispatched);
+  void keep_request(Arena& arena, const commands::Command* plain, View input) {
+    plain_command = plain;
+    request = {arena, input};
+  }
+  // It lasts until the next call on that thread, and no longer than this read.
+  machine::Request& kept_request(ServingThread& thread) const;
 
   Verdict verdict = Verdict::kOpen;
   resp::Protocol protocol = resp::Protocol::kResp2;
@@ -39,5 +60,10 @@ struct EarlyRead final : Started {
   const commands::Command* plain_command = nullptr;
   Arena::String request;
 };
+
+// Null unless it is a read that has yet to get its reply.
+inline EarlyRead* as_open_read(Started* request) {
+  return request != nullptr && !request->is_logged && !request->is_settled ? static_cast<EarlyRead*>(request) : nullptr;
+}
 
 }  // namespace lockstep::server

@@ -1,5 +1,4 @@
 // How a connection runs reads ahead of time, so that neither their disk reads nor the writes behind them wait.
-#include "node/machine/operation.h"
 #include "node/server/clients.h"
 #include "node/server/connection/pipeline.h"
 
@@ -13,21 +12,10 @@ using Verdict = EarlyRead::Verdict;
 constexpr Duration kLogSilence = 250ms;
 constexpr uint64_t kUnitsOfNewEarlyReads = 512;  // at one go. More follow when the connection is next woken
 constexpr size_t kWindowShare = 16;              // of the client buffers
-// These bound the work that apply may be given, in one place and in all.
-constexpr uint64_t kUnitsBetweenWritesMax = Pipeline::kUnitsAtOneGo / 2;
-constexpr uint64_t kEarlyUnitsMax = 256 * 1024;
-// Each may need a snapshot, with what a modest write has written. Together that is far less than the cache keeps.
-constexpr size_t kReadsBehindModestMax = 64;
 
 // Once many keys have expired, these are cheap only after the sweep, for which a read on a snapshot cannot wait.
 bool may_await_sweep(const machine::Step& step) {
   return step.command->name == "dbsize" || step.command->name == "randomkey";
-}
-
-Bytes& empty_early_reply(ServingThread& thread) {
-  if (thread.early_reply.capacity() > kUnsentBytes) Bytes().swap(thread.early_reply);
-  thread.early_reply.clear();
-  return thread.early_reply;
 }
 
 }  // namespace
@@ -48,15 +36,6 @@ void Pipeline::warm(std::span<const uint64_t> hashes) {
 
 void Pipeline::warm_next_keys() {
   if (inbox_.rest().size() > first_.bytes) preview_.visit_next_keys([this](auto hashes) { warm(hashes); });
-}
-
-// The reply lasts until the next call on this thread.
-Read Pipeline::run_briefly(machine::Request& request, EarlyRead& read, View& reply, machine::Outcome& outcome) {
-  resp::Reply writer(empty_early_reply(*thread_), request.protocol);
-  request.brief = true;
-  const Read result = thread_->read(request, writer, read.waiter, outcome);
-  reply = thread_->early_reply;
-  return result;
 }
 
 EarlyRead& Pipeline::begin_early_read(std::unique_ptr<EarlyRead>& early_read) {
@@ -90,9 +69,8 @@ void Pipeline::run_early_read(machine::Request request) {
   now_.reset();
   request.is_early = true;
   request.timely = true;  // its stamp says for how long that is right
-  View reply;
   machine::Outcome outcome;
-  const Read result = run_briefly(request, early_read, reply, outcome);
+  const Read result = early_read.run_briefly(request, *thread_, outcome);
   if (!end_early_read(early_read, result, outcome.units)) return;
   stopwatch.stop(connection_, request);
   early_read.protocol = request.protocol;
@@ -106,7 +84,7 @@ void Pipeline::run_early_read(const machine::Step& step, Tally& tally, std::uniq
   EarlyRead& tried = begin_early_read(early_read);
   machine::PlainRead read = plain_read(step);
   read.is_early = read.is_timely = true;
-  const Read result = run_plain(read, tally, empty_early_reply(*thread_), tried.waiter);
+  const Read result = run_plain(read, tally, thread_->empty_early_reply(), tried.waiter);
   if (!end_early_read(tried, result, read.seen.units)) return;
   tried.protocol = read.protocol;
   tried.privilege = read.privilege;
@@ -139,12 +117,8 @@ void Pipeline::look_ahead() {
       });
 }
 
-// One that was made further back in the queue had to guess what the commands ahead of it would do to the session.
 bool Pipeline::has_short_early_read(const machine::Request& request) const {
-  const EarlyRead* early_read = first_.early_read.get();
-  return early_read != nullptr && early_read->verdict == Verdict::kShort &&
-         early_read->stamp.database == request.database && early_read->protocol == request.protocol &&
-         early_read->privilege == request.privilege && early_read->is_import_source == request.is_import_source;
+  return first_.early_read && first_.early_read->is_short_for(request);
 }
 
 // For a read that has nothing unanswered ahead of it. Returns whether its early read's reply stands, and has been
@@ -187,27 +161,12 @@ bool Pipeline::let_pass(const machine::Request& request, bool is_timely, bool is
   if (!has_short_early_read(request) || !request.watches.empty() || !preview_.write_follows()) return false;
   if (first_.is_dispatched && std::ranges::any_of(request.steps, may_await_sweep)) return false;
   EarlyRead& read = *first_.early_read;
-  if (clients_.coarse_now() - start_of(unanswered_.first()) >= kLogSilence ||
-      unanswered_.units_behind_last_logged() + read.units > kUnitsBetweenWritesMax ||
-      clients_.in_flight.early_units + read.units > kEarlyUnitsMax) {
+  if (clients_.coarse_now() - start_of(unanswered_.first()) >= kLogSilence || !unanswered_.admits(read, request))
     return false;
-  }
-  const PendingWrites::Bound bound = unanswered_.bound_of(request, read);
-  if (bound.growth == PendingWrites::Growth::kAny) return false;
-  read.follows_modest = bound.growth == PendingWrites::Growth::kModest;
-  if (read.follows_modest && unanswered_.reads_behind_modest() >= kReadsBehindModestMax) return false;
-  read.growth_bytes = bound.argument_bytes + (read.follows_modest ? Budget::kLeastBytes : 0);
   if (!window_takes(read.reserved_bytes() + write_bytes() + read.reply.size())) return false;
 
-  if (first_.is_dispatched) {
-    thread_local Bytes encoded;
-    machine::encode_request(request, encoded);
-    read.request = {arena_, encoded};
-    encoded.size() > kUnsentBytes ? Bytes().swap(encoded) : encoded.clear();
-  } else {
-    read.plain_command = request.steps[0].command;
-    read.request = {arena_, inbox_.rest().substr(0, first_.bytes)};
-  }
+  first_.is_dispatched ? read.keep_request(arena_, request)
+                       : read.keep_request(arena_, request.steps[0].command, inbox_.rest().substr(0, first_.bytes));
   read.is_cached = session_.tracking && clients_.tracker.caches(session_.id);
   read.tally = session_.tally;
   read.arrival = clock_start();

@@ -75,13 +75,10 @@ bool Pipeline::can_be_held() {
   return !covering();
 }
 
-// One barrier serves all that had arrived when it was asked for.
 bool Pipeline::strict_barrier_passed() {
-  if (end_of_first() > barrier_until_) {
-    barrier_ = thread_->request_barrier();
-    barrier_until_ = inbox_.received();
-  }
-  return barrier_ <= thread_->barrier_passed();
+  if (freshness_.needs_new_barrier(end_of_first()))
+    freshness_.on_barrier_requested(thread_->request_barrier(), inbox_.received());
+  return freshness_.barrier() <= thread_->barrier_passed();
 }
 
 // Waits or refuses, unless the first request may go to the log now.

@@ -9,9 +9,11 @@
 #pragma once
 
 #include "node/server/buffers/reply_buffer.h"
+#include "node/server/connection/freshness.h"
 #include "node/server/connection/inbox.h"
 #include "node/server/connection/pending_request.h"
 #include "node/server/connection/preview.h"
+#include "node/server/connection/reads_at_point.h"
 #include "node/server/connection/refusals.h"
 #include "node/server/connection/reply_clock.h"
 #include "node/server/connection/reply_room.h"
@@ -47,16 +49,8 @@ enum class Wait : uint8_t {
   kLoopToBegin,  // the same, before its command has been counted
 };
 
-// A place just before or after a request in the log, where the reads next to it can take effect.
-struct Point {
-  bool is_past = false;           // apply has gone on since, as it has when a client thread hears of it
-  machine::SnapshotPtr snapshot;  // then this is all that is left of it, if anything is
-};
-
 class Pipeline {
  public:
-  static constexpr uint64_t kUnitsAtOneGo = 8192;  // of early reads, or of reruns at one point: a millisecond or two
-
   Pipeline(const Pipeline&) = delete;
   Pipeline& operator=(const Pipeline&) = delete;
   virtual ~Pipeline() { set_shut_out(false); }
@@ -141,7 +135,7 @@ class Pipeline {
   std::optional<uint64_t> promise_room(uint64_t number, size_t needed);
 
   void on_all_refused(machine::Refusal cause);  // none of what it has in flight has reached the log, or ever will
-  uint64_t barrier() const { return barrier_; }
+  uint64_t barrier() const { return freshness_.barrier(); }
   size_t needed_bytes() const { return first_.needed_bytes; }
   bool has_room_for(size_t reply_bytes, size_t written_bytes = 0) const;  // so much of it is among the output already
 
@@ -252,7 +246,7 @@ class Pipeline {
   void end_read(const machine::Request& request, const machine::Outcome& outcome, Bytes& bytes, size_t start,
                 bool was_long);
   uint64_t end_of_first() const { return inbox_.offset() + first_.bytes; }
-  bool is_timely() const { return end_of_first() <= timely_until_; }
+  bool is_timely() const { return freshness_.is_timely(end_of_first()); }
   Flow begin_again(machine::Backend::Read cause, const machine::Request& request);
   Flow continue_reply();
   bool client_keeps_up();
@@ -263,8 +257,6 @@ class Pipeline {
   size_t window_bytes() const;
   void warm(std::span<const uint64_t> hashes);
   void warm_next_keys();
-  machine::Backend::Read run_briefly(machine::Request& request, EarlyRead& read, View& reply,
-                                     machine::Outcome& outcome);
   EarlyRead& begin_early_read(std::unique_ptr<EarlyRead>& early_read);
   bool end_early_read(EarlyRead& early_read, machine::Backend::Read result, uint64_t units);
   void run_early_read(machine::Request request);
@@ -277,9 +269,7 @@ class Pipeline {
   // reruns.cc
   Started& start_of_reads_before(InFlight& request);
   void settle_reads_from(Started* start, Point point, keyspace::Version version);
-  struct Settling;
-  bool confirm(EarlyRead& read, Settling& settling);
-  bool settle_at(const Point& point, EarlyRead& read, Settling& settling);
+  bool settle_at(const Point& point, EarlyRead& read, ReadsAtPoint& reads);
   void answer(EarlyRead& read, View reply, const commands::ScriptTrace* trace, bool is_late);
   Flow make_point();
   Flow rerun(EarlyRead& read, bool is_cornered);
@@ -343,10 +333,7 @@ class Pipeline {
   ReplyClock clock_;
   Refusals refusals_;
   Session session_;
-  uint64_t barrier_ = 0;
-  uint64_t barrier_until_ = 0;  // an offset in the inbox
-  uint64_t current_until_ = 0;  // likewise: it was sent before a request that has been applied, which is as good
-  uint64_t timely_until_ = 0;
+  Freshness freshness_;
   uint64_t refused_behind_read_ = 0;          // the place of the last passed read that holds back a refusal
   Relaxed<uint64_t> last_with_reads_behind_;  // the number of an InFlight
   ReplyRoom reply_room_;

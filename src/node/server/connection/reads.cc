@@ -25,7 +25,7 @@ constexpr View kNoRoomForCheckpoint =
 Flow Pipeline::read(const machine::Request& request, const Intent& intent) {
   if (const auto cause = read_refusal()) return refuse(*cause);
   if (first_.first_try && now() - clock_start() >= kWriteWaitMax && is_late()) return refuse(Refusal::kTryAgain);
-  const bool is_current = end_of_first() <= current_until_ && !request.steps.empty();
+  const bool is_current = freshness_.is_current(end_of_first()) && !request.steps.empty();
   if (intent.strict && !is_current && !strict_barrier_passed())
     return wait_in_time(Wait::kBarrier, "the log's leader is slow to answer");
   if (intent.strict && !request.steps.empty()) session_.on_strict_read();

@@ -61,7 +61,7 @@ void Pipeline::forget_thread() {
   if (first_.early_read) first_.waiter.seed = std::exchange(first_.early_read, nullptr)->waiter.seed;
   first_.waiter.hold.reset();
   if (has_due_read()) static_cast<EarlyRead&>(unanswered_.first()).waiter.hold.reset();
-  barrier_until_ = 0;
+  freshness_.forget_barrier();
 }
 
 void Pipeline::on_reading_resumed(bool input_was_left) {

@@ -7,9 +7,7 @@
 // be answered in time or in memory it is in doubt, since the write behind it cannot be called back.
 //
 // A connection on a client thread hears of each point only when it is past, and so gets a snapshot with both.
-#include "common/base/codec.h"
 #include "common/base/planted.h"
-#include "node/machine/operation.h"
 #include "node/server/clients.h"
 #include "node/server/connection/pipeline.h"
 
@@ -21,37 +19,8 @@ using Read = machine::Backend::Read;
 using Footing = machine::Backend::Footing;
 
 constexpr Duration kSlice = 500us;
-constexpr size_t kConfirmedTogether = 16;
-
-EarlyRead* as_open_read(Started* request) {
-  return request != nullptr && !request->is_logged && !request->is_settled ? static_cast<EarlyRead*>(request) : nullptr;
-}
-
-// It lasts until the next call on this thread, and no longer than the read.
-machine::Request& request_of(const EarlyRead& read, ServingThread& thread) {
-  machine::Operation& operation = thread.rerun;
-  if (read.plain_command != nullptr) {
-    resp::RequestParser().parse(read.request.view(), kLimitsOfAccepted, thread.other_arguments);
-    thread.rerun_step = {read.plain_command, thread.other_arguments.views};
-    operation.request = {
-        .steps = {&thread.rerun_step, 1}, .database = read.stamp.database, .privilege = read.privilege};
-  } else {
-    CHECK(operation.decode(Decoder(read.request.view()).string()));
-  }
-  operation.request.protocol = read.protocol;
-  operation.request.traced = read.traced;
-  operation.request.timely = read.is_timely;
-  return operation.request;
-}
 
 }  // namespace
-
-// Of the reads at one point, which are taken in order.
-struct Pipeline::Settling {
-  uint64_t units = 0;            // of the work that has been done there
-  size_t confirmed = 0;          // so many of the next have early reads that stand
-  bool is_then_changed = false;  // and the one after those has not
-};
 
 // The first of the reads just ahead of it that depend on the live state. If there are none, itself.
 Started& Pipeline::start_of_reads_before(InFlight& request) {
@@ -66,12 +35,12 @@ Started& Pipeline::start_of_reads_before(InFlight& request) {
 // Just after the operation with that version. No read may see an earlier state than the one before it, so this ends at
 // the first that has to wait.
 void Pipeline::settle_reads_from(Started* start, Point point, keyspace::Version version) {
-  Settling settling;
+  ReadsAtPoint reads;
   while (EarlyRead* read = as_open_read(start)) {
     start = unanswered_.after(*read);
     // It may have arrived when the point was past already, and after later writes were acknowledged.
     if (read->stamp.version >= version) point.snapshot.reset();
-    if (read->awaits_point || !settle_at(point, *read, settling)) return wake();
+    if (read->awaits_point || !settle_at(point, *read, reads)) return wake();
   }
 }
 
@@ -86,10 +55,10 @@ void Pipeline::before_apply(uint64_t number, const Point& point) {
     read->is_timely = true;
     read->awaits_point = false;
   }
-  Settling settling;
+  ReadsAtPoint reads;
   for (Started* next = is_passed ? start : nullptr; EarlyRead* read = as_open_read(next);) {
     next = unanswered_.after(*read);
-    if (!read->waiter.hold && settle_at(point, *read, settling)) continue;
+    if (!read->waiter.hold && settle_at(point, *read, reads)) continue;
     if (!snapshot && !point.is_past) snapshot = clients_.backend.snapshot();
     read->waiter.snapshot = snapshot;
     read->waiter.footing = Footing::kSnapshot;
@@ -102,53 +71,17 @@ void Pipeline::before_apply(uint64_t number, const Point& point) {
   wake();
 }
 
-// Whether its early read stands. The reads behind it are asked about at the same time, so their cache misses overlap.
-bool Pipeline::confirm(EarlyRead& read, Settling& settling) {
-  if (settling.confirmed == 0 && !settling.is_then_changed) {
-    absl::InlinedVector<const machine::ReadStamp*, kConfirmedTogether> stamps{&read.stamp};
-    for (EarlyRead* next = &read; stamps.size() < kConfirmedTogether; stamps.push_back(&next->stamp)) {
-      next = as_open_read(unanswered_.after(*next));
-      if (next == nullptr || next->is_timely != read.is_timely || next->awaits_point || next->waiter.hold) break;
-    }
-    settling.confirmed = thread_->confirm(stamps, read.is_timely);
-    settling.is_then_changed = settling.confirmed < stamps.size();
-  }
-  if (settling.confirmed == 0) {
-    settling.is_then_changed = false;
-    return false;
-  }
-  --settling.confirmed;
-  return true;
-}
-
-bool Pipeline::settle_at(const Point& point, EarlyRead& read, Settling& settling) {
-  if (confirm(read, settling)) {
+bool Pipeline::settle_at(const Point& point, EarlyRead& read, ReadsAtPoint& reads) {
+  if (reads.stands(read, unanswered_, *thread_)) {
     read.is_cached ? answer(read, read.reply.view(), nullptr, false) : settle(read, read.reply.view());
     return true;
   }
-  uint64_t& units = settling.units;
-  if (units >= kUnitsAtOneGo || (point.is_past && !point.snapshot)) return false;
-  if (thread_->rerun_budget.is_spent(clients_.coarse_now())) return false;
-  read.waiter.snapshot = point.snapshot;
-  View reply;
   machine::Outcome outcome;
-  const Read result = run_briefly(request_of(read, *thread_), read, reply, outcome);
-  read.waiter.snapshot.reset();
-  read.waiter.hold.reset();  // it may be long until it is run again
-  units += result == Read::kLong ? kUnitsAtOneGo : outcome.units + 1 + reply.size() / kKiB;
-  if (thread_->is_loop())
-    thread_->rerun_budget.spend(result == Read::kLong ? kUnitsAtOneGo : outcome.units, read.units,
-                                clients_.coarse_now());
-  // By this node's clock it might tell a later time than the requests behind it.
-  const bool tells_time = result == Read::kDone && outcome.valid_until == 0 && !read.is_timely;
-  read.awaits_point = result == Read::kNeedsLog || tells_time;
-  if (result != Read::kDone || tells_time) return false;
-  if (const size_t room = read.reply.size() + read.growth_bytes;
-      reply.size() > room && !window_takes(reply.size() - room)) {
-    return false;
-  }
+  const std::optional<View> reply = reads.rerun(read, point, *thread_, clients_.coarse_now(), outcome);
+  const size_t room = read.reply.size() + read.growth_bytes;
+  if (!reply || (reply->size() > room && !window_takes(reply->size() - room))) return false;
   ++thread_->counters.repeated_reads;
-  answer(read, reply, outcome.trace, false);
+  answer(read, *reply, outcome.trace, false);
   return true;
 }
 
@@ -157,7 +90,7 @@ void Pipeline::answer(EarlyRead& read, View reply, const commands::ScriptTrace* 
   const bool is_cached = read.is_cached && session_.tracking;
   const TrackedKeys none;  // nothing in it writes
   std::vector<Bytes> keys;
-  if (is_cached) keys = Tracker::keys_of(request_of(read, *thread_));
+  if (is_cached) keys = Tracker::keys_of(read.kept_request(*thread_));
   const std::unique_ptr<machine::ReadHold> owner_of_trace = std::move(read.waiter.hold);
   settle(read, reply);
   if (is_cached) clients_.tracker.remember(session_.id, keys);
@@ -209,7 +142,7 @@ Flow Pipeline::rerun(EarlyRead& read, bool is_cornered) {
   resp::Reply writer(replies_.has_draft() ? replies_.draft() : reply, read.protocol);
   machine::Outcome outcome;
   read.waiter.takes_parts = !read.parts_failed;
-  const Read result = thread_->read(request_of(read, *thread_), writer, read.waiter, outcome);
+  const Read result = thread_->read(read.kept_request(*thread_), writer, read.waiter, outcome);
   if (result == Read::kLong && !require_loop()) return Flow::kLater;
   if (result == Read::kPart && !replies_.has_draft()) replies_.begin_draft(reply, 0);
   if (result == Read::kPart || result == Read::kCold) return wait(Wait::kDisk);

@@ -9,6 +9,11 @@ namespace {
 constexpr size_t kFetchedAhead = 6;
 constexpr size_t kFetchedReplyBytes = 512;
 constexpr uint64_t kUnitsCountedTogether = 256;  // since all threads share the total
+// These bound the work that apply may be given, in one place and in all.
+constexpr uint64_t kUnitsBetweenWritesMax = kUnitsAtOneGo / 2;
+constexpr uint64_t kEarlyUnitsMax = 256 * 1024;
+// Each may need a snapshot, with what a modest write has written. Together that is far less than the cache keeps.
+constexpr size_t kReadsBehindModestMax = 64;
 
 size_t beyond_socket(size_t bytes) { return bytes - std::min(bytes, Budget::kSmallBytes); }
 
@@ -114,14 +119,22 @@ bool Unanswered::must_await_reads(const InFlight& request) const {
   return false;
 }
 
-// Writes are entered only when a read asks, so a connection that only writes pays nothing for it.
-PendingWrites::Bound Unanswered::bound_of(const machine::Request& request, const EarlyRead& read) {
+bool Unanswered::admits(EarlyRead& read, const machine::Request& request) {
+  if (units_behind_last_logged_ + read.units > kUnitsBetweenWritesMax ||
+      totals_.early_units + read.units > kEarlyUnitsMax)
+    return false;
+  // Writes are entered only when a read asks, so a connection that only writes pays nothing for it.
   for (Started* next = at(places_); next != nullptr && next->is_logged && !next->is_settled; next = before(*next)) {
     PendingWrites::Effect& effect = static_cast<InFlight&>(*next).effect;
     if (effect.is_added) break;
     pending_writes_.add(effect);
   }
-  return pending_writes_.bound_of(request, read.stamp, read.reply.view());
+  const PendingWrites::Bound bound = pending_writes_.bound_of(request, read.stamp, read.reply.view());
+  if (bound.growth == PendingWrites::Growth::kAny) return false;
+  read.follows_modest = bound.growth == PendingWrites::Growth::kModest;
+  if (read.follows_modest && reads_behind_modest_ >= kReadsBehindModestMax) return false;
+  read.growth_bytes = bound.argument_bytes + (read.follows_modest ? Budget::kLeastBytes : 0);
+  return true;
 }
 
 void Unanswered::promise(InFlight& request, size_t bytes) {

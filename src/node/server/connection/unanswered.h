@@ -29,6 +29,9 @@ class Unanswered {
   void note_version(const InFlight& write, keyspace::Version version) const;          // see EarlyRead::must_precede
 
   InFlight& add(std::unique_ptr<InFlight> request);
+  // Whether the read may be added next: its reply has a bound whatever the writes ahead of it do, and running it again
+  // would not hold up apply. It notes that bound in the read.
+  bool admits(EarlyRead& read, const machine::Request& request);
   void add(std::unique_ptr<EarlyRead> read);
   void settle(Started& request);          // it is back from the log or given up, or it has run for the last time
   std::unique_ptr<Started> take_first();  // which is settled
@@ -39,12 +42,8 @@ class Unanswered {
     const uint64_t from_end = logged_count_ - number;
     return from_end < in_log().size() ? in_log()[in_log().size() - 1 - from_end] : nullptr;
   }
-  size_t reads_behind_modest() const { return reads_behind_modest_; }
-  bool must_await_reads(const InFlight& request) const;  // some of those, before it is sent again
+  bool must_await_reads(const InFlight& request) const;  // that follow modest writes, before it is sent again
   PendingWrites& pending_writes() { return pending_writes_; }
-  PendingWrites::Bound bound_of(const machine::Request& request, const EarlyRead& read);  // which is to be added next
-
-  uint64_t units_behind_last_logged() const { return units_behind_last_logged_; }
 
   size_t promised_bytes() const { return promised_bytes_; }
   void promise(InFlight& request, size_t bytes);  // in place of what it had
