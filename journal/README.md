@@ -132,6 +132,7 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [A read between two writes failed, and the writes behind it ran](reads-between-writes.md)
 - [Refusals that hold however the bytes arrive](refusals.md)
 - [Splitting the connection](splitting-the-connection.md)
+- [Splitting Cache, Node and Pipeline](splitting-three-classes.md)
 - [Memory for 10,000 clients](client-memory.md)
 - [Blocking pops across nodes](blocking.md)
 - [Counting subscribers across nodes, and delivering without stalling apply](subscribers.md)
