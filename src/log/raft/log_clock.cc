@@ -176,6 +176,7 @@ void LogClock::advance(const std::vector<Address>& replicas) {
 }
 
 void LogClock::weigh_answers(const std::vector<Address>& replicas) {
+  if (replicas.size() == 1) disputed_since_.reset();  // those who disagreed have been removed, and answer no more
   const std::optional<Instant> asked = std::exchange(unweighed_, std::nullopt);
   const std::optional<UnixMs> latest = asked ? latest_at(*asked, replicas) : std::nullopt;
   if (!latest) return;

@@ -68,6 +68,7 @@ class Clocks : public ::testing::Test {
     clock_.hear_voter(replicas_[1], 0, floor);
     elect();
   }
+  void remove_followers() { replicas_.resize(1); }
   UnixMs error() const { return clock_.floor() - truth_; }
 
   UnixMs truth_ = kStart;
@@ -270,6 +271,17 @@ TEST_F(Clocks, ALongJumpAmongTwoIsDisputedUntilItIsPutRight) {
     EXPECT_FALSE(clock_.disputed());
     EXPECT_NEAR(error(), 0, 2 * kAgree);
   }
+}
+
+TEST_F(Clocks, ADisputeEndsWhenOnlyTheLeaderIsLeft) {
+  run(1s);
+  third_.up = false;
+  follower_.jump(1h);
+  run(5s);
+  ASSERT_TRUE(clock_.disputed());
+  remove_followers();
+  run(100ms);
+  EXPECT_FALSE(clock_.disputed());
 }
 
 TEST_F(Clocks, TwoThatDriftApartMakeWritesWaitAndThenDispute) {
