@@ -78,6 +78,40 @@ def test_a_late_write_of_a_follower_has_no_effect(redis_server, cluster, tmp_pat
     assert held(cluster) == contents(source)
 
 
+class Purger(Relay):
+    """Has the transaction with the word run twice, as after a lost reply, with the start of a purge in between."""
+
+    def __init__(self, cluster, word):
+        self.cluster, self.lock = cluster, threading.Lock()
+        super().__init__(cluster.nodes[0], word)
+
+    def lets_through(self, requests):
+        with self.lock:
+            if self.word in requests and not self.kept:
+                self.kept = requests
+                with socket.create_connection(("127.0.0.1", self.port)) as node:
+                    node.sendall(b"CLIENT IMPORT-SOURCE ON\r\n" + requests + b"ECHO over\r\n")
+                    assert b"over\r\n" in node.makefile("rb")
+                command, client = [PROGRAM, "purge", *self.cluster.admin_flags], self.cluster.client()
+                client("ONCE", "witness", 1, "INCR", "witness")
+                with Process(command, self.cluster.directory / "purge.log"):
+                    wait_until(lambda: "STALESEQ" in str(client.ask("ONCE", "witness", 1, "INCR", "witness")))
+        return True
+
+
+def test_a_refusal_that_a_purge_has_erased_is_not_taken_for_a_success(redis_server, make_cluster, tmp_path):
+    source, cluster = redis_server.client(), make_cluster(logs=1, nodes=1)
+    source.pipeline([("CONFIG", "SET", "repl-diskless-sync-delay", 0), ("ZADD", "board", 1, "a", 2, "b", 3, "c")])
+    relay = Purger(cluster, b"ZREMRANGEBYLEX")
+    command = [PROGRAM, "import", "--from", redis_server.address, "--scratch-dir", tmp_path, "--to", relay.address]
+    with Process([*command, "--follow"], tmp_path / "import.log") as importer:
+        wait_until(lambda: "following" in importer.output())
+        # With unequal scores the cluster refuses the second, and undoes both.
+        source.pipeline([("MULTI",), ("SET", "gold", 500), ("ZREMRANGEBYLEX", "board", "[a", "[b"), ("EXEC",)])
+        assert importer.wait() == 1 and "a purge has erased it" in importer.output()
+    assert cluster.client(strict=True)("GET", "gold") is None
+
+
 def saved_list(redis_server: RedisServer) -> Path:
     redis_server.client().pipeline([("CONFIG", "SET", "repl-diskless-sync-delay", 0), ("RPUSH", "game:jobs", *JOBS)])
     redis_server.client()("SAVE")

@@ -129,6 +129,16 @@ def test_an_import_notices_a_flush_although_the_mode_is_on_again(make_cluster, r
         assert importer.stop() == 1 and "another client's flush" in importer.output()
 
 
+def test_an_import_notices_a_flush_that_came_while_the_mode_was_off(make_cluster, redis_server, tmp_path):
+    cluster = make_cluster(logs=1, nodes=1)
+    redis_server.client()("SET", "gold", 1)
+    with start_following(redis_server, cluster, tmp_path) as importer:
+        await_output(importer, "following")
+        steps = [("CONFIG", "SET", "import-mode", "no"), ("FLUSHDB",), ("CONFIG", "SET", "import-mode", "yes")]
+        cluster.client().pipeline(steps)
+        assert importer.stop() == 1 and "another client's flush" in importer.output()
+
+
 def test_an_import_does_not_build_on_overdue_keys_that_another_has_left(make_cluster, redis_server, tmp_path):
     cluster = make_cluster(logs=1, nodes=1)
     cluster.client().pipeline([("CONFIG", "SET", "import-mode", "yes"), ("SET", "gold", 100, "PX", 1)])

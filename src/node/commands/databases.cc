@@ -44,7 +44,7 @@ void add_to_imports(keyspace::Context& context, View entry, Visitor<void(std::sp
 bool note_upheaval(keyspace::Context& context, int database) {
   keyspace::Catalog& catalog = context.catalog;
   if (!catalog.imported.contains(database)) return false;
-  if (catalog.settings.import_mode && !context.is_import_source) {
+  if (!context.is_import_source) {
     keyspace::Settings settings = catalog.settings;
     settings.import_mode = false;
     keyspace::assign(context.txn, catalog.settings, settings);

@@ -55,6 +55,7 @@ Uploader::Uploader(Errand& errand, Destination destination)
     if (info.ok() && info_field(*info, "state") == "serving") {
       limits_ = Limits::in(*info);
       destination_.cluster_id = info_field(*info, "cluster_id");
+      purges_ = info_field(*info, "purges");
       started_ = errand.now();
       start_time_ = parse_integer(info_field(*info, "server_time_usec")).value_or(0) / 1000;
       read_clock();
@@ -315,8 +316,22 @@ Bytes Uploader::run_alone(std::initializer_list<View> args) {
 Bytes Uploader::checked_outcome(Commands commands, Attempt attempt) {
   Bytes reply = outcome(commands, attempt);
   if (reply.starts_with("-NOPERM")) fail("the cluster refused: {}", parse(reply).text);
-  if (is_used(reply) && is_used(run_nothing(++last_number_))) fail("{}", kOvertaken);
+  if (is_used(reply)) expect_reply_was_too_large();
   return reply;
+}
+
+// Only then is it known that the transaction has run, since a refusal is short. But a later uploader's numbers also put
+// an end to a kept reply, and so does a purge.
+void Uploader::expect_reply_was_too_large() {
+  Bytes info;
+  do {
+    if (is_used(run_nothing(++last_number_))) fail("{}", kOvertaken);
+    info = ask({"INFO", "lockstep"});
+  } while (has_reconnected_);  // another node may not have applied as much
+  if (info_field(info, "purges") == purges_) return;
+  fail(
+      "a reply was lost with its connection, and a purge has erased it, so keys may be missing. Start again with "
+      "--flush or --replace");
 }
 
 }  // namespace lockstep::transfer

@@ -129,10 +129,11 @@ class Uploader {
   size_t settle_refused(Commands commands, View reply);
   Bytes run_staged(Commands commands);
   Bytes run_alone(std::initializer_list<View> args);
-  Bytes checked_outcome(Commands commands, Attempt attempt);  // fails if it is forbidden or overtaken
+  Bytes checked_outcome(Commands commands, Attempt attempt);  // fails if it is forbidden, overtaken or unknown
   Bytes outcome(Commands commands, Attempt attempt);
   Bytes await_outcome(Commands commands, Attempt attempt);
   void expect_history();
+  void expect_reply_was_too_large();
   Bytes run_nothing(uint64_t number) { return outcome({}, send({}, number)); }
   bool withdraw(uint64_t number);
   void report(const Command& command, const resp::Value& reply);
@@ -147,6 +148,7 @@ class Uploader {
   Report report_;
   Bytes id_;
   Limits limits_;
+  Bytes purges_;  // how many had begun before it, as INFO says it
   Instant started_;
   UnixMs start_time_ = 0;
   uint64_t last_number_ = 0;
