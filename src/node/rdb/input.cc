@@ -31,7 +31,9 @@ bool expand_lzf(View compressed, std::span<char> out) {
     count += 2 + (count == 7 ? in.fixed<uint8_t>() : 0);
     const size_t back = ((control & 0x1f) << 8) + in.fixed<uint8_t>() + 1;
     if (!in.ok() || back > filled || count > out.size() - filled) return false;
-    for (; count > 0; --count, ++filled) out[filled] = out[filled - back];
+    // A copy may overlap its source, and then repeats it. So each part can be twice as long as the one before.
+    for (const size_t from = filled - back, end = filled + count; filled < end;)
+      filled += View(out.data() + from, filled - from).copy(out.data() + filled, end - filled);
   }
   return filled == out.size();
 }

@@ -2,6 +2,7 @@
 
 #include "common/base/codec.h"
 #include "common/base/numbers.h"
+#include "common/base/serial.h"
 #include "node/rdb/format.h"
 
 namespace lockstep::rdb {
@@ -17,11 +18,16 @@ void expect(bool condition) {
   if (!condition) throw Malformed{"a packed collection is damaged"};
 }
 
-void visit_number(Decoder& in, size_t bytes, Visit visit) {
+int64_t read_number(Decoder& in, size_t bytes) {
   uint64_t bits = 0;
   in.raw(bytes).copy(reinterpret_cast<char*>(&bits), bytes);
   const size_t unused = 64 - 8 * bytes;
-  visit(IntegerText(static_cast<int64_t>(bits << unused) >> unused).view());
+  return static_cast<int64_t>(bits << unused) >> unused;
+}
+
+// An item is a View, or an int64_t that stands for its digits. Writing those out is most of the cost of a walk.
+auto as_text(auto visit) {
+  return Cases{[=](View text) { visit(text); }, [=](int64_t number) { visit(IntegerText(number).view()); }};
 }
 
 size_t trailer_bytes(size_t item_bytes) {
@@ -30,32 +36,34 @@ size_t trailer_bytes(size_t item_bytes) {
 }
 
 // The byte that an old trailer has too many is a leading zero.
-void skip_trailer(Trailers trailers, size_t item_bytes, Decoder& in) {
-  const bool is_short = trailers == Trailers::kEither && in.rest().starts_with('\x7f');
-  in.raw(trailer_bytes(is_short ? item_bytes - 1 : item_bytes));
+size_t trailer_bytes(Trailers trailers, size_t item_bytes, View rest) {
+  if (item_bytes < 0x80) return 1;
+  const bool is_short = trailers == Trailers::kEither && rest.starts_with('\x7f');
+  return trailer_bytes(is_short ? item_bytes - 1 : item_bytes);
 }
 
-void listpack_item(Trailers trailers, uint8_t first, Decoder& in, Visit visit) {
+// A call would keep the decoder out of registers.
+[[gnu::always_inline]] inline void listpack_item(Trailers trailers, uint8_t first, Decoder& in, auto visit) {
   const size_t before = in.rest().size() + 1;
   if (first < 0x80) {
-    visit(IntegerText(first).view());
+    visit(int64_t{first});
   } else if (first < 0xc0) {
     visit(in.raw(first & 0x3f));
   } else if (first < 0xe0) {
-    const int bits = (first & 0x1f) << 8 | in.fixed<uint8_t>();
-    visit(IntegerText(bits < 0x1000 ? bits : bits - 0x2000).view());
+    const int64_t bits = (first & 0x1f) << 8 | in.fixed<uint8_t>();
+    visit(bits < 0x1000 ? bits : bits - 0x2000);
   } else if (first < 0xf0) {
     visit(in.raw((first & 0x0f) << 8 | in.fixed<uint8_t>()));
   } else if (first == 0xf0) {
     visit(in.raw(in.fixed<uint32_t>()));
   } else {
     expect(first <= 0xf4);
-    visit_number(in, first == 0xf4 ? 8 : first - 0xf1 + 2, visit);
+    visit(read_number(in, first == 0xf4 ? 8 : first - 0xf1 + 2));
   }
-  skip_trailer(trailers, before - in.rest().size(), in);
+  in.raw(trailer_bytes(trailers, before - in.rest().size(), in.rest()));
 }
 
-void ziplist_item(uint8_t previous_size, Decoder& in, Visit visit) {
+void ziplist_item(uint8_t previous_size, Decoder& in, auto visit) {
   constexpr View kNumberForms = "\xfe\xc0\xf0\xd0";  // of one to four bytes
   if (previous_size == kLongForm) in.raw(4);
   const auto first = in.fixed<uint8_t>();
@@ -66,15 +74,15 @@ void ziplist_item(uint8_t previous_size, Decoder& in, Visit visit) {
   } else if (first < 0xc0) {
     visit(in.raw(__builtin_bswap32(in.fixed<uint32_t>())));
   } else if (first > 0xf0 && first < 0xfe) {
-    visit(IntegerText(first - 0xf1).view());
+    visit(int64_t{first - 0xf1});
   } else {
     const size_t form = kNumberForms.find(static_cast<char>(first));
     expect(form != View::npos || first == 0xe0);
-    visit_number(in, first == 0xe0 ? 8 : form + 1, visit);
+    visit(read_number(in, first == 0xe0 ? 8 : form + 1));
   }
 }
 
-void zipmap_pair(uint8_t first, Decoder& in, Visit visit) {
+void zipmap_pair(uint8_t first, Decoder& in, auto visit) {
   const auto length = [&](uint8_t byte) { return byte == kLongForm ? in.fixed<uint32_t>() : byte; };
   visit(in.raw(length(first)));
   const size_t value_bytes = length(in.fixed<uint8_t>());
@@ -83,15 +91,13 @@ void zipmap_pair(uint8_t first, Decoder& in, Visit visit) {
   in.raw(unused);
 }
 
-}  // namespace
-
-void unpack(Packing packing, Trailers trailers, View packed, Visit visit) {
+void each_item(Packing packing, Trailers trailers, View packed, auto visit) {
   Decoder in(packed);
   if (packing == Packing::kIntset) {
     const uint64_t width = in.fixed<uint32_t>();
     const uint64_t count = in.fixed<uint32_t>();
     expect(in.ok() && (width == 2 || width == 4 || width == 8) && count * width == in.rest().size());
-    while (!in.empty()) visit_number(in, width, visit);
+    while (!in.empty()) visit(read_number(in, width));
     return;
   }
   uint16_t declared = kUncounted;
@@ -107,20 +113,45 @@ void unpack(Packing packing, Trailers trailers, View packed, Visit visit) {
     if (packing == Packing::kListpack) {
       listpack_item(trailers, first, in, visit);
     } else {
-      (packing == Packing::kZiplist ? ziplist_item : zipmap_pair)(first, in, visit);
+      packing == Packing::kZiplist ? ziplist_item(first, in, visit) : zipmap_pair(first, in, visit);
     }
   }
   expect(in.finished() && (declared == kUncounted || declared == count));
 }
 
+}  // namespace
+
+void unpack(Packing packing, Trailers trailers, View packed, Visit visit) {
+  each_item(packing, trailers, packed, as_text(visit));
+}
+
 ListpackReader::ListpackReader(Trailers trailers, View listpack) : trailers_(trailers), in_(listpack) {
-  unpack(Packing::kListpack, trailers, listpack, [](View /*item*/) {});
+  each_item(Packing::kListpack, trailers, listpack, [](auto /*item*/) {});
   in_.raw(sizeof(uint32_t) + sizeof(uint16_t));
 }
 
 void ListpackReader::next(Visit visit) {
   expect(more());
-  listpack_item(trailers_, in_.fixed<uint8_t>(), in_, visit);
+  listpack_item(trailers_, in_.fixed<uint8_t>(), in_, as_text(visit));
+}
+
+std::optional<int64_t> ListpackReader::next_number() {
+  expect(more());
+  std::optional<int64_t> found;
+  listpack_item(trailers_, in_.fixed<uint8_t>(), in_,
+                Cases{[&](View text) { found = parse_integer(text); }, [&](int64_t number) { found = number; }});
+  return found;
+}
+
+uint64_t ListpackReader::skip(uint64_t items) {
+  uint64_t bytes = 0;
+  Decoder in = in_;
+  for (; items > 0; --items) {
+    expect(in.rest().size() > 1);
+    listpack_item(trailers_, in.fixed<uint8_t>(), in, as_text([&](View text) { bytes += text.size(); }));
+  }
+  in_ = in;
+  return bytes;
 }
 
 void ListpackBuilder::add(View text) {

@@ -1,6 +1,7 @@
 // The layouts in which Redis packs a small collection into one string.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "common/base/codec.h"
@@ -22,7 +23,10 @@ class ListpackReader {
   ListpackReader(Trailers trailers, View listpack);  // checks all of it, and may throw Malformed
 
   bool more() const { return in_.rest().size() > 1; }
-  void next(Visitor<void(View item)> visit);  // throws Malformed at the end
+  // These throw Malformed at the end.
+  void next(Visitor<void(View item)> visit);
+  std::optional<int64_t> next_number();  // none if the item is some other text
+  uint64_t skip(uint64_t items);         // returns their bytes as text
 
  private:
   Trailers trailers_;

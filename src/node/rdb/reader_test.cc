@@ -57,6 +57,7 @@ TEST(Reader, StringsAsNumbersAndCompressed) {
   EXPECT_EQ(value("00 c0 ff"), "-1 ");
   EXPECT_EQ(value("00 c2 00 00 00 80"), "-2147483648 ");
   EXPECT_EQ(value("00 c3 06 0c  01 61 62  e0 01 01"), "abababababab ");
+  EXPECT_EQ(value("00 c3 0b 12  02 61 62 63  e0 02 02  00 64  20 04"), "abcabcabcabcabdbca ");
   EXPECT_THROW(value("00 c3 06 0c  01 61 62  e0 01 02"), Malformed);  // copies from before the start
 }
 

@@ -1,6 +1,5 @@
 // A stream is listpacks of entries, then its totals, then its groups. A listpack starts with the fields of its first
 // entry, which later entries may refer to, and gives ids as differences from the id that precedes it.
-#include "common/base/numbers.h"
 #include "node/rdb/packed.h"
 #include "node/rdb/reader.h"
 
@@ -25,8 +24,7 @@ Id id_from(View bytes) {
 }
 
 int64_t read_number(ListpackReader& items) {
-  std::optional<int64_t> value;
-  items.next([&](View item) { value = parse_integer(item); });
+  const std::optional<int64_t> value = items.next_number();
   expect(value.has_value());
   return *value;
 }
@@ -34,10 +32,8 @@ int64_t read_number(ListpackReader& items) {
 // Some items in a row. They are measured first and copied only if wanted, since two bytes can make an item.
 struct Strings {
   static Strings pass(ListpackReader& items, int64_t count, int width = 1) {
-    Strings strings{items};
-    for (; count > 0; --count, strings.count += width) {
-      for (int left = width; left > 0; --left) items.next([&](View item) { strings.bytes += item.size(); });
-    }
+    Strings strings{items, static_cast<uint64_t>(std::max<int64_t>(count, 0)) * width};
+    strings.bytes = items.skip(strings.count);
     return strings;
   }
 
