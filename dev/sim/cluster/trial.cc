@@ -17,7 +17,7 @@ namespace {
 
 constexpr int kRounds = 2;
 constexpr Duration kRecoveryMax = 15s;
-constexpr Duration kPurgeMax = 10min;      // tiny tables come in thousands, and 40 are removed in a second
+constexpr Duration kPurgeMax = 10min;      // tiny tables come in thousands
 constexpr uint64_t kWritesOfService = 30;  // more than can have been in flight
 constexpr Duration kPoll = 20ms;
 

@@ -78,6 +78,7 @@ struct Auditor::Examination {
         alike = alike && (denied == absent.end() || denied->second != key.name);
         return true;
       }));
+      snapshot.end_scans();
     }
     return alike && present.empty() ? Status() : failure("a record in memory differs from its copy on disk");
   }

@@ -26,6 +26,7 @@ class Abandonable final : public Snapshot {
         snapshot_.scan(space, hash, [&](const Key& key, View value) { return !abandoned_ && visit(key, value); });
     return abandoned_ ? absl::CancelledError() : status;
   }
+  void end_scans() const override { snapshot_.end_scans(); }
 
  private:
   const Snapshot& snapshot_;

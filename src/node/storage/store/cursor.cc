@@ -120,13 +120,13 @@ std::optional<View> RunCursor::read(Extent extent) {
 }
 
 // A read costs about the same whatever its length. Their number is least with shares by the square root of the size.
-std::vector<Window> windows_for(RunSpan runs, size_t buffer_bytes) {
+std::vector<Window> windows_for(RunSpan runs, size_t buffer_bytes, size_t least_bytes_each) {
   double total = 1;
   for (const auto& run : runs) total += std::sqrt(run->data_bytes());
   std::vector<Window> windows;
   for (const auto& run : runs) {
     const auto share = static_cast<size_t>(static_cast<double>(buffer_bytes) * std::sqrt(run->data_bytes()) / total);
-    windows.emplace_back(std::clamp<size_t>(align_down(share, io::kBlockBytes), kAheadBytesMin, kAheadBytesMax));
+    windows.emplace_back(std::clamp<size_t>(align_down(share, io::kBlockBytes), least_bytes_each, kAheadBytesMax));
   }
   return windows;
 }

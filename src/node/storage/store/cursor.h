@@ -40,7 +40,7 @@ class RunCursor {
 };
 
 // One for each run, of about `buffer_bytes` together, shared out so that the reads are fewest.
-std::vector<Window> windows_for(RunSpan runs, size_t buffer_bytes);
+std::vector<Window> windows_for(RunSpan runs, size_t buffer_bytes, size_t least_bytes_each = 64 * kKiB);
 
 // Gives each key's newest record, erasures included.
 class MergedCursor {

@@ -34,7 +34,7 @@ TEST(Format, OpensTheSampleOfFormat1) {
   EXPECT_EQ(manifest.checkpoint, "a sample");
 
   const auto snapshot =
-      make_snapshot(disk, open_runs(disk, directory, manifest).value(), std::make_shared<Bytes>(), kMiB);
+      make_snapshot(disk, open_runs(disk, directory, manifest).value(), std::make_shared<Bytes>(), {kMiB});
   EXPECT_TRUE(testing::all_records(*snapshot).value() == sample_records());
   for (const auto& [key, value] : sample_records()) EXPECT_EQ(snapshot->get(testing::key_of(key)).value(), value);
 }

@@ -11,9 +11,10 @@ constexpr View kSecret = "5ecre7";
 
 class PurgedStore {
  public:
-  explicit PurgedStore(uint64_t seed, uint64_t disk_bytes = kGiB) : rng(seed), world(seed) {
-    machine.boot([this, disk_bytes](io::Env& env) {
-      const Options options{.directory = "/store", .memory_bytes = 2 * kMiB, .disk_bytes = disk_bytes};
+  explicit PurgedStore(uint64_t seed, uint64_t disk_bytes = kGiB, uint64_t memory_bytes = 2 * kMiB)
+      : rng(seed), world(seed) {
+    machine.boot([this, disk_bytes, memory_bytes](io::Env& env) {
+      const Options options{.directory = "/store", .memory_bytes = memory_bytes, .disk_bytes = disk_bytes};
       return std::make_unique<testing::StoreDriver>(
           open(env, options).value(), [this](Visitor<bool()> done) { return world.run_until(done, 60s); });
     });
@@ -106,6 +107,14 @@ TEST(StorePurge, IsNotDoneWhileAFileCannotBeRemoved) {
   node.machine.disk().fail_removals(false);
   EXPECT_TRUE(node.finishes_within(10s));
   EXPECT_FALSE(node.has_secret());
+}
+
+TEST(StorePurge, RemovesManyTinyTablesAtOnceHoweverLittleTheMemory) {
+  PurgedStore node(1, kGiB, 64 * kKiB);
+  node.put(1, "key", kSecret, 0, 10'000);
+  ASSERT_GT(node.machine.disk().paths().size(), 800);
+  node.store().purge(1);
+  EXPECT_TRUE(node.finishes_within(10s));
 }
 
 TEST(StorePurge, ALaterOneTakesOverAndAnEmptyStoreIsDoneAtOnce) {

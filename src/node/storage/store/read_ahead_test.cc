@@ -4,6 +4,7 @@
 #include "node/storage/store/manifest.h"
 #include "node/storage/store/snapshot.h"
 #include "sim/world.h"
+#include "testing/costs.h"
 #include "testing/store_driver.h"
 
 namespace lockstep::store {
@@ -45,7 +46,7 @@ TEST_F(Scan, WaitsForTheDiskAboutOnceAMegabyteHoweverManyTheRuns) {
 TEST_F(Scan, ManySmallRunsLeaveTheLargestItsShareOfASmallBuffer) {
   fill(12, 16 * kKiB);
   const Runs runs = open_runs(machine.disk(), "store", load_manifest(machine.disk(), "store").value()).value();
-  const auto snapshot = make_snapshot(machine.disk(), runs, std::make_shared<Bytes>(), 256 * kKiB);
+  const auto snapshot = make_snapshot(machine.disk(), runs, std::make_shared<Bytes>(), {256 * kKiB});
   machine.disk().timing().read = {1ms, 1ms};
   const Duration before = machine.loop().spent();
   EXPECT_TRUE(testing::all_records(*snapshot).value() == records);
@@ -77,6 +78,29 @@ TEST_F(Scan, AllocatesItsBuffersOnce) {
   };
   ASSERT_TRUE(driver.store().snapshot()->scan(0, 0, count).ok());
   EXPECT_LT(megabytes, 6);
+}
+
+TEST_F(Scan, ManyAtOnceTakeLittleMoreMemoryThanTwoAndGiveAllRecords) {
+  fill(12, 16 * kKiB);
+  std::vector<std::shared_ptr<const Snapshot>> snapshots;
+  const auto begin_scans = [&](int count) {
+    return testing::peak_bytes([&] {
+      for (int scan = 0; scan < count; ++scan) {
+        int left = 1000;
+        snapshots.push_back(driver.store().snapshot());
+        ASSERT_TRUE(snapshots.back()->scan(0, 0, [&](const Key& /*key*/, View /*value*/) { return --left > 0; }).ok());
+      }
+    });
+  };
+  const size_t two_bytes = begin_scans(2);
+  EXPECT_LE(begin_scans(4), two_bytes);
+  EXPECT_TRUE(testing::all_records(*driver.store().snapshot()).value() == records);
+
+  snapshots.front()->end_scans();
+  machine.disk().timing().read = {1ms, 1ms};
+  const Duration before = machine.loop().spent();
+  EXPECT_TRUE(testing::all_records(*driver.store().snapshot()).value() == records);
+  EXPECT_LT((machine.loop().spent() - before) / 1ms, 60);
 }
 
 TEST_F(Scan, GivesValuesThatAreLongerThanWhatItReadsAhead) {

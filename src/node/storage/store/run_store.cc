@@ -18,6 +18,9 @@ namespace {
 
 constexpr size_t kWriterMemoryBytes = 3 * kMiB;
 constexpr size_t kScanAheadBytesMax = 4 * kMiB;
+constexpr size_t kMemoryBytesPerFastScan = 64 * kMiB;
+constexpr size_t kFastScansMin = 2;                // so that an audit slows no other
+constexpr uint64_t kRemovedBytesMin = 256 * kKiB;  // at once. Each time costs a sync and a pause, however little goes
 constexpr Duration kSlowWrite = 3s;
 
 class RunStore final : public Store, PointReads::Owner, Merger::Owner {
@@ -26,7 +29,7 @@ class RunStore final : public Store, PointReads::Owner, Merger::Owner {
       : env_(env),
         options_(std::move(options)),
         whole_disk_bytes_(options_.disk_bytes),
-        spares_(env, options_.directory, options_.memory_bytes / 32,
+        spares_(env, options_.directory, std::max(options_.memory_bytes / 32, kRemovedBytesMin),
                 [this] {
                   merger_.resume();
                   on_progress();
@@ -100,8 +103,7 @@ class RunStore final : public Store, PointReads::Owner, Merger::Owner {
 
   std::shared_ptr<const Snapshot> snapshot() override {
     const RunSpan runs = stack_.checkpointed();
-    const size_t ahead_bytes = std::min(options_.memory_bytes / 32, kScanAheadBytesMax);
-    auto snapshot = make_snapshot(env_.disk, {runs.begin(), runs.end()}, checkpoint_, ahead_bytes, stack_.history());
+    auto snapshot = make_snapshot(env_.disk, {runs.begin(), runs.end()}, checkpoint_, scan_memory_, stack_.history());
     if (!options_.snapshots_are_brief) merger_.on_snapshot(snapshot);
     return snapshot;
   }
@@ -269,6 +271,8 @@ class RunStore final : public Store, PointReads::Owner, Merger::Owner {
   io::Env& env_;
   Options options_;  // with the part of the disk that it may use now
   const uint64_t whole_disk_bytes_;
+  const ScanMemory scan_memory_{std::min(options_.memory_bytes / 32, kScanAheadBytesMax),
+                                std::max(options_.memory_bytes / kMemoryBytesPerFastScan, kFastScansMin)};
   Spares spares_;
   TableFactory factory_;
   OffloadedReads reads_;

@@ -17,11 +17,11 @@ constexpr size_t kBytesTogetherMax = 512 * kKiB;  // a walk of a tree holds so m
 
 class RunsSnapshot final : public Snapshot {
  public:
-  RunsSnapshot(io::Disk& disk, Runs runs, SharedBytes checkpoint, size_t ahead_bytes, const History& history)
+  RunsSnapshot(io::Disk& disk, Runs runs, SharedBytes checkpoint, ScanMemory memory, const History& history)
       : disk_(disk),
         runs_(std::move(runs)),
         checkpoint_(std::move(checkpoint)),
-        ahead_bytes_(ahead_bytes),
+        memory_(std::move(memory)),
         history_(history) {}
 
   View checkpoint() const override { return *checkpoint_; }
@@ -47,8 +47,10 @@ class RunsSnapshot final : public Snapshot {
     const Point from{space, hash};
     Walk walk = resume(from);
     if (!walk.cursor) {
-      walk.ahead = std::make_unique<ReadAhead>(disk_, runs_, ahead_bytes_);
-      walk.cursor = std::make_unique<MergedCursor>(runs_, from, walk.ahead->windows(runs_));
+      walk.ahead = take_read_ahead();
+      walk.cursor = std::make_unique<MergedCursor>(
+          runs_, from,
+          walk.ahead ? walk.ahead->windows(runs_) : windows_for(runs_, memory_.ahead_bytes / 4, io::kBlockBytes));
       walk.began = from;
       walk.at = walk.cursor->next();
     }
@@ -68,6 +70,11 @@ class RunsSnapshot final : public Snapshot {
     return walk.cursor->status();
   }
 
+  void end_scans() const override {
+    const std::lock_guard lock(mutex_);
+    parked_.clear();
+  }
+
   Stock stock() const override {
     Stock stock{history_};
     for (const auto& run : runs_) {
@@ -78,7 +85,7 @@ class RunsSnapshot final : public Snapshot {
   }
 
   std::unique_ptr<Outflow> changes(const Range& range, Since since) const override {
-    return make_outflow(disk_, runs_, range, since, ahead_bytes_ / 2);
+    return make_outflow(disk_, runs_, range, since, memory_.ahead_bytes / 2);
   }
 
  private:
@@ -117,10 +124,22 @@ class RunsSnapshot final : public Snapshot {
     return windows;
   }
 
+  // Null while too many other scans have one.
+  std::shared_ptr<ReadAhead> take_read_ahead() const {
+    if (memory_.scans->fetch_add(1) >= memory_.scans_max) {
+      --*memory_.scans;
+      return nullptr;
+    }
+    return {new ReadAhead(disk_, runs_, memory_.ahead_bytes), [scans = memory_.scans](ReadAhead* ahead) {
+              delete ahead;
+              --*scans;
+            }};
+  }
+
   // A long scan comes in many calls. Going on from where the last one stopped saves a seek in every run, and keeps
   // what was read ahead.
   struct Walk {
-    std::unique_ptr<ReadAhead> ahead;
+    std::shared_ptr<ReadAhead> ahead;
     std::unique_ptr<MergedCursor> cursor;
     Point began;
     RunCursor* at = nullptr;
@@ -154,7 +173,7 @@ class RunsSnapshot final : public Snapshot {
   io::Disk& disk_;
   Runs runs_;
   SharedBytes checkpoint_;
-  size_t ahead_bytes_;
+  ScanMemory memory_;
   History history_;
   mutable std::mutex mutex_;
   mutable std::vector<Walk> parked_;
@@ -162,9 +181,9 @@ class RunsSnapshot final : public Snapshot {
 
 }  // namespace
 
-std::shared_ptr<const Snapshot> make_snapshot(io::Disk& disk, Runs runs, SharedBytes checkpoint, size_t ahead_bytes,
+std::shared_ptr<const Snapshot> make_snapshot(io::Disk& disk, Runs runs, SharedBytes checkpoint, ScanMemory memory,
                                               const History& history) {
-  return std::make_shared<RunsSnapshot>(disk, std::move(runs), std::move(checkpoint), ahead_bytes, history);
+  return std::make_shared<RunsSnapshot>(disk, std::move(runs), std::move(checkpoint), std::move(memory), history);
 }
 
 }  // namespace lockstep::store

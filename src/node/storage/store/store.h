@@ -112,6 +112,7 @@ class Snapshot {
   }
   // In key order from the first record at or past (space, hash), on into later spaces, until `visit` returns false.
   virtual Status scan(Space space, uint64_t hash, Visitor<bool(const Key&, View value)> visit) const = 0;
+  virtual void end_scans() const {}  // frees the buffers that it keeps for going on where the last ones stopped
 
   // The stock's history must cover `since`.
   virtual Stock stock() const { return {}; }
