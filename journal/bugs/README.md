@@ -597,6 +597,11 @@ Each file tells how one bug showed, its cause, and its fix. The [design decision
 - [A transaction in parts got its node killed](parts-pass-the-memory.md)
 - [KEYS saw half of a script that deleted many cold keys](keys-sees-half-a-script.md)
 - [Large jobs from several clients took a small node past its memory](large-jobs-side-by-side.md)
+- [Cold jobs side by side pinned twice what a small node has room for](holds-add-up.md)
+- [Holes in pinned slabs took a node past its memory](holes-in-pinned-slabs.md)
+- [A few `KEYS` beside a bulk load took a small node past its memory](scans-take-unreserved-memory.md)
+- [A script that restored damaged streams held up writes for 1.4 s](damaged-stream-takes-longer-than-charged.md)
+- [A simulated purge removed one file at a time](purge-of-tiny-tables.md)
 - [A large reply under `ONCE` was held three times](large-reply-under-once.md)
 - [A large transaction on a client thread got its node killed](large-transaction-on-a-thread.md)
 - [A node crashed when its lease ended while it was sending queued writes](lease-ends-between-two-looks.md)

@@ -22,4 +22,4 @@ Up to three runs shared four cores. Neither change keeps the bound, and the lane
 
 **Test.** `test_a_node_keeps_to_its_memory_when_every_use_peaks` is expected to fail.
 
-The case `large-jobs-side-by-side-outgrow-the-memory` passed its 64 MB in two of six runs on the last builds, with 66 and 67 MB, on a machine whose load was 80 to 200 on 32 cores. Seven runs on builds of a few hours before peaked at 52 to 61. The cause of the difference was not traced.
+The case `large-jobs-side-by-side-outgrow-the-memory` passed its 64 MB in two of six runs on the last builds, with 66 and 67 MB, on a machine whose load was 80 to 200 on 32 cores. Seven runs on builds of a few hours before peaked at 52 to 61. Its cause was [holds that add up](holds-add-up.md).

@@ -58,6 +58,7 @@ bool Lane::take_room() {
     if (!stop(Stop::kShortOfMemory)) return false;
   }
   *cache_.large_operation = this;
+  if (txn.fetcher().in_apply()) cache_.make_room_for_apply(txn.peak_bytes());
   return has_taken_room_ = true;
 }
 

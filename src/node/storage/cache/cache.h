@@ -106,6 +106,10 @@ class Cache final : private store::Store::Reader {
     return holds_.bytes() > held_bytes_max() / 2 || loads_.memory_bytes() > load_bytes_max() / 2;
   }
 
+  // The operation being applied is large, and takes so many bytes that no hold counts yet. It cannot wait for room, so
+  // a hold that is in its way loses its records, and reads them again later.
+  void make_room_for_apply(size_t bytes);
+
   void submit_reads() { store_.submit_reads(); }  // not inside a transaction
 
   // The record as this cache knows it, without counting as a use. Null if it is cold.
@@ -223,11 +227,13 @@ class Cache final : private store::Store::Reader {
   void limit_staying_changes();
   bool has_room_to_hold(size_t bytes) const;
   size_t operation_bytes() const { return work_bytes_ / 3 * 4; }  // beyond the headroom that the node leaves for it
+  size_t room_to_hold_bytes() const { return std::max(budget_bytes_ / 3 * 2, operation_bytes()); }
   size_t version_bytes_max() const { return std::max(budget_bytes_ / 4, std::min(16 * kMiB, work_bytes_ / 3 * 2)); }
   size_t load_bytes_max() const { return std::max(budget_bytes_ / 8, work_bytes_ / 6); }
   size_t held_bytes_max() const { return std::max(budget_bytes_ / 6, 2 * kMiB); }
 
   size_t used_bytes() const;
+  size_t used_bytes_max() const;
   size_t slack_bytes() const { return (budget_bytes_ / kSlackShare) + leeway_bytes_; }
   size_t outdated_bytes() const { return versions_.memory_bytes() + epochs_.retired_bytes(); }
   void shrink();
@@ -283,6 +289,7 @@ class Cache final : private store::Store::Reader {
   size_t stuck_bytes_ = 0;  // what was left, and pinned, if the last shrinking fell short
   size_t stuck_pins_ = 0;
   size_t immovable_bytes_ = 0;  // the loose bytes that were left, if the last compaction fell short
+  size_t immovable_pins_ = 0;
   Windows windows_{store_};
   Hold::Group holds_{loop_};
   Counters counters_;

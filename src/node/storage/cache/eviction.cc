@@ -20,6 +20,8 @@ constexpr size_t kRetiredShare = 16;
 constexpr size_t kRetiredBytesAlwaysAllowed = 2 * kMiB;
 constexpr size_t kStepsPrepared = 16;
 constexpr int kImmovableSlabsMax = 16;
+constexpr size_t kImmovableShare = 16;
+constexpr size_t kImmovableBytesAlwaysAllowed = 4 * kMiB;
 constexpr size_t kFewPins = 256;
 constexpr size_t kOverdraftShare = 32;
 constexpr size_t kSpareBytesMax = 64 * kMiB;
@@ -33,8 +35,9 @@ size_t spare_bytes_max(size_t budget_bytes) { return std::min(budget_bytes / kSp
 void Cache::set_budget(size_t bytes, size_t leeway_bytes) {
   budget_bytes_ = std::min(bytes, budget_bytes_max_);
   queues_.fit(budget_bytes_);
+  windows_.set_cache_bytes(budget_bytes_);
   reclaim();
-  leeway_bytes_ = used_bytes() > budget_bytes_ + (budget_bytes_ / kSlackShare) ? leeway_bytes : 0;
+  leeway_bytes_ = used_bytes() > used_bytes_max() + (budget_bytes_ / kSlackShare) ? leeway_bytes : 0;
   if (leeway_bytes_ > 0) {
     leisurely_steps_left_ = queues_.steps_max();
     shrinker_->next_turn();
@@ -46,9 +49,9 @@ void Cache::set_budget(size_t bytes, size_t leeway_bytes) {
 void Cache::shrink() {
   limit_staying_changes();
   if (!versions_.is_settled() || outdated_bytes() > outdated_bytes_left_ + kBytesBetweenCollections) reclaim();
-  if (used_bytes() > budget_bytes_) {
+  if (const size_t bytes_max = used_bytes_max(); used_bytes() > bytes_max) {
     const size_t batch_bytes = std::min(budget_bytes_ / kBatchShare, kBatchBytesMax);
-    shrink_to(budget_bytes_ - batch_bytes, slack_bytes() + batch_bytes, kStepsPerBatch);
+    shrink_to(bytes_max - batch_bytes, slack_bytes() + batch_bytes, kStepsPerBatch);
   }
   if (heap_.loose_bytes() > budget_bytes_ / kLooseShare && compact(shrinker_->pending() ? 0 : kSlabsPerTurn))
     shrinker_->next_turn();
@@ -57,7 +60,7 @@ void Cache::shrink() {
 void Cache::shrink_at_leisure() {
   reclaim();
   const size_t steps = std::min(kStepsPerTurn, leisurely_steps_left_);
-  const bool evicts_on = steps > 0 && shrink_to(budget_bytes_, slack_bytes(), steps);
+  const bool evicts_on = steps > 0 && shrink_to(used_bytes_max(), slack_bytes(), steps);
   leisurely_steps_left_ = evicts_on ? leisurely_steps_left_ - steps : 0;
   if (compact(kSlabsPerTurn) || evicts_on) return shrinker_->next_turn();
   leeway_bytes_ = 0;
@@ -90,6 +93,15 @@ size_t Cache::used_bytes() const {
          loads_.memory_bytes() + versions_.memory_bytes();
 }
 
+// A large operation pins an item in nearly every slab of a class. Those slabs' holes cannot be closed until it ends, so
+// other records have to make up for them. Not during a write, whose end may free the slabs, and which evicting would
+// only follow with another.
+size_t Cache::used_bytes_max() const {
+  if (immovable_bytes_ == 0 || pins_.size() <= kFewPins || !batches_.empty()) return budget_bytes_;
+  const size_t allowed = std::max(budget_bytes_ / kImmovableShare, kImmovableBytesAlwaysAllowed);
+  return budget_bytes_ - std::min(std::max(heap_.loose_bytes(), allowed) - allowed, budget_bytes_ / 2);
+}
+
 size_t Cache::unsaved_bytes_max() const {
   const size_t kept = operation_bytes() + holds_.total_bytes() + loads_.memory_bytes() + versions_.memory_bytes();
   const size_t room = std::max(budget_bytes_ - std::min(kept, budget_bytes_), budget_bytes_ / 4);
@@ -120,7 +132,11 @@ double Cache::write_lateness() const {
 }
 
 bool Cache::has_room_to_hold(size_t bytes) const {
-  return holds_.total_bytes() + bytes + unsaved_bytes() <= std::max(budget_bytes_ / 3 * 2, operation_bytes());
+  return holds_.total_bytes() + bytes + unsaved_bytes() <= room_to_hold_bytes();
+}
+
+void Cache::make_room_for_apply(size_t bytes) {
+  if (holds_.bytes() + bytes > room_to_hold_bytes() && holds_.unpin_favoured(held_bytes_max())) stuck_bytes_ = 0;
 }
 
 // What waits for a write takes the room of spare records, so that it pushes nothing else out.
@@ -173,7 +189,8 @@ bool Cache::shrink_to(size_t bytes, size_t slack_bytes, size_t steps_at_leisure)
 
 // Likewise, with slabs for steps.
 bool Cache::compact(int slabs_at_leisure) {
-  if (heap_.loose_bytes() < immovable_bytes_ + (immovable_bytes_ / 4)) return false;
+  const bool has_lost_pins = immovable_pins_ > kFewPins && pins_.size() < immovable_pins_ / 2;
+  if (heap_.loose_bytes() < immovable_bytes_ + (immovable_bytes_ / 4) && !has_lost_pins) return false;
   immovable_bytes_ = 0;
   const auto can_move = [&](const Item& item) {
     return !is_open(item) && item.loading == 0 && !batches_.is_frozen(&item) && !pins_.holds(item.hash) &&
@@ -187,6 +204,7 @@ bool Cache::compact(int slabs_at_leisure) {
     failures = heap_.empty_a_slab(can_move, move) ? 0 : failures + 1;
     if (failures < kImmovableSlabsMax) continue;
     immovable_bytes_ = heap_.loose_bytes();
+    immovable_pins_ = pins_.size();
     break;
   }
   return false;

@@ -148,6 +148,7 @@ uint64_t Fetcher::kept_bytes_max() const {
 void Fetcher::wait_with(Hold& hold, const ReadSet& opened) {
   hold.let_go({});
   hold.bytes_max_ = kept_bytes_max();
+  hold.run_can_shed_ = meter_.prices().large_jobs;
   ++hold.waits_;
   if (explores_) return hold.wake_unless_waiting();
   hold.units_per_miss_ = meter_.units() / (1 + missed_.size() + wanted_.size());

@@ -7,6 +7,7 @@ namespace lockstep::cache {
 namespace {
 
 constexpr int kFetchedAtOnce = 4096;  // about a millisecond of lookups
+constexpr size_t kArrivalsToJudgeBy = 64;
 
 }  // namespace
 
@@ -47,10 +48,14 @@ void Hold::let_go(Kept except) {
     if (load != nullptr) forsake(load);
   }
   loads_.clear();
-  for (; pins_.size() > except.pins; pins_.pop_back()) cache_.pins_.remove(pins_.back());
-  cache_.holds_.remove_bytes(bytes_ - except.bytes, apart_);
-  bytes_ = except.bytes;
+  unpin(except);
   arrived_bytes_ = 0;
+}
+
+void Hold::unpin(Kept except) {
+  for (; pins_.size() > except.pins; pins_.pop_back()) cache_.pins_.remove(pins_.back());
+  const size_t kept_bytes = std::min(bytes_, except.bytes);  // it may have lost those since
+  cache_.holds_.remove_bytes(std::exchange(bytes_, kept_bytes) - kept_bytes, apart_);
 }
 
 void Hold::make_urgent() {
@@ -73,6 +78,7 @@ void Hold::keep(uint64_t hash, size_t bytes) {
     lost_records_ = true;
     return;
   }
+  if (urgent_ && !apart_ && bytes_ > cache_.held_bytes_max()) cache_.make_room_for_apply(bytes);
   cache_.pins_.add(hash);
   pins_.push_back(hash);
   bytes_ += bytes;
@@ -122,8 +128,12 @@ void Hold::arrived(const Load& load, size_t bytes) {
   loads_[place] = nullptr;
   // Of the rest it needs the earliest, as many as it can touch before it reaches its limit.
   const size_t needed_bytes = bytes_max_ / 3 * 4;
-  if (place == 0 || std::max(bytes_ + bytes, (place + 1) * bytes) <= needed_bytes) keep(load.item->hash, bytes);
   arrived_bytes_ += bytes;
+  size_t wanted_bytes = needed_bytes;
+  // A run that is too large to be kept whole lets go of them at half of its limit (WorkingSet::shed_excess).
+  if (run_can_shed_ && !apart_ && expected_bytes() > needed_bytes)
+    wanted_bytes = std::min(std::max(bytes_max_, cache_.budget_bytes()) / 2, needed_bytes);
+  if (place == 0 || std::max(bytes_ + bytes, (place + 1) * bytes) <= wanted_bytes) keep(load.item->hash, bytes);
   if (arrived_bytes_ > needed_bytes && arrived_bytes_ - bytes <= needed_bytes) {
     lost_records_ = true;
     for (Load*& later : loads_) {
@@ -131,6 +141,12 @@ void Hold::arrived(const Load& load, size_t bytes) {
     }
   }
   one_less();
+}
+
+// Of all that it has waited for, going by what has arrived so far. That includes the load which is arriving.
+size_t Hold::expected_bytes() const {
+  const size_t arrived = loads_.size() - std::min<size_t>(missing_ - 1, loads_.size());
+  return arrived < kArrivalsToJudgeBy ? 0 : arrived_bytes_ / arrived * loads_.size();
 }
 
 void Hold::one_less() {
@@ -145,6 +161,12 @@ void Hold::wake_unless_waiting() {
 bool Hold::Group::favours(Hold& hold) {
   if (favoured_ == nullptr) favoured_ = &hold;
   return favoured_ == &hold;
+}
+
+bool Hold::Group::unpin_favoured(size_t bytes_allowed) {
+  if (favoured_ == nullptr || favoured_->urgent_ || favoured_->bytes_ <= bytes_allowed) return false;
+  favoured_->unpin({});
+  return true;
 }
 
 void Hold::Group::wake_later(Hold& hold) {

@@ -63,6 +63,7 @@ class Hold {
   };
   Kept kept() const { return {pins_.size(), bytes_}; }
   void let_go(Kept except);  // which it kept first
+  void unpin(Kept except);   // likewise, but it goes on waiting
   void forsake(Load*& load);
   void keep(uint64_t hash, size_t bytes);
   void await(Load& load);
@@ -70,6 +71,7 @@ class Hold {
   bool windows_are_crowded() const;
   void listed();
   void arrived(const Load& load, size_t bytes);
+  size_t expected_bytes() const;
   void one_less();
   void wake_unless_waiting();
 
@@ -88,6 +90,7 @@ class Hold {
   int waits_ = 0;
   bool lost_windows_ = false;
   bool lost_records_ = false;  // more have arrived than it may keep
+  bool run_can_shed_ = false;  // and so go on past its limit on bytes
   bool urgent_ = false;
   bool apart_ = false;
   bool logged_ = false;
@@ -106,6 +109,7 @@ class Hold::Group {
   size_t total_bytes() const { return bytes_ + apart_bytes_; }
 
   bool favours(Hold& hold);  // so it may keep more than the limit. That is the first to ask, until it ends
+  bool unpin_favoured(size_t bytes_allowed);  // if it keeps more and is not urgent. Returns whether it did
   void wake_later(Hold& hold);
   void forget(Hold& hold);  // which ends
 

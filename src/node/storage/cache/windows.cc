@@ -6,6 +6,8 @@ namespace {
 constexpr int kListingsMax = 4;
 constexpr int kIdleListingsMax = 2;  // the store makes one at a time, and an urgent one would wait behind these
 constexpr size_t kRecentMax = 8;
+constexpr size_t kRecentShare = 16;  // of the cache's budget
+constexpr size_t kRecentBytesAlwaysAllowed = 1536 * kKiB;
 constexpr size_t kRecentNamesMax = 4096;
 constexpr size_t kRecentNameBytesMax = 256;
 constexpr uint64_t kEvictionsWhileRecent = 50'000;  // each has to look at every window
@@ -78,11 +80,17 @@ void Windows::fill(const std::shared_ptr<Window>& window, store::Listing listing
   }
   window->bytes = sizeof(Window) + name_bytes + window->heads.size() * kBytesPerListed;
   claimed_bytes_ += window->bytes;
-  if (window->heads.size() <= kRecentNamesMax && name_bytes <= window->heads.size() * kRecentNameBytesMax) {
-    recent_.push_front(window);
-    if (recent_.size() > kRecentMax) recent_.pop_back();
-  }
+  if (window->heads.size() <= kRecentNamesMax && name_bytes <= window->heads.size() * kRecentNameBytesMax)
+    keep_recent(window);
   std::exchange(window->on_ready, nullptr)();
+}
+
+void Windows::keep_recent(std::shared_ptr<Window> window) {
+  recent_.push_front(std::move(window));
+  size_t bytes = 0;
+  for (const auto& each : recent_) bytes += each->bytes;
+  const size_t bytes_max = std::max(cache_bytes_ / kRecentShare, kRecentBytesAlwaysAllowed);
+  for (; recent_.size() > (bytes > bytes_max ? 1 : kRecentMax); recent_.pop_back()) bytes -= recent_.back()->bytes;
 }
 
 void Windows::keep_in_windows(const Item& item) {

@@ -48,6 +48,7 @@ class Windows {
 
   // The most urgent are listed first. Both functions are called only while the caller still has the claim.
   std::unique_ptr<Claim> open(Space space, uint64_t from, size_t count, Callback<int()> urgency, Task on_ready);
+  void set_cache_bytes(size_t bytes) { cache_bytes_ = bytes; }  // the latest that it keeps may take a share of that
   size_t claimed_bytes() const { return claimed_bytes_; }
   const Window* showing(Space space, uint64_t hash) const;  // whoever opened it
 
@@ -64,12 +65,14 @@ class Windows {
  private:
   void list_more();
   void fill(const std::shared_ptr<Window>& window, store::Listing listing);
+  void keep_recent(std::shared_ptr<Window> window);
   void keep_in_windows(const Item& item);
 
   store::Store& store_;
   std::deque<std::weak_ptr<Window>> queued_;
   int listing_ = 0;
   bool paused_ = false;
+  size_t cache_bytes_ = 0;
   size_t claimed_bytes_ = 0;
   std::vector<std::weak_ptr<Window>> current_;  // being listed, or ready
   std::deque<std::shared_ptr<Window>> recent_;

@@ -23,6 +23,25 @@ TEST(Windows, OneThatIsBeingListedKeepsFewOfTheItemsThatAreEvictedMeanwhile) {
   EXPECT_LT(claim->window->heads.size(), 100);
 }
 
+TEST(Windows, ASmallCacheKeepsFewerOfTheLatest) {
+  constexpr size_t kListed = 4000;
+  testing::CacheRig rig(1, 64 * kMiB);
+  for (size_t number = 0; number < 9 * kListed; ++number) rig.put(std::to_string(number), "value");
+  rig.go_cold();
+  for (const auto& [cache_bytes, expected] : {std::pair(kMiB, 2), std::pair(160 * kMiB, 8)}) {
+    Windows windows(rig.store);
+    windows.set_cache_bytes(cache_bytes);
+    std::vector<uint64_t> starts{0};
+    while (starts.size() <= 8) {
+      const auto claim = windows.open(kSpace, starts.back(), kListed, [] { return 0; }, [] {});
+      ASSERT_TRUE(rig.world.run_until([&] { return claim->window->ready; }, 1s));
+      starts.push_back(claim->window->last + 1);
+    }
+    EXPECT_EQ(std::ranges::count_if(starts, [&](uint64_t start) { return windows.showing(kSpace, start); }), expected);
+    EXPECT_NE(windows.showing(kSpace, starts.back() - 1), nullptr);
+  }
+}
+
 TEST(Windows, AScanSeesAllThatWasWrittenAndEvictedWhileItsWindowWasHeld) {
   testing::CacheRig rig(1, 64 * kMiB);
   rig.put("erased", "value");
