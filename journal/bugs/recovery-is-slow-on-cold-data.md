@@ -19,9 +19,12 @@ The deletions then recovered in 1 s, and the draws in 9. We took that for the pr
 The draws need 13 µs each. But up to 4,096 of them had been scouted before the pass ended, and each still waited for its listing, one at a time, though all its keys were in memory by then.
 The end of the pass now drops what the queued operations had asked for.
 
+The draws still took 9 to 21 s in some runs. `INFO` during the start showed why: 4,600 operations a second, and only 7 stalls. A wait for a read that was asked for ahead of its operation's turn is no stall, so the pass began late, and by chance.
+It now begins when apply has *waited* for 200 ms in all. With 150,000 draws to apply, the node served after 3 s, where it had taken 6 s for 86,000 (one run each).
+
 Work that does keep a core busy would be done again for up to the 10 s between two audits, which leaves no margin on a busy machine. A node now also makes a checkpoint after 5 s of applying.
 
-**Tests.** `Preloading.WorkThatWasHotIsAppliedAgainInTimeOnASlowDisk`; `DrawsDoNotWaitForListingsThatItHasMadeNeedless`, which took 10.4 simulated seconds and takes 0.7; `Machine.ARestartHasOnlyAFewSecondsOfWorkToDoAgain`.
+**Tests.** `Preloading.WorkThatWasHotIsAppliedAgainInTimeOnASlowDisk`; `DrawsDoNotWaitForListingsThatItHasMadeNeedless`, which took 10.4 simulated seconds and takes 0.7; `BeginsAlsoIfAllThatApplyWaitsForWasForeseen`; `Machine.ARestartHasOnlyAFewSecondsOfWorkToDoAgain`.
 
 **Cost.** One pass over the store, in slow starts only. A node that applies for over half of its time makes twice the checkpoints.
 

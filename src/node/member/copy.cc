@@ -14,8 +14,7 @@ namespace {
 
 namespace strain = machine::strain;
 
-constexpr Duration kSlowStart = 300ms;
-constexpr uint64_t kStallsOfSlowStart = 32;
+constexpr Duration kWaitOfSlowStart = 200ms;
 constexpr Duration kLagToVouch = 500ms;
 constexpr Duration kRunWithShortCommit = 2s;
 constexpr uint64_t kMemoryBytesOfNoAccount = 1024 * kGiB;
@@ -298,7 +297,7 @@ void Copy::on_rest() {
 
 void Copy::preload_if_slow() {
   const cache::Cache& cache = machine_->cache();
-  const bool slow = machine_->applier().counters().stalls > kStallsOfSlowStart && loop_.now() > opened_at_ + kSlowStart;
+  const bool slow = machine_->applier().counters().waited > kWaitOfSlowStart;
   if (preloader_ || !(slow || chaos_.sometimes("the cache is preloaded")) ||
       cache.stored_bytes() > 2 * cache.budget_bytes())
     return;

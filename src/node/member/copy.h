@@ -146,7 +146,6 @@ class Copy final : private machine::Machine::Listener {
   io::Loop& loop_ = gate_->env().loop;
   io::Chaos& chaos_ = gate_->env().chaos;
   Owner& owner_;
-  const Instant opened_at_ = loop_.now();
   Bytes address_;
   uint64_t memory_bytes_;
   uint64_t disk_bytes_;

@@ -68,5 +68,11 @@ TEST_F(Preloading, DrawsDoNotWaitForListingsThatItHasMadeNeedless) {
   EXPECT_TRUE(world.run_until([&] { return cluster.healthy(); }, 4s));
 }
 
+// Each listing has been asked for before its operation's turn, so none of these waits counts as a stall.
+TEST_F(Preloading, BeginsAlsoIfAllThatApplyWaitsForWasForeseen) {
+  lose_power_after(20'000, "redis.call('SET', 'drawn', redis.call('RANDOMKEY'))");
+  EXPECT_TRUE(world.run_until([&] { return cluster.healthy(); }, 4s));
+}
+
 }  // namespace
 }  // namespace lockstep::node
