@@ -256,6 +256,14 @@ void WatchTable::on_note(feed::Incarnation origin, View note, keyspace::Version 
              *parsed);
 }
 
+// A node that one write holds up cannot come to its call, but it shows that it is there by vouching. That does not help
+// it against a transaction that waits for its answer, whose bounces each count only for the last kCountedGapMsMax.
+void WatchTable::on_strain(feed::Incarnation origin, uint32_t behaviour) {
+  const auto holder = holders_.find(origin);
+  if (!has_feature(behaviour, Feature::kLaggingHoldersHeard) || holder == holders_.end()) return;
+  if (holder->second.waited_ms) holder->second.since = std::max(holder->second.since, now_ - kCountedGapMsMax);
+}
+
 void WatchTable::add_keys(feed::Incarnation origin, RestoredWatch added, keyspace::Version version,
                           uint32_t behaviour) {
   if (std::ranges::any_of(added.keys, [](const Key& key) { return key.database >= keyspace::kDatabasesMax; })) return;

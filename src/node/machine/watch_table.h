@@ -158,6 +158,7 @@ class WatchTable {
   void keep_members(const feed::Roster& roster);
   // It ignores notes of other kinds.
   void on_note(feed::Incarnation origin, View note, keyspace::Version version, UnixMs now, uint32_t behaviour);
+  void on_strain(feed::Incarnation origin, uint32_t behaviour);  // see strain.h
   void on_transaction(const Request& request, feed::Incarnation origin, const Outcome& outcome, uint32_t behaviour);
 
   void encode(Encoder& out, uint32_t behaviour) const;

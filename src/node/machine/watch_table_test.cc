@@ -193,6 +193,25 @@ TEST_P(WatchesOfBehaviour5, AWriteThatHoldsUpAllNodesMakesNoHolderSilentFromBeha
   }
 }
 
+TEST_P(WatchesOfBehaviour5, AHolderThatLagsIsNotSilentFromBehaviour6UntilItStopsSayingSoOrIsAsked) {
+  const auto lag = [&](UnixMs ms, bool is_asked) {
+    for (; ms > 0; ms -= 100) {
+      table.on_strain(kHolder, behaviour);
+      is_asked ? keep_bouncing(100) : pass(100);
+    }
+  };
+  for (const bool is_asked : {false, true}) {
+    table = {};
+    watch({"gold"});
+    change("gold");
+    lag(20'000, false);
+    EXPECT_EQ(buy(), behaviour == 5 ? Verdict::kDiscarded : Verdict::kContested);
+    if (is_asked) ask(10);
+    is_asked ? lag(WatchTable::kAnswerMs, true) : pass(5000);
+    EXPECT_EQ(buy(), Verdict::kDiscarded);
+  }
+}
+
 TEST_P(WatchesOfBehaviour5, AnExecThatWasUndoneLeavesItGuardingItsKeysFromBehaviour5) {
   for (const uint32_t each : {4, 5}) {
     behaviour = each;

@@ -140,7 +140,8 @@ enum class Feature : uint8_t {
 
   // Behaviour 6: limits, and the nodes' work together.
   kDefaultUnitsForAllWrites = 6,  // unless the setting gives more, all writes have the limit that scripts had
-  kWarmNodes = 6,                 // a node says when it has all data in memory (warm_nodes.h)
+  kLaggingHoldersHeard = 6,  // a watch's holder that says that it is behind the log is not silent unless it is asked
+  kWarmNodes = 6,            // a node says when it has all data in memory (warm_nodes.h)
 };
 
 constexpr bool has_feature(uint32_t behaviour, Feature feature) { return behaviour >= static_cast<uint32_t>(feature); }

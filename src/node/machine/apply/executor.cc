@@ -264,6 +264,7 @@ void Executor::conclude(QueuedOperation& first, const Operation& operation, bool
     state_.last_sweep = first.version;
   if (operation.kind == Kind::kPlace) begin_purge_if_ordered(state_, operation.detail);
   if (operation.kind == Kind::kAdmission) hear(first.origin, operation.detail);
+  if (operation.kind == Kind::kStrain) state_.watches.on_strain(first.origin, state_.catalog.behaviour);
   if (operation.request.terms && operation.request.terms->heavy())
     admission_.on_heavy(first.origin, current_.heavy_time);
   if (is_void && first.is_owed_reply()) admission_.on_voided(*first.own, first.bytes);

@@ -470,6 +470,26 @@ TEST_F(WatchLeftBehind, IsNotOneOnAWholeConnectionWhoseKeyAScriptUses) {
   EXPECT_EQ(ask(connect(1), {"MULTI", "EVAL return(redis.call('INCR','gold')) 0", "EXEC", "GET gold"}), "1");
 }
 
+TEST_F(WatchLeftBehind, IsNotOneWhoseNodeWasHeldUpWithAllOthersByAWriteOfManySeconds) {
+  spoiled_watch();
+  const auto set_turn = [&](Duration turn) {
+    for (sim::Member& member : cluster.nodes()) member.machine.loop().processor().set_costs({.turn = turn});
+  };
+  const auto is_running = [&] { return cluster.node(0).node()->machine()->applier().suspended(); };
+  world.chaos().force("a long operation pauses", 1);
+  set_turn(60us);
+  connect(2, Port::kPlain).send({"EVAL", "for i = 1, 1e8 do end return redis.call('INCR', 'runs')", "0"});
+  world.run_for(1200ms);
+  set_turn(1200us);
+  world.run_for(10s);
+  ASSERT_TRUE(is_running());
+  set_turn(0us);
+  ASSERT_TRUE(world.run_until([&] { return !is_running(); }, 10s));
+  world.run_for(2s);
+  EXPECT_EQ(buy(connect(0)), kRan);
+  EXPECT_EQ(buy(connect(1)), kRan);
+}
+
 TEST_F(WatchLeftBehind, ByANodeThatWasAwayFromAnIdleClusterAndAgainByALaterBreak) {
   for (const auto& [is_paused, length] : {std::pair(true, 3s), std::pair(false, 3s), std::pair(true, 100s)}) {
     Connection& watcher = spoiled_watch();
