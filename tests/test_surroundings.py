@@ -1,6 +1,7 @@
 """The program in a container, and at the head of a pipe."""
 
 import asyncio
+import errno
 import os
 import subprocess
 import threading
@@ -11,6 +12,7 @@ from typing import Iterator
 import pytest
 
 from harness import PROGRAM, Client, free_port, lockstep
+from harness.faulty_machine import give_faults
 from harness.process import build_library
 
 
@@ -107,3 +109,28 @@ def test_a_node_says_what_it_has_to_do_without_and_still_reads_its_disk(make_clu
     assert int(info["disk_reads"]) > 0
     assert info[f"disk_lacks_{withheld}"] == "1"
     assert node.output().count(warning) == 1
+
+
+@pytest.mark.parametrize("code", [errno.ENOMEM, errno.EAGAIN], ids=errno.errorcode.get)
+def test_one_failed_read_of_a_cold_record_costs_neither_the_reply_nor_the_copy(make_cluster, code):
+    cluster = make_cluster(form=False, logs=1, nodes=2, node_flags=["--cache", "1mb"])
+    node = cluster.nodes[0]
+    libraries = ":".join(str(build_library(name, cluster.directory)) for name in ("restricted", "faulty_machine"))
+    node.command[:0] = ["env", f"LD_PRELOAD={libraries}", "WITHHELD=io_uring"]  # so that its reads can be failed
+    trigger = give_faults(node, one_read_fails=code)
+    cluster.form()
+    values = {f"key{index}": os.urandom(2000) for index in range(3000)}
+    client = node.client()
+    assert set(client.pipeline([("SET", key, value) for key, value in values.items()])) == {"OK"}
+    before = client.info("lockstep")
+    unread = iter(values.items())  # which of them are cold is up to the cache
+    for command, *more in (["GET"], ["APPEND", "!"]):
+        trigger.touch()
+        for key, value in unread:
+            assert client(command, key, *more) == (2001 if more else value)
+            if not trigger.exists():
+                break
+        assert not trigger.exists()
+    cluster.agreed_digest()
+    after = client.info("lockstep")
+    assert (node.state(), after["repairs"], after["leases_lost"]) == ("serving", "0", before["leases_lost"])

@@ -59,6 +59,11 @@ extern "C" ssize_t pread(int file, void* into, size_t size, off_t offset) {
     if (failing_since == 0) failing_since = now;
     if (now - failing_since < setting("READS_FAIL_US")) return fail(EIO);
   }
+  if (setting("ONE_READ_FAILS") > 0 && size <= 32768 && is_triggered()) {
+    const fs::path trigger = secure_getenv("TRIGGER");
+    const bool is_stored = path_of(file).string().rfind(trigger.parent_path().string(), 0) == 0;
+    if (is_stored && unlink(trigger.c_str()) == 0) return fail(static_cast<int>(setting("ONE_READ_FAILS")));
+  }
   return syscall(SYS_pread64, file, into, size, offset);
 }
 

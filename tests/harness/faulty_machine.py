@@ -13,6 +13,7 @@ def give_faults(member: Member, **faults: object) -> Path:
     fsync_us         is added to each sync of a directory
     disk_bytes       is all that a directory holds
     reads_fail_us  * for so long, from the next read on
+    one_read_fails * the next small read of its data, with this errno. That removes the trigger
     append_hangs   * the next small append to the log never ends, while later ones do
     send_mb_per_s    is the speed at which it sends long messages
     divert_PORT      takes its calls to PORT
