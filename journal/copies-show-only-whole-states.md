@@ -60,6 +60,26 @@ A script pushed to 300 lists and renewed their deadlines of 0.2 to 1.2 s, while 
 
 **The cost.** After a restart the follower replays the log since its last saved copy, and a restart during the first copy begins that anew. Neither was timed.
 
+## A Valkey that fails over and back: a wrong answer
+
+Its replica is not in import mode, and expires keys while it is the primary. The first server then returns with the same `run_id`, its mode and its connections. An export that was paused meanwhile left `[new]` for `[old new]` for good, 3 times in 3.
+
+The replication id changes at each promotion, so the export now takes a change of that for a restart. It asks on each connection and behind each transaction, and keeps it in the bookmark for a later run. The id also changes when a server gets its first replica, which costs one needless resumption.
+
+| option | verdict |
+| --- | --- |
+| Ask before each transaction | It doubles the round trips, and the pause can still come between the two |
+| Watch an overdue key, so that the transaction fails | The replica may expire other keys first |
+| Go by `master_replid2`, which only a promotion sets | It is cleared when the backlog is freed |
+| **Ask behind each transaction** | Chosen. On a connection that has lasted, one transaction runs unchecked. It lies past the bookmark's exact position, so the resumed run mends its late keys. Readers can see them until then |
+
+## A large value for a new key
+
+A value can be built in parts under another name only if it begins with `DEL`, and a key that was not there has none. So `ZUNIONSTORE` to a new key met the target's limit. Recording a `DEL` for every new key would lengthen most lines of `changes`.
+Instead, when a write to one key is refused, the export asks the target whether that key is there. Its parts do not move the bookmark, so a later run of any release drops them and begins anew.
+
+Still open: the late writes that a resumption joins with their keys' values cannot be cut. Beside an expiring key of 3 MB and a limit of 2 MB, 14 of 26 restarts ended the export, which names the limit to raise. Cutting them takes a staging key for each value.
+
 ## Redis: a limit
 
 Redis expires a key by its own clock, between any check and the write, and has no way to be told not to. Only a script around every write could see that and hide the result, and its readers would still miss the key beside the rest of its transaction. The key is mended before `has every write`. It is listed with the guarantees.

@@ -2,6 +2,7 @@
 
 import random
 import shutil
+import threading
 import time
 from contextlib import suppress
 
@@ -10,7 +11,8 @@ import pytest
 from datasets import LIBRARY, contents, fill
 from differential import TEMPLATES, Generator
 from exporting import await_output, exporter, feed, finish, lines_of, replay, trim_past, without_bookmark
-from harness import lockstep, wait_until
+from harness import RedisServer, lockstep, wait_until
+from test_export_faults import IS_VALKEY, LOSE_REQUEST, PASS, Gate, await_target, write
 from test_skipping import incident_on, skip
 from importing import addresses, field_deadlines, held
 
@@ -160,6 +162,39 @@ def test_an_effect_that_is_too_large_for_a_standby_arrives_once_its_limit_is_rai
     assert target("STRLEN", "unseen") > 12 << 20
     without_bookmark(target)
     assert standby.agreed_digest() == cluster.agreed_digest()
+
+
+@pytest.mark.skipif(not IS_VALKEY, reason="REDIS_SERVER must name Valkey 9")
+@pytest.mark.parametrize("killed", [False, True])
+def test_a_large_new_key_arrives_at_once_but_a_large_push_to_an_old_one_does_not(make_cluster, tmp_path, killed):
+    cluster, lengths, stuck = make_cluster(logs=1, nodes=1), set(), threading.Event()
+    client, items = cluster.client(), [b"%01000d" % number for number in range(3000)]
+
+    def measure(_transaction):
+        lengths.add(server.client()("LLEN", "copy"))
+        if killed and server.client()("KEYS", "*:staged"):
+            stuck.set()
+        return LOSE_REQUEST if stuck.is_set() else PASS
+
+    write(client, "RPUSH", "list", *items)
+    with RedisServer(tmp_path / "valkey", ["--client-query-buffer-limit", "1mb"]) as server:
+        gate, target = Gate(server.port), server.client()
+        with exporter(cluster, gate.address, tmp_path) as export:
+            await_output(export, "following")
+            gate.judge = measure
+            write(client, "SORT", "list", "BY", "nosort", "STORE", "copy")
+            if killed:
+                assert stuck.wait(60)
+                export.kill()
+                killed = False
+                stuck.clear()
+                export.start()
+                await_output(export, "following", 2)
+            await_target(client, target)
+            write(client, "RPUSH", "copy", *items)
+            assert export.wait(60) == 1 and "hangs up on a large write" in export.output()
+        assert lengths == {0, len(items)} and target("LRANGE", "copy", 0, -1) == items
+        assert not target("KEYS", "*:staged")
 
 
 def test_no_library_stays_from_an_earlier_copy(cluster, redis_server, tmp_path):

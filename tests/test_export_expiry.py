@@ -4,6 +4,8 @@ import random
 import signal
 import threading
 import time
+from contextlib import suppress
+from pathlib import Path
 
 import pytest
 
@@ -181,6 +183,58 @@ def test_a_valkey_that_restarts_gets_the_mode_again_and_what_it_expired(make_clu
         assert seen == {((), None, None), ((b"old", b"new"), b"101", b"1")}
         assert not is_in_import_mode(server.client())
         assert without_bookmark(server.client()) == held(cluster)
+
+
+def fail_over(primary, replica):
+    def is_in(server, *states):
+        info = server.client()("INFO", "replication")
+        return all(state in info for state in (b"failover_state:no-failover", *states))
+
+    wait_until(lambda: is_in(replica, b"master_link_status:up") and is_in(primary, b"state=online"), "a replica")
+    primary.client()("FAILOVER")
+    wait_until(lambda: is_in(replica, b"role:master") and is_in(primary, b"master_link_status:up"), "the failover")
+
+
+def removed_directories_held_by(process):
+    names = []
+    for descriptor in Path(f"/proc/{process.pid}/fd").iterdir():
+        with suppress(FileNotFoundError):
+            names.append(descriptor.readlink().name)
+    return [name for name in names if name.startswith("work-") and name.endswith("(deleted)")]
+
+
+@needs_valkey
+@pytest.mark.parametrize("delay", ["paused", "cut off", "killed"])
+def test_a_valkey_that_fails_over_and_back_gets_what_its_replica_expired(make_cluster, tmp_path, delay):
+    """It keeps its run id, its mode and its connections."""
+    cluster, seen = make_cluster(logs=1, nodes=1), set()
+    client, flags = cluster.client(), ["--repl-diskless-sync-delay", 0]
+    with RedisServer(tmp_path / "first", flags) as first, RedisServer(tmp_path / "second", flags) as second:
+        second.client()("REPLICAOF", "127.0.0.1", first.port)
+        wait_until(lambda: b"master_link_status:up" in second.client()("INFO", "replication"))
+        gate, target = Gate(first.port), first.client()
+        with exporter(cluster, gate.address, tmp_path) as export:
+            await_output(export, "following")
+            client.pipeline(EARLY)
+            await_target(client, target)
+            export.kill() if delay == "killed" else export.pause()
+            write_late(client)
+            wait_until(lambda: not target("EXISTS", "login"))
+            fail_over(first, second)
+            wait_until(lambda: not second.client()("EXISTS", "cart", "login"))  # which removes them
+            wait_until(lambda: not second.client()("EXISTS", "pass") and second.client()("HLEN", "bag") == 1)
+            fail_over(second, first)
+            if delay == "cut off":
+                target("CLIENT", "KILL", "TYPE", "normal")
+            gate.judge = lambda transaction: look(first, seen)
+            export.start() if delay == "killed" else export.resume()
+            wait_until(lambda: target("LRANGE", "cart", 0, -1) == [b"old", b"new"], "the whole list")
+            await_output(export, "following", 2)
+            assert not removed_directories_held_by(export)
+            finish(export)
+        if delay != "paused":  # or else one transaction runs before the export can know
+            assert seen == {((), None, None), ((b"old", b"new"), b"101", b"1")}
+        assert without_bookmark(target) == held(cluster)
 
 
 def test_a_run_that_ended_inside_an_entry_leaves_no_write_to_build_on_nothing(make_cluster, server, tmp_path):

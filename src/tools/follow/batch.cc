@@ -38,4 +38,15 @@ Staging Staging::of(Batch batch, const std::optional<Key>& open, bool goes_on) {
   return staging;
 }
 
+std::optional<Staging::Key> Staging::only_key(Batch batch) {
+  std::optional<Key> key;
+  batch.each([&](const Effects::Command& first, size_t /*place*/) {
+    const std::vector<View> args(first.words.begin(), first.words.end());
+    const transfer::Effect effect(*commands::lookup(args), first.database, args);
+    if (effect.keys.size() == 1) key.emplace(first.database, effect.keys[0].name);
+    return false;
+  });
+  return key && is_one_value(batch, key) ? key : std::nullopt;
+}
+
 }  // namespace lockstep::follow

@@ -35,6 +35,8 @@ struct Staging {
     return staging.open && staging.open_first == 0 && !staging.finished;
   }
 
+  static std::optional<Key> only_key(Batch batch);  // if all its commands build on one key
+
   bool covers(size_t place) const { return (finished && place < finished_end) || (open && place >= open_first); }
 
   std::optional<Key> finished;  // an earlier batch began its value

@@ -45,15 +45,16 @@ struct Progress {
   size_t skips = SIZE_MAX;        // how many operations up to `entry` were left out, if that is known
   OtherWriters others;
   bool lacks_expired = false;  // import mode has been off, and what expired then is not yet back
+  uint64_t history = 0;        // the target's, when it last had all that is overdue; 0 if that is not known
 
   Position last() const { return std::max(exact, entry.position); }  // the target has no write past it
 
   Bytes note() const {
     const Bytes part = commands_of_next > 0 ? fmt::format("{}{}", kPartMark, commands_of_next) : "0";
-    return fmt::format("{} {} {} {} {} {} {} {} {} {} {} {} {} {} {} {} {}", exact, entry.position, entry.term.epoch,
+    return fmt::format("{} {} {} {} {} {} {} {} {} {} {} {} {} {} {} {} {} {}", exact, entry.position, entry.term.epoch,
                        entry.term.round, version, part, staged_in, vitals.evicted_keys, vitals.run,
                        int{vitals.may_evict}, vitals.sets, vitals.failed_writes, skips, others.run, others.writes,
-                       static_cast<int>(others.sign), int{lacks_expired});
+                       static_cast<int>(others.sign), int{lacks_expired}, history);
   }
   static std::optional<Progress> parse(const Bytes& note) {
     Progress read;
@@ -68,6 +69,7 @@ struct Progress {
     int sign = 0;
     if (!in.eof()) in >> read.others.run >> read.others.writes >> sign;
     if (!in.eof()) in >> read.lacks_expired;
+    if (!in.eof()) in >> read.history;
     read.others.sign = static_cast<OtherWriters::Sign>(sign);
     if (is_of_first_format && read.commands_of_next > 0)  // it counted a write's commands another way
       fail("an export of release 0.5.0 stopped in the middle of a write. Let that release send the rest of it first");
@@ -125,7 +127,8 @@ class LiveExport {
     size_t bytes = 0;
     raft::Stamp entry;
     keyspace::Version version = 0;
-    bool goes_on = false;  // the next has more of the same write, or of the same key
+    bool goes_on = false;      // the next has more of the same write, or of the same key
+    bool begins_anew = false;  // a later run sends all of this write again, unless its last part has run
   };
 
   // Whether the target has forgotten its counts, and with them any evictions since they were last read.
@@ -174,12 +177,15 @@ class LiveExport {
       sent_->lacks_expired = true;
       send_gathered();  // for a later run, which will find the mode on
     });
-    if (is_source && (sent_->lacks_expired || target_.vitals().run != sent_->vitals.run)) send_expired_again();
+    const bool has_failed_over = sent_->history != 0 && sent_->history != target_.history();
+    if (is_source && (sent_->lacks_expired || has_failed_over || target_.vitals().run != sent_->vitals.run))
+      send_expired_again();
     sent_->lacks_expired = false;
+    sent_->history = target_.history();
   }
 
-  // The target has expired keys and fields while the mode was off, or as it restarted, and the writes to come may build
-  // on them. They go back as they were after the bookmark's entry, and only this export finds them.
+  // The target has expired keys and fields while the mode was off, or as it restarted or failed over, and the writes to
+  // come may build on them. They go back as they were after the bookmark's entry, and only this export finds them.
   void send_expired_again() {
     const Position last = sent_->last();
     for (; follower_.applied() < last; follower_.save_if_due()) gather_writes(last - 1);
@@ -250,6 +256,7 @@ class LiveExport {
     while (follower_.next(copy.state.position)) continue;
     sent_ = {copy.state.position, copy.state.roster.bookmark().stamp, copy.state.version};
     sent_->vitals = vitals_;
+    sent_->history = target_.history();
     send_gathered();
     log_info("copied {} keys", keys);
   }
@@ -431,7 +438,8 @@ class LiveExport {
       const bool is_too_much = aborts > 0 || absl::IsOutOfRange(status);
       if (last == first && !is_too_much) must(status);
       if (last == first && is_too_much) {
-        const bool may_cut = batch.size() > 1 && (wholes[0].version == 0 || Staging::is_one_value(batch, staged_));
+        const bool may_cut = batch.size() > 1 && (wholes[0].version == 0 || Staging::is_one_value(batch, staged_) ||
+                                                  stage_new_key(batch, wholes_[first]));
         may_cut ? cut(first, batch.size() / 2) : send_staged(batch, wholes[0], std::exchange(status, {}));
         aborts = may_cut ? aborts : 0;
       }
@@ -465,12 +473,23 @@ class LiveExport {
       target_.give_up_staged(status, note);
   }
 
+  // The value of a key that was not there begins with no DEL, so only the target can tell that it is a new one.
+  bool stage_new_key(Batch batch, Whole& write) {
+    if (staged_ || sent_->commands_of_next > 0) return false;
+    const std::optional<Staging::Key> key = Staging::only_key(batch);
+    if (!key || target_.types_of({&*key, 1}).front() != "none") return false;
+    staged_ = key;
+    write.begins_anew = true;
+    return true;
+  }
+
   // An effect can be far larger than its write: one ZUNIONSTORE gives a ZADD of every member.
   void cut(size_t index, size_t later_commands) {
     Whole front = wholes_[index];
     front.end -= later_commands;
     front.bytes -= wholes_[index].bytes /= 2;
     front.goes_on = true;
+    if (front.begins_anew) front.version = 0;  // like a part of a repair
     wholes_.insert(wholes_.begin() + static_cast<ptrdiff_t>(index), front);
   }
 

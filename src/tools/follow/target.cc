@@ -84,6 +84,13 @@ bool is_error(const Bytes& reply) { return reply.starts_with('-'); }
 
 bool is_mode_off(const Bytes& reply) { return reply.starts_with("-ERR Server is not in import mode"); }
 
+// Of INFO server replication. A server takes a new replication id whenever it becomes a primary. It also does when it
+// gets its first replica or has long had none, which costs a needless resumption.
+uint64_t history_in(View info) {
+  return hash64(
+      fmt::format("{} {}", transfer::info_field(info, "run_id"), transfer::info_field(info, "master_replid")));
+}
+
 Bytes note_in(const Bytes& bookmark) { return bookmark.substr(bookmark.find(' ') + 1); }
 
 int highest_database(Batch batch) {
@@ -431,15 +438,19 @@ std::optional<Result<Target::Outcome>> Target::transact(Batch batch, const Stagi
   }
   encode_request({"EXEC"}, steps.requests);
   encode_watch(key_, steps.requests);  // for the next one
-  // Valkey tells that the mode has ended only if it is asked.
-  const size_t checks = is_import_source_ ? 1 : 0;
-  if (checks > 0) encode_request({"CLIENT", "IMPORT-SOURCE", "ON"}, steps.requests);
+  // Valkey tells that the mode has ended, or that it has been a replica meanwhile, only if it is asked.
+  const bool checks_history = is_import_source_ && !is_standby();
+  const size_t checks = (is_import_source_ ? 1 : 0) + (checks_history ? 1 : 0);
+  if (is_import_source_) encode_request({"CLIENT", "IMPORT-SOURCE", "ON"}, steps.requests);
+  if (checks_history) encode_request({"INFO", "server", "replication"}, steps.requests);
   const bool has_no_error = send_up_to(own_steps + (batch.is_staged ? 2 : count) + 4 + checks);
   if (!replies) return std::nullopt;
+  const bool has_failed_over = checks_history && history_in(replies->back()) != history_;
   replies->resize(replies->size() - checks);
   if (has_no_error) note_watched(parse(replies->back()).text);
   if (const auto error = std::ranges::find_if(*replies, is_error); error < replies->end() - 2)
     return refusal_of(*error);
+  if (has_failed_over) return reconnect(failure("{} has a new replication id", address()));
   const resp::Value reply = parse(replies->end()[-3]);
   std::span<const resp::Value> results = std::span(reply.items).subspan(std::min(own_steps, reply.items.size()));
   if (batch.is_staged && !results.empty()) {
@@ -468,7 +479,7 @@ bool Target::connect() {
                   destination_.nodes.size() > 1 || is_standby() ? node_silence_max_ : kPatience);
   checked_database_ = 0;
   Bytes request;
-  encode_request({"INFO", "server", "cluster", "lockstep"}, request);
+  encode_request({"INFO", "server", "replication", "cluster", "lockstep"}, request);
   const auto replies = exchange(request, 1);
   if (!replies) return false;
   const Bytes& info = replies->front();
@@ -486,12 +497,12 @@ bool Target::connect() {
   may_admit_ = is_standby() && has_feature(behaviour, Feature::kAdmittedTransactions);
   if (reverse_key() == key_)
     fail("{} is a node of the cluster that is being exported. Give --to another server", address());
-  const Bytes run(transfer::info_field(info, "run_id"));
+  const uint64_t history = is_standby() ? 0 : history_in(info);
   if (!is_import_source_) {
-    server_run_ = run;
+    history_ = history;
     return true;
   }
-  if (run != server_run_ && !is_standby()) {
+  if (history != history_ && !is_standby()) {
     const std::optional<Bytes> found = watch();  // which fails while the server loads its data
     if (!found) return false;
     if (!found->starts_with(fmt::format("{:016x}.", run_id_))) fail_for_other_bookmark();

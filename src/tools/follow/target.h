@@ -38,6 +38,7 @@ class Target {
   void condemn(View note);  // leaves a last note, or else no bookmark
   // Any call throws this once a server that was in import mode has restarted or failed over. It has then dropped what
   // was overdue, even if it starts in the mode, so the export must resume from its bookmark as a new run would.
+  // A connection can outlast a failover and the way back. One transaction has then run before that is known.
   struct Restarted {};
   // In import mode a server removes nothing for its deadline, and this export's commands find what is overdue. Redis
   // has none. `before_turning_on` is called if the mode is off. Returns whether the export is now an import source.
@@ -52,6 +53,7 @@ class Target {
   bool is_taken() const { return !bookmark_.empty(); }
   bool was_empty() const { return was_empty_; }  // when this run took over
   Bytes staging_key() const { return key_ + ":staged"; }
+  uint64_t history() const { return history_; }  // changes with each restart or failover; 0 for a standby
   bool is_standby() const { return !standby_id_.empty(); }
   const Bytes& bookmark_key() const { return key_; }
   Bytes reverse_key() const;     // the bookmark of an export from a standby
@@ -109,7 +111,7 @@ class Target {
   UnixMs time_ = 0;
   bool is_import_source_ = false;
   UnixMs expired_until_ = 0;  // in import mode; kNever until the time is next read
-  Bytes server_run_;
+  uint64_t history_ = 0;
   Duration round_trip_ = Duration::max();
   Duration node_silence_max_;  // after which another node is tried
   std::optional<Instant> failing_since_;

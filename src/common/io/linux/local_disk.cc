@@ -170,6 +170,10 @@ class LocalDisk final : public Disk {
     Descriptor directory = open_directory(path);
     if (!directory) return system_error("open", path);
     const std::lock_guard lock(mutex_);
+    std::erase_if(locks_, [](const auto& held) {  // of a directory that has been removed
+      struct stat about{};
+      return fstat(*held.second, &about) == 0 && about.st_nlink == 0;
+    });
     std::error_code unknown;
     const auto same = [&](const auto& held) { return fs::equivalent(held.first, path, unknown); };
     if (std::any_of(locks_.begin(), locks_.end(), same)) return absl::OkStatus();
