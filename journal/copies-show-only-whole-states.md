@@ -77,6 +77,7 @@ The replication id changes at each promotion, so the export now takes a change o
 
 A value can be built in parts under another name only if it begins with `DEL`, and a key that was not there has none. So `ZUNIONSTORE` to a new key met the target's limit. Recording a `DEL` for every new key would lengthen most lines of `changes`.
 Instead, when a write to one key is refused, the export asks the target whether that key is there. Its parts do not move the bookmark, so a later run of any release drops them and begins anew.
+Its test showed another fault: a write on disk counted as 2 MB, so its halves passed for small enough. Halves that were still past the limit were sent again without end. A part is now measured.
 
 Still open: the late writes that a resumption joins with their keys' values cannot be cut. Beside an expiring key of 3 MB and a limit of 2 MB, 14 of 26 restarts ended the export, which names the limit to raise. Cutting them takes a staging key for each value.
 

@@ -83,6 +83,15 @@ size_t transaction_bytes_for(Duration round_trip, uint64_t memory_bytes) {
   return std::clamp(std::min(kBytesPerMs * (round_trip / 1ms), memory_bytes / 32), 2 * kMiB, 8 * kMiB);
 }
 
+// It is measured, since the size of a write on disk, and of each part of one that was cut, is only a guess.
+bool may_be_too_large(Batch batch) {
+  size_t bytes = 0;
+  batch.each([&](const Effects::Command& command, size_t /*place*/) {
+    return (bytes += keyspace::memory_bytes({&command, 1})) <= kSureTransactionBytes;
+  });
+  return bytes > kSureTransactionBytes;
+}
+
 // Whether a command has met a limit of the target's. Any other failure shows that its data was not the cluster's.
 bool has_met_limit(const Effects::Command& command, View error) {
   if (!may_fail_alone(command)) return false;  // a later run would not send its key again
@@ -430,7 +439,7 @@ class LiveExport {
       size_t bytes = wholes_[first].bytes;
       while (last + 1 < wholes_.size() && bytes < transaction_bytes_) bytes += wholes_[++last].bytes;
       const Batch batch{&gathered_, first_command, wholes_[last].end};
-      const bool may_shrink = last > first || (target_.is_standby() ? batch.size() > 1 : bytes > kSureTransactionBytes);
+      const bool may_shrink = last > first || (target_.is_standby() ? batch.size() > 1 : may_be_too_large(batch));
       const std::span<const Whole> wholes = std::span(wholes_).subspan(first, last + 1 - first);
       Status status = send(batch, wholes, may_shrink ? Target::Retry::kNo : Target::Retry::kYes);
       aborts = absl::IsAborted(status) ? aborts + 1 : 0;
