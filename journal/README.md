@@ -13,6 +13,7 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [The bench: checking every answer at a million a second](bench.md)
 - [What the fixes cost in speed, from 0.3.0 to 0.6.0](cost-of-the-fixes.md)
 - [Every command family beside Valkey](families.md)
+- [Every other row, against 0.6.0](every-row-against-0.6.0.md)
 - [Stalls: the tail belonged to the background](stalls.md)
 - [The loop's long turns](long-turns.md)
 - [Sockets: sharing system calls, not connections](sockets.md)

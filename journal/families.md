@@ -3,8 +3,16 @@
 ## The problem
 
 `game` exercises a few commands. A command that is a hundred times slower than in Valkey would not show there, so all 285 cases
-of `tools/suite.py families` were timed again. [The manual](../docs/reference/performance.md#every-command-family) has the medians.
-They were taken with `make quick-build` at ba319ef, and not again after the changes that followed it.
+of `tools/suite.py families` were timed again, with `make quick-build` at ba319ef. [A later entry](every-row-against-0.6.0.md) has those of 0.6.0 and 0.7.0.
+
+## The medians of 0.3.0
+
+Each case ran once, with up to four systems at a time on separate cores.
+
+| share of Valkey's rate | hot | one large key | in `MULTI` | in a script | cold |
+| --- | --- | --- | --- | --- | --- |
+| reads | 1.3 | 1.5 | 1.4 | 0.82 | 0.54 |
+| writes | 0.53 | 0.43 | 0.65 | 0.87 | 0.27 |
 
 ## What was worst, and why
 
