@@ -275,3 +275,10 @@ And a right `STALESEQ` after a purge needs a copy that ran, whose own outcome is
 ## A flush in parts
 
 `test_a_flush_that_is_too_much_for_one_write_goes_in_parts` asserted [the fault itself](copies-show-only-whole-states.md). Two tests replace it: a flush is one write, or it ends the import and deletes nothing.
+
+## Costly pipelines on a starved machine
+
+`test_each_pipeline_runs_in_order_as_far_as_it_was_acknowledged` failed 9 runs of 10 when it was pinned to one or two cores. It forbade two things that the interface requires there:
+a connection whose first write is refused with `TRYAGAIN` is closed at its next write, and the rest of a pipeline may run if it arrives after the head got `NOTRUN`.
+Both are now allowed, but only while the machine is seen to starve the nodes, and never in the strict form in `tests/unsteady/`. In every case it checks that exactly the acknowledged writes ran, in order, but for those in doubt.
+A tester wrote this, and a second reader checked that it is as strict as before on a machine that is not starved. Both are models.

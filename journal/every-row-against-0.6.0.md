@@ -399,3 +399,14 @@ Every case follows, the worst ratio first, in thousands a second and to within 1
 | lists: LSET, hot | 93.5, 159, 105 | 204, 108, 223 | 1.93 | 619 |
 | hashes: HSET, hot | 104, 225, 98.3 | 210, 109, 230 | 2.01 | 698 |
 | hashes: HINCRBY, hot | 101, 165, 93.5 | 232, 111, 210 | 2.08 | 619 |
+
+## A second look at `ONCE` and `DBSIZE`
+
+With both programs from `make build`, side by side on a busy machine, neither took more processor time. One node with data in memory served `redis-benchmark -c 32 -P 16`, three times. These are µs of the node's time for a request:
+
+| | 0.6.0 | 0.7.0 |
+| --- | --- | --- |
+| `DBSIZE` | 2.20, 2.25, 2.43 | 1.87, 2.00, 2.13 |
+| `ONCE` with a new id, around `INCR` | 8.08, 8.49, 8.63 | 7.48, 7.72, 8.04 |
+
+That is another load and another build than in the rows above, so it does not overturn them. It gave us nothing to trace.

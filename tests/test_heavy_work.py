@@ -10,7 +10,7 @@ from typing import Any
 
 import pytest
 
-from harness import Cluster, Error, encode
+from harness import Client, Cluster, Error, encode
 from harness.busy_machine import Starvation, outcome, outcome_in_time
 from harness.slow_disk import slow_disk
 
@@ -37,13 +37,25 @@ def refusals(starvation: Starvation) -> set[str]:
     return {*REFUSALS, *(["INDOUBT"] if starvation.seen else [])}
 
 
+def replies_to(client: Client, commands: Sequence[Any]) -> list[Any]:
+    """Some may be missing: a connection that is refused before its first write is closed at the next."""
+    replies = []
+    try:
+        client.socket.sendall(b"".join(encode(*command) for command in commands))
+        for _ in commands:
+            replies.append(client.read())
+    except ConnectionError:
+        assert replies and all(isinstance(reply, Error) and reply.prefix == "TRYAGAIN" for reply in replies)
+    return replies
+
+
 def beside_bystanders(cluster: Cluster, pipelines: Sequence[Sequence[Any]]) -> list[list[Any]]:
     """Sends each pipeline on a connection of its own, and returns their replies."""
     before = leases_lost(cluster)
     bystanders = [node.client() for node in cluster.nodes]
     clients = [cluster.client(number % 3) for number in range(len(pipelines))]
     with ThreadPoolExecutor(len(pipelines)) as pool:
-        loads = [pool.submit(client.pipeline, commands) for client, commands in zip(clients, pipelines)]
+        loads = [pool.submit(replies_to, client, commands) for client, commands in zip(clients, pipelines)]
         for bystander in itertools.cycle(bystanders):
             bystander("INCR", "bystander")  # raises at any error
             if all(load.done() for load in loads):
@@ -54,21 +66,25 @@ def beside_bystanders(cluster: Cluster, pipelines: Sequence[Sequence[Any]]) -> l
     return [load.result() for load in loads]
 
 
-def run_pipelines(cluster: Cluster, clients: int, depth: int, steps: int) -> tuple[int, set[str], Starvation]:
+def run_pipelines(
+    cluster: Cluster, clients: int, depth: int, steps: int, may_starve: bool = True
+) -> tuple[int, set[str], Starvation]:
     """Checks their order. Returns how many writes were acknowledged, the others' errors, and how the machine ran."""
     pipelines = [[("EVAL", NOTE, 1, f"ran:{c}", steps, n) for n in range(depth)] for c in range(clients)]
     acknowledged, all_errors = 0, set()
     with Starvation(cluster) as starvation:
         answers = beside_bystanders(cluster, pipelines)
     for number, replies in enumerate(answers):
-        done = list(itertools.takewhile(lambda reply: not isinstance(reply, Error), replies))
-        errors = [reply.prefix for reply in replies[len(done) :]]
-        ran = cluster.client(strict=True)("LRANGE", f"ran:{number}", 0, -1)
-        assert done == list(range(1, len(done) + 1))
-        assert ran == [b"%d" % n for n in range(len(ran))]
-        assert len(done) <= len(ran) <= len(done) + errors.count("INDOUBT")
+        done = {n: reply for n, reply in enumerate(replies) if not isinstance(reply, Error)}
+        errors = {n: reply.prefix for n, reply in enumerate(replies) if isinstance(reply, Error)}
+        ran = [int(n) for n in cluster.client(strict=True)("LRANGE", f"ran:{number}", 0, -1)]
+        assert ran == sorted(set(ran))
+        assert done == {n: place for place, n in enumerate(ran, 1) if errors.get(n) != "INDOUBT"}
+        assert all(n > max(ran, default=-1) for n, prefix in errors.items() if prefix == "TRYAGAIN")
+        # A starved node may refuse the head of a pipeline before the rest has arrived, and that may then run.
+        assert (may_starve and starvation.seen) or (ran == list(range(len(ran))) and len(replies) == depth)
         acknowledged += len(done)
-        all_errors.update(errors)
+        all_errors.update(errors.values())
     return acknowledged, all_errors, starvation
 
 

@@ -9,7 +9,7 @@ pytestmark = pytest.mark.unsteady
 
 @pytest.mark.parametrize("clients, depth, steps", LOADS)
 def test_no_write_of_costly_pipelines_is_in_doubt(cluster, clients, depth, steps):
-    acknowledged, errors, _ = run_pipelines(cluster, clients, depth, steps)
+    acknowledged, errors, _ = run_pipelines(cluster, clients, depth, steps, may_starve=False)
     assert acknowledged and errors <= REFUSALS
 
 
