@@ -24,6 +24,7 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [Hundreds of nodes](hundreds-of-nodes.md)
 - [Hundreds of machines](hundreds-of-machines.md)
 - [Twelve machines](twelve-machines.md)
+- [The main job on a whole cluster](whole-cluster.md)
 - [A thousand nodes](a-thousand-nodes.md)
 - [Defaults at 256 GB and 3 TB](default-sizes.md)
 - [Ten minutes of one node of twelve](ten-minutes.md)
