@@ -71,6 +71,7 @@ Then three times by turns on another machine, from `make quick-build`, for 8 s a
 
 So an operation costs the same on both, and both served 120,000. The strict port's p99 was higher in all six pairs, by 1 to 16 ms, and we have not found why.
 **Nine tenths of the rate that holds is not shown:** the two were level in one run, and in the other the strict port missed at 100,000 by 2 ms where the plain one held 120,000. Steps of a fifth and runs of 8 s cannot settle it.
+[Twelve machines](whole-cluster.md#local-reads) later gave 0.95 to 0.98 of the plain ports' rate, for pooled clients in a closed loop.
 
 We changed nothing in the node. A machine that does multiplex to several strict ports, and both watches hot keys and writes them in transactions without a watch, still has that tail.
 
