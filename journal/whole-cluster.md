@@ -140,3 +140,6 @@ Nodes from which hosts took 18 to 25% lost their leases 8 and 5 times in all, an
 - The question needs machines whose cores are their own. One node of twelve on a quiet host remains the best guide.
 - The generator's threads should share one pool for each node, and send each write to any node. That needs a ledger that several threads can use.
 - We did not trace why a write under load takes five round trips. [Wider spacing](what-a-write-waits-for.md#what-was-tried) may suit such machines.
+
+These runs replace the manual's figures of 0.5.0 for twelve nodes of one core on one machine, with multiplexing clients (`tools/headline.py cluster --rows c300,c600`).
+In three runs of 5 s, the worst node's read p99 was 57 to 110 ms at 300,000 a second, and 0.7 to 4.0 s at 600,000.
