@@ -439,3 +439,44 @@ No run can tell them apart now, so it stays unexplained. The drift [of allowance
 | --- | --- | --- |
 | random commands on large collections beside Valkey 9.1, with caches of 1 and 4 MB, restarts, and digests of hot and cold nodes | 324,899 replies | none |
 | strict reads of three nodes whose files were being [damaged](failing-disks-under-a-node.md) | 266,124 | none |
+
+## Every reproduction, before 0.7.0
+
+All 405 cases of known faults ran once on an optimized build from about e9df0342, five at a time on six cores each. Compilers kept the load between 30 and 148 on 32 cores, where the cases ask for idle ones.
+**393 held and 12 failed.** None was left out, and none lost data or read a wrong value. Each failure was run again beside the same kind of load, and on 0.6.0.
+
+| case | how it failed | again | 0.6.0 | cause |
+| --- | --- | --- | --- | --- |
+| `connecting/long-write-leaves-watches-behind` | `EXECABORT` after a script of 7.7 s | held | held | **the product,** in both, once a write takes over 6.6 s. [Mended](bugs/long-write-leaves-watches-behind.md#again-after-a-write-of-over-66-s) |
+| `bounds/long-digest-on-a-small-disk` | others waited 2.0 s, and later up to 7.6 | failed 4 of 5, three with a lease lost | failed 3 of 5 | [starved merges](bugs/digest-holds-disk-space.md), which now have more to write: see below. **Open** |
+| `access/script-restores-damaged-streams` | others waited 1.7 s, and got `NOTRUN` | failed | failed | the product, in both. Not run again on later code here |
+| `outages/passing-read-error-keeps-the-copy` | no read went to the disk | failed | held | the case's set-up: see below |
+| `following/standby-restarts-under-costly-writes` | the export gave up | failed, then held with its files in memory | failed | load: the writes kept the standby down for 68 s, and an export waits for 60 |
+| `reading/hot-read-in-doubt-beside-a-deletion` | out of time, with no error so far | failed twice, then held at a load of 34 with its files in memory | failed | load: it writes 5.8 GB |
+| `bounds/pipeline-on-large-cold-fields` | out of time | failed with a wait of 2.2 s, then held | held | load, [as before](bugs/cases-that-fail-beside-other-load.md) |
+| `bounds/one-hdel-of-large-cold-fields` | out of time | held | failed | the same |
+| `bounds/functions-of-two-large-libraries` | others waited 3.1 s, at a load of 146 | held | failed | load |
+| `bounds/many-load-a-library-that-never-ends` | others waited 2.0 s, at a load of 148 | held | held | load |
+| `stalls/pipeline-of-heavy-writes` | others waited 2.2 s | held | held | load |
+| `suspected/drop-counts-as-consent-to-skip` | our script that keeps the output met a named pipe | held | not run | that script |
+
+"Load" is our reading of the members' output. No case ran on idle cores.
+
+**More writing on a tight disk.** The digest's case rewrites 90 MB in values of 900 KB, on a disk of 300 MB. For 1 GB of that, on one node with its files in memory, this build wrote 3.3 to 3.7 GB and 0.6.0 wrote 2.7 to 3.3.
+It was more in each of five pairs, by 13 to 24%, with or without digests and delays. A build from before [the changes to spills and merges](less-and-even-background.md) wrote 3.1, once. We did not find which change it is.
+With 4 ms added to each write and 40 to each sync, no client waited for over 0.7 s, or 0.9 on 0.6.0.
+
+**The case of the failed read** takes it that its 400 first keys are cold after 60 MB more. The first 0.8 MB that are written now stay cached, probably in the queue of spare records. All 400 were read back right, and a hot set of 6 MB still fills a cache of 8 in two passes.
+With 10 MB written before its keys, the case holds. `test_one_failed_read_of_a_cold_record_costs_neither_the_reply_nor_the_copy` now reads on until it meets a cold one. It fails on 0.4.0, which had the fault.
+
+**Two cases of `changed/writer-*`** had failed together in an earlier run, with writes acknowledged while their only replica was stopped. We woke that replica on purpose, 9.1 s into its pause.
+The figures were those of the failures: "12 NOTRUN, 4 ok, and afterwards 3", and a reply of 1 after 9.1 s, where it had been 9.2. So one `SIGCONT` to both explains them, but who sent it is not known.
+This time both held, no member was found awake at the end of a pause, and a stopped process that we kept as a witness stayed stopped for 75 minutes.
+
+**The random search beside Valkey 9.1** found no differing reply, contents or digest, but three of its six long runs broke off.
+
+| runs | end |
+| --- | --- |
+| two, from seeds 791446623 and 465182986, after 17 and 14 whole episodes | The script asks `INFO` for `applied_operations`, which a node lacks while it copies a peer, as in 0.6.0. On the huge board a slow node does that. The later runs allowed for it |
+| three, of 400, 400 and 780 s | 217,472 replies agreed. Some seeds ran twice, and both that had broken off were among them |
+| one, after 25 whole episodes | Seed 791446655 makes a value whose `DUMP` passes the work limit of 64 MB nodes, which the script does not expect. 0.6.0 refuses it too |
