@@ -480,3 +480,13 @@ This time both held, no member was found awake at the end of a pause, and a stop
 | two, from seeds 791446623 and 465182986, after 17 and 14 whole episodes | The script asks `INFO` for `applied_operations`, which a node lacks while it copies a peer, as in 0.6.0. On the huge board a slow node does that. The later runs allowed for it |
 | three, of 400, 400 and 780 s | 217,472 replies agreed. Some seeds ran twice, and both that had broken off were among them |
 | one, after 25 whole episodes | Seed 791446655 makes a value whose `DUMP` passes the work limit of 64 MB nodes, which the script does not expect. 0.6.0 refuses it too |
+
+## The promises, before 0.7.0
+
+A checker that wrote none of the code (a model) ran all 39 scenarios on bee6c4d4, with seed 876387, at a load of 38 to 103 on 32 cores. They made 6,918,634 calls through 628 faults, and none was run again.
+**No write was lost and no answer was wrong. 38 held.** In the one with a slow node, a writer on the strict port got `NOTRUN` 11.4 s after its last write, where 11 are allowed. That is a known issue.
+
+Of the new promises, only our own history test checks purges, `ONCE UNTIL` and `local-reads` under faults. Neither checker covers `restore --match`, rotating backups, import mode, an export's resuming, or `local-reads` on the cluster port. Those have only their own tests.
+
+It found the manual weaker than 0.6.0's in four places. Readers of an export's Redis target can see a wrong value, where it was only missing. An expired key can come back in import mode.
+Strict reads are now said to wait behind a large write. And a clean stop waits only 8 s for replies that lie unread.
