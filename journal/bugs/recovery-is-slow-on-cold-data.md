@@ -21,7 +21,7 @@ The end of the pass now drops what the queued operations had asked for.
 
 The draws still took 9 to 21 s in some runs. `INFO` during the start showed why: 4,600 operations a second, and only 7 stalls. A wait for a read that was asked for ahead of its operation's turn is no stall, so the pass began late, and by chance.
 It now begins when apply has *waited* for 200 ms in all. With 150,000 draws to apply, the node served after 3 s, where it had taken 6 s for 86,000 (one run each).
-That alone let a single slow read begin a pass, which `test_a_crash_between_the_slices_of_an_operation_names_it` showed. So the node must also have made over 32 reads.
+That alone let a single slow read begin a pass, which `test_a_crash_between_the_slices_of_an_operation_names_it` showed. So the node must also have applied or stalled over 32 times. A count of its disk reads in place of that missed the draws in the simulator.
 
 Work that does keep a core busy would be done again for up to the 10 s between two audits, which leaves no margin on a busy machine. A node now also makes a checkpoint after 5 s of applying.
 

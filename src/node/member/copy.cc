@@ -15,7 +15,7 @@ namespace {
 namespace strain = machine::strain;
 
 constexpr Duration kWaitOfSlowStart = 200ms;
-constexpr uint64_t kReadsOfSlowStart = 32;  // a few slow ones show only a slow disk, on which a pass costs more too
+constexpr uint64_t kStepsOfSlowStart = 32;  // operations and stalls. A few slow ones show only a slow disk
 constexpr Duration kLagToVouch = 500ms;
 constexpr Duration kRunWithShortCommit = 2s;
 constexpr uint64_t kMemoryBytesOfNoAccount = 1024 * kGiB;
@@ -298,8 +298,8 @@ void Copy::on_rest() {
 
 void Copy::preload_if_slow() {
   const cache::Cache& cache = machine_->cache();
-  const bool slow =
-      machine_->applier().counters().waited > kWaitOfSlowStart && machine_->usage().disk_reads > kReadsOfSlowStart;
+  const auto& counters = machine_->applier().counters();
+  const bool slow = counters.waited > kWaitOfSlowStart && counters.operations + counters.stalls > kStepsOfSlowStart;
   if (preloader_ || !(slow || chaos_.sometimes("the cache is preloaded")) ||
       cache.stored_bytes() > 2 * cache.budget_bytes())
     return;
