@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` is commit `cdd0bf3`, the first version that ran the main job from start to finish. It stores its data in
+The baseline is commit `cdd0bf3`, the first version that ran the main job from start to finish. It stores its data in
 RocksDB. It is "Add lockstep node, and salvage intact files before a repair" (`d4f0e0b`) plus one line from "Stop RocksDB
 from reserving 35 GB for its log", without which each node's unused write-ahead log filled the disk. That puts it just off
 `main`, which had moved to our own store by the time of the fix.

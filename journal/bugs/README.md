@@ -13,6 +13,7 @@ Each file tells how one bug showed, its cause, and its fix. The [design decision
 - [Redis refused an export with a library that uses `server`](export-with-server-is-refused.md)
 - [A following import stored other members than its source](following-import-breaks-ties-otherwise.md)
 - [After a purge, an import took an undone transaction for done](import-takes-a-purged-refusal-for-success.md)
+- [A following import once ended without a word at its cut-over (open)](import-ends-silently-at-a-cut-over.md)
 - [A following import dropped late writes, or built on stale keys](import-drops-late-writes.md)
 - [An import into small nodes failed after it had emptied the cluster](import-fails-late-on-small-nodes.md)
 - [An import kept the old value of a key that was empty at its source](import-keeps-value-of-an-empty-key.md)
